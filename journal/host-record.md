@@ -16,7 +16,7 @@ An earlier build without a timeout was given up, because no new cluster formed a
 | `kubeadm reset` and `init` | No certificate of the peer authority is the recorded one. A rotation keeps one, and the record follows it within 1 s. |
 | Another name or token | The record has both. |
 | A grown cluster on loopback | Each peer's record is on this machine too, and names a directory that is gone. |
-| A `member add` whose member never started | It has no data, and is not awaited. |
+| A `member add` whose member never started | No joiner has asked for a description, so it has no data and is not awaited. |
 | The peers start empty, or report the founder's removal | Their answers |
 
 Otherwise the status and the log name the peers and one `rm` command, which takes effect without a restart.
@@ -28,7 +28,7 @@ Otherwise the status and the log name the peers and one `rm` command, which take
 | Only the durable directory | Rejected. In a container without the new mount it is writable but temporary, so 0.4.0's protection would be lost. Both copies are written. |
 | A durable default for loopback URLs too | Rejected. Each test run would leave a file in a home directory, and unrelated projects on port 2380 would share it. |
 | Refuse to start without a writable directory | Rejected. etcd starts on a read-only root file system, and as a user without a home. |
-| Sync the record before an addition commits | Rejected. A commit would wait for a second disk. The record follows within 10 ms and one sync ([bug 853](bugs/bug-853-record-lacks-first-peer.md)). |
+| Sync the record before an addition commits | Rejected. A commit would wait for a second disk. The answer to the joiner waits instead ([bug 853](bugs/bug-853-record-lacks-first-peer.md)). |
 | `--initial-cluster-state=existing` in the pod manifest | Rejected. The manifest could not found a cluster after `kubeadm reset`, and it is on the same disk as the record. |
 | An old copy exits | Rejected. Without a reboot the marker makes it stale, and it catches up by itself. The record now does the same. |
 

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"os"
 	"testing"
 
 	"steadykv.example/steadykv/internal/testing/knownbug"
@@ -34,26 +33,4 @@ func TestMachineImageOfSoleVoterDoesNotServeWhileItsPeersAreDown(t *testing.T) {
 	cluster.Kill()
 	cluster.RollBackData(founder)
 	requireKeyOrRefusalAfterReinstallation(t, cluster, founder, "new")
-}
-
-// The record keeps its content from before the added member's start, as after a crash before its next write.
-func TestWipedFounderDoesNotServeIfItsRecordLacksFirstPeer(t *testing.T) {
-	knownbug.ExpectFailure(t, 853, "has lost the acknowledged key")
-	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	putKey(t, cluster, "old", founder)
-	added := addUnstartedMember(t, cluster)
-	harness.WaitUntil(t, "the founder has a record", func() bool { return len(harness.ListHostRecords(founder, "membership")) == 1 })
-	path := harness.ListHostRecords(founder, "membership")[0]
-	content, err := os.ReadFile(path)
-	harness.RequireNoError(t, err)
-	cluster.StartMembers(added)
-	cluster.Kill()
-	harness.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	harness.RequireNoError(t, founder.Wipe())
-	cluster.DeleteMarkers(founder)
-	startWithoutWaiting(t, founder)
-	if founder.WaitReady(harness.NewContext(t)) == nil {
-		requireKey(t, cluster, "old", founder)
-	}
 }

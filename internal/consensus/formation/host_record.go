@@ -28,14 +28,17 @@ type HostRecord struct {
 	DataDirectory string
 	// Authorities has the digests of the certificates that the member trusted for peers.
 	Authorities []string
+	// JoinerURLs has the peer URLs of the added members that may have data, but have not published a name.
+	JoinerURLs []string
 }
 
 // AppendHostRecord appends the encoding of record:
 //
-//	version byte | length-prefixed description | data directory | authorities
+//	version byte | length-prefixed description | data directory | authorities | joiner URLs
 func AppendHostRecord(destination []byte, record HostRecord) []byte {
 	destination = wire.AppendBytes(append(destination, hostRecordVersion), AppendDescription(nil, record.Identity))
-	return wire.AppendStrings(wire.AppendString(destination, record.DataDirectory), record.Authorities)
+	destination = wire.AppendStrings(wire.AppendString(destination, record.DataDirectory), record.Authorities)
+	return wire.AppendStrings(destination, record.JoinerURLs)
 }
 
 // DecodeHostRecord decodes the output of AppendHostRecord or AppendDescription.
@@ -47,7 +50,7 @@ func DecodeHostRecord(data []byte) (HostRecord, error) {
 		return HostRecord{Identity: identity}, err
 	}
 	reader := wire.NewReader(data[1:])
-	description, record := reader.Bytes(), HostRecord{DataDirectory: reader.Text(), Authorities: reader.Strings()}
+	description, record := reader.Bytes(), HostRecord{DataDirectory: reader.Text(), Authorities: reader.Strings(), JoinerURLs: reader.Strings()}
 	err := reader.Finish()
 	if err == nil {
 		record.Identity, err = DecodeDescription(description)
@@ -85,7 +88,48 @@ func (r HostRecord) ListFormerPeers(founder Founder) (peers []Peer) {
 			peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 		}
 	}
+	for _, url := range r.JoinerURLs {
+		if urls := []string{url}; !hasPeerAt(founder.Listed, urls) && !hasPeerAt(peers, urls) {
+			peers = append(peers, Peer{PeerURLs: urls})
+		}
+	}
 	return peers
+}
+
+// ListUnstartedURLs returns the peer URLs of the added members that have not published a name. configuration may be nil.
+func ListUnstartedURLs(configuration *raft.Configuration) (urls []string) {
+	if configuration == nil {
+		return nil
+	}
+	for _, member := range configuration.Members {
+		if !hasStarted(member) {
+			urls = append(urls, member.PeerURLs...)
+		}
+	}
+	return urls
+}
+
+// AddJoiners adds urls to JoinerURLs, and reports whether one was missing.
+func (r *HostRecord) AddJoiners(urls []string) (isChanged bool) {
+	for _, url := range urls {
+		if !slices.Contains(r.JoinerURLs, url) {
+			r.JoinerURLs, isChanged = append(r.JoinerURLs, url), true
+		}
+	}
+	return isChanged
+}
+
+// KeepJoiners copies those JoinerURLs of previous whose members lack a name in r or in latest, which r may be behind.
+func (r *HostRecord) KeepJoiners(previous HostRecord, latest *raft.Configuration) {
+	if previous.ClusterID != r.ClusterID {
+		return
+	}
+	unstartedURLs := slices.Concat(ListUnstartedURLs(r.Position.Configuration), ListUnstartedURLs(latest))
+	for _, url := range previous.JoinerURLs {
+		if slices.Contains(unstartedURLs, url) {
+			r.JoinerURLs = append(r.JoinerURLs, url)
+		}
+	}
 }
 
 // hasStarted reports whether member may have data. An added member publishes its name once it runs.
@@ -129,6 +173,7 @@ func (r HostRecord) ShowsRollback(own Identity, latest *raft.Configuration, last
 	}
 	return slices.ContainsFunc(r.Position.Configuration.Members, func(member raft.Member) bool {
 		known := latest.FindMember(member.ID)
-		return hasStarted(member) && (known == nil || !hasStarted(*known) || known.IsLearner && !member.IsLearner)
+		isJoiner := slices.ContainsFunc(member.PeerURLs, func(url string) bool { return slices.Contains(r.JoinerURLs, url) })
+		return isJoiner && known == nil || hasStarted(member) && (known == nil || !hasStarted(*known) || known.IsLearner && !member.IsLearner)
 	})
 }

@@ -103,7 +103,7 @@ func TestRecordOfPreviousReleaseProvesNoRollback(t *testing.T) {
 func FuzzDecodeHostRecord(f *testing.F) {
 	seed := createIdentity(f, listPeers(3), 0, 1, 2)
 	seed.FirstConfiguration, seed.StopsIfReplaced, seed.Succession = seed.Position.Configuration, true, Succession{Epoch: 1, Replaced: []ReplacedMember{{2, 3}}}
-	f.Add(AppendHostRecord(nil, HostRecord{seed, "/data", []string{"digest"}}))
+	f.Add(AppendHostRecord(nil, HostRecord{seed, "/data", []string{"digest"}, []string{"http://joiner:2380"}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		record, err := DecodeHostRecord(data)
 		if err != nil {

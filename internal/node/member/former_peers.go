@@ -52,12 +52,12 @@ func (m *Member) recordMissedRemoval(record formation.HostRecord, answer formati
 	}
 }
 
-// formatPeers uses the syntax of --initial-cluster.
+// formatPeers uses the syntax of --initial-cluster. A peer without a name has only its URL.
 func formatPeers(peers []formation.Peer) string {
 	var entries []string
 	for _, peer := range peers {
 		for _, url := range peer.PeerURLs {
-			entries = append(entries, peer.Name+"="+url)
+			entries = append(entries, strings.TrimPrefix(peer.Name+"="+url, "="))
 		}
 	}
 	return strings.Join(slices.Sorted(slices.Values(entries)), ",")

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// hostRecordPollInterval and one sync bound the time in which the record lacks a new peer.
+	// hostRecordPollInterval and one sync bound the time in which the record lacks a new configuration.
 	hostRecordPollInterval = 10 * time.Millisecond
 	// hostRecordRefreshInterval is the period at which a failed write is repeated, a change of the peer authorities is recorded, and a drill's record is overwritten.
 	hostRecordRefreshInterval = time.Second
@@ -95,10 +95,10 @@ func (m *Member) listPeerAuthorities() []string {
 }
 
 // newHostRecord describes this member with a commit index that its disk has.
-func (n *node) newHostRecord(status raft.Status) formation.HostRecord {
+func (m *Member) newHostRecord(status raft.Status) formation.HostRecord {
 	// Without the path, a wiped peer on this host waits for this member.
-	directory, _ := filepath.Abs(n.config.DataDirectory)
-	record := formation.HostRecord{Identity: *n.describeSelf(), DataDirectory: directory, Authorities: n.listPeerAuthorities()}
+	directory, _ := filepath.Abs(m.config.DataDirectory)
+	record := formation.HostRecord{Identity: *m.describeSelf(), DataDirectory: directory, Authorities: m.listPeerAuthorities()}
 	record.CommitIndex = getDurableCommitIndex(status)
 	return record
 }
@@ -149,12 +149,16 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		if status.Configuration != configuration {
 			configuration, neededIndex = status.Configuration, status.LastIndex
 		}
+		n.guard.recordMutex.Lock()
+		previous, _ := n.readMembershipRecord()
 		written = n.newHostRecord(status)
+		written.KeepJoiners(previous, configuration)
 		var content []byte
-		if len(n.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.Succession.Replaced) > 0) {
+		if len(n.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.JoinerURLs) > 0 || len(written.Succession.Replaced) > 0) {
 			content = formation.AppendHostRecord(nil, written)
 		}
 		writeErr = writeRecord(membershipName, content)
+		n.guard.recordMutex.Unlock()
 	}
 	status := n.replica.GetRaftStatus()
 	isRemoved := errors.Is(n.Err(), ErrRemoved) || status.IsRemoved

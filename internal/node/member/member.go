@@ -70,7 +70,8 @@ func Start(config Config) (*Member, error) {
 	var err error
 	m.transport, err = transport.New(transport.Config{
 		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS, GetAuthorities: config.GetPeerAuthorities,
-		Describe: m.describeIdentity, RejectsUnlisted: m.rejectsUnknownMembers, IgnoresDial: m.isRemovedPredecessor, LocalAddress: config.PeerLocalAddress,
+		Describe: m.describeIdentity, DescribeToJoiner: m.describeToJoiner,
+		RejectsUnlisted: m.rejectsUnknownMembers, IgnoresDial: m.isRemovedPredecessor, LocalAddress: config.PeerLocalAddress,
 		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer, WaitForTurn: m.priorityGate.WaitUntilOpen, MayBeClient: config.MayBeClient,
 	})
 	if err != nil {

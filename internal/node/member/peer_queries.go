@@ -51,10 +51,14 @@ func (m *Member) queryPeers(ctx context.Context, peers []formation.Peer) ([]form
 }
 
 func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.Identity, error) {
+	query := m.transport.Query
+	if own := m.identity.Load(); own != nil && !own.IsFormed {
+		query = m.transport.QueryAsJoiner
+	}
 	var err error
 	for _, url := range peer.PeerURLs {
 		var answer []byte
-		if answer, err = m.transport.Query(ctx, url); err == nil {
+		if answer, err = query(ctx, url); err == nil {
 			return formation.DecodeDescription(answer)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ type identityGuard struct {
 	formationWait atomic.Pointer[string]
 	// rollbackWait, unless nil, is why the host record has made the disk stale.
 	rollbackWait atomic.Pointer[string]
+	// recordMutex is held from the read of the membership record to its replacement.
+	recordMutex sync.Mutex
 }
 
 // GetSuccession returns how the member's cluster relates to earlier ones.

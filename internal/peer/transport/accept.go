@@ -73,7 +73,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 // acceptRequest completes the handshake, or returns a Rejection unsent.
 func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	if request.purpose == purposeQuery {
-		answer := t.answerQuery(request.to)
+		answer := t.answerQuery(request)
 		if answer == nil {
 			return RejectionUnavailable
 		}
@@ -98,12 +98,14 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *
 	return l.acceptService(socket, stream, request)
 }
 
-// answerQuery returns nil if this member has no answer for selector.
-func (t *Transport) answerQuery(selector uint64) []byte {
+// answerQuery returns nil if this member has no answer for request.
+func (t *Transport) answerQuery(request *handshakeRequest) []byte {
 	switch {
-	case selector == queryKeys:
+	case request.to == queryKeys:
 		return t.peerKeys.answerQuery()
-	case selector == queryDescription && t.config.Describe != nil:
+	case request.to == queryDescription && request.from == dialerJoiner && t.config.DescribeToJoiner != nil:
+		return t.config.DescribeToJoiner()
+	case request.to == queryDescription && t.config.Describe != nil:
 		return t.config.Describe()
 	case t.config.Discover != nil:
 		return t.config.Discover()

@@ -112,6 +112,8 @@ type Config struct {
 	Discover func() []byte
 	// Describe, if set, replaces Discover for Transport.Query, and returns the Description of this member's ForeignDials.
 	Describe func() []byte
+	// DescribeToJoiner, if set, replaces Describe for Transport.QueryAsJoiner. It may block.
+	DescribeToJoiner func() []byte
 	// RejectsUnlisted, if set, reports whether the dials of members that SetPeers did not list are rejected, and go to ForeignDials.
 	RejectsUnlisted func() bool
 	// IgnoresDial, if set, reports whether a dial that expects this member of this cluster is omitted from ForeignDials.

@@ -236,7 +236,12 @@ func (l *link) dial(ctx context.Context, segmentLimit int, handshake handshakeFu
 
 // Query returns the result of Config.Describe, or else of Config.Discover, on the member at peerURL.
 func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
-	return t.newQueryDialer().queryURL(ctx, peerURL, queryDescription)
+	return t.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{to: queryDescription})
+}
+
+// QueryAsJoiner is Query for a caller that may join the cluster of the answer.
+func (t *Transport) QueryAsJoiner(ctx context.Context, peerURL string) ([]byte, error) {
+	return t.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{from: dialerJoiner, to: queryDescription})
 }
 
 func (t *Transport) newQueryDialer() peerDialer {
@@ -245,13 +250,14 @@ func (t *Transport) newQueryDialer() peerDialer {
 
 // Query returns the result of Config.Discover to a caller that has no Transport.
 func Query(ctx context.Context, peerURL string, clientTLS *tls.Config) ([]byte, error) {
-	return peerDialer{resolver: newHostResolver(), clientTLS: clientTLS}.queryURL(ctx, peerURL, 0)
+	return peerDialer{resolver: newHostResolver(), clientTLS: clientTLS}.queryURL(ctx, peerURL, handshakeRequest{})
 }
 
-func (d peerDialer) queryURL(ctx context.Context, peerURL string, selector uint64) (answer []byte, err error) {
+func (d peerDialer) queryURL(ctx context.Context, peerURL string, request handshakeRequest) (answer []byte, err error) {
+	request.purpose = purposeQuery
 	err = d.dialURL(ctx, peerURL, func(socket *peerSocket, stream net.Conn) error {
 		defer socket.Close()
-		response, err := exchangeHandshake(stream, &handshakeRequest{purpose: purposeQuery, to: selector})
+		response, err := exchangeHandshake(stream, &request)
 		answer = response.answer
 		return err
 	})

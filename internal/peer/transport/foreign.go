@@ -13,6 +13,8 @@ const (
 	maxDescriptionBytes = 64 << 10
 	// queryDescription, as the acceptor ID of a query, selects Config.Describe.
 	queryDescription = 1
+	// dialerJoiner, as the dialer ID of that query, selects Config.DescribeToJoiner. Release 0.4.0 ignores it.
+	dialerJoiner = 1
 	// queryKeys selects the answer in peer_keys.go.
 	queryKeys = 2
 	// dialPeriod is the time in which every peer that can reach this member dials it.

@@ -181,7 +181,7 @@ func (k *peerKeys) runQueries(ctx context.Context, source *keySource) {
 func (k *peerKeys) queryKeys(ctx context.Context, urls []string) (list keyList, hasAnswered bool) {
 	for _, peerURL := range urls {
 		// The link to the same peer logs why it cannot be reached.
-		answer, err := k.transport.newQueryDialer().queryURL(ctx, peerURL, queryKeys)
+		answer, err := k.transport.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{to: queryKeys})
 		if err != nil {
 			continue
 		}

@@ -1,0 +1,41 @@
+package member
+
+import (
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// An added member learns its ID from a description, and can receive data from then on.
+//
+// Invariant: a member gives that description only after its host record has the added member's peer URLs, or that
+// write has failed. So no commit waits for the record, and no wiped founder waits for a member that never asked.
+
+// describeToJoiner implements transport.Config.DescribeToJoiner. The joiner repeats a query that gets nil.
+func (m *Member) describeToJoiner() []byte {
+	description := m.describeSelf()
+	if description == nil {
+		return nil
+	}
+	urls := formation.ListUnstartedURLs(description.Position.Configuration)
+	if description.IsFormed && len(urls) > 0 && len(m.getOwnURLs()) > 0 {
+		// Queries must not accumulate behind a hung disk.
+		if !m.guard.recordMutex.TryLock() {
+			return nil
+		}
+		defer m.guard.recordMutex.Unlock()
+		m.recordJoiners(*description, urls)
+	}
+	return formation.AppendDescription(nil, *description)
+}
+
+// recordJoiners requires recordMutex. It keeps the rest of the record, which may be evidence against the data directory.
+func (m *Member) recordJoiners(own formation.Identity, urls []string) {
+	record, _ := m.readMembershipRecord()
+	if record.ClusterID != own.ClusterID && !record.Replaces(own) {
+		record = m.newHostRecord(raft.Status{})
+	}
+	if record.AddJoiners(urls) {
+		// updateHostRecords reports a directory that cannot be used.
+		_ = m.getHostRecords().writeRecord(getMembershipRecordName(m.getOwnURLs()), formation.AppendHostRecord(nil, record))
+	}
+}
