@@ -180,7 +180,7 @@ func (r *changeReader) listNewestVersions(ranges []keyrange.Range, maxKeys int64
 		if !keys.IsSingleKey() && r.countLatest(keys) > remainingKeys {
 			return nil, false, nil
 		}
-		err := r.scanKeys(keys, func(keyID uint32, _ []byte) bool {
+		err := r.scanKeys(keys, r.nextRevision-1, func(keyID uint32, _ []byte) bool {
 			if version := r.seekRevision(r.getLatest(keyID), r.lastRevision); version != nil && version.modRevision >= r.nextRevision {
 				versions = append(versions, version)
 			}

@@ -85,7 +85,7 @@ func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, e
 		}
 	}
 	count = 0
-	err = x.scanKeys(keys, func(keyID uint32, _ []byte) bool {
+	err = x.scanKeys(keys, revision, func(keyID uint32, _ []byte) bool {
 		if x.findLiveVersion(keyID, revision) != nil {
 			count++
 		}

@@ -29,7 +29,7 @@ func (q *rangeQuery) getSortNumber(version *versionRecord) int64 {
 func (x *session) collectExtremum(query *rangeQuery, revision int64) (items []item, count int64, isTied bool, err error) {
 	var firstKeyID uint32
 	var firstRank, matchCount int64
-	err = x.scanKeys(query.keys, func(keyID uint32, _ []byte) bool {
+	err = x.scanKeys(query.keys, revision, func(keyID uint32, _ []byte) bool {
 		version := x.findLiveVersion(keyID, revision)
 		if version == nil {
 			return true

@@ -163,12 +163,16 @@ func (x *index) getKey(keyID uint32) []byte {
 // prefetchKeys loads the bytes and latest versions of keys into the cache. The
 // loads are independent, so their misses overlap; those of a scan do not. It
 // returns a sum of what it loaded, which keeps the compiler from dropping them.
-func (x *index) prefetchKeys(entries []treeEntry) (sum uint32) {
+func (x *index) prefetchKeys(entries []treeEntry, skipsDeletedKeys bool) (sum uint32) {
+	keyIDs := make([]uint32, 0, prefetchEntries)
 	for _, entry := range entries {
-		sum += x.keys.get(entry.keyID).length
+		if entry.liveCount > 0 || !skipsDeletedKeys {
+			keyIDs = append(keyIDs, entry.keyID)
+			sum += x.keys.get(entry.keyID).length
+		}
 	}
-	for _, entry := range entries {
-		key, version := x.getKey(entry.keyID), x.getLatest(entry.keyID)
+	for _, keyID := range keyIDs {
+		key, version := x.getKey(keyID), x.getLatest(keyID)
 		sum += uint32(key[0]) + uint32(key[len(key)-1]) + uint32(version.modRevision) + uint32(version.previousID)
 	}
 	return sum
@@ -247,6 +251,9 @@ func (x *index) addKey(key []byte, record *versionRecord, isLargest bool) *versi
 	head.latestID = makeRecordLink(id)
 	x.moveLease(keyID, 0, version.lease)
 	x.tree.insert(keyID, x.addLive(version), isLargest)
+	if version.isTombstone() {
+		x.tree.recordTombstone(keyID, version.modRevision)
+	}
 	return version
 }
 
@@ -272,6 +279,9 @@ func (x *index) supersedeLatest(keyID uint32, record *versionRecord) *versionRec
 	removed := x.removeLive(superseded)
 	if delta := x.addLive(version) - removed; delta != 0 {
 		x.tree.addLiveCount(keyID, delta)
+	}
+	if version.isTombstone() {
+		x.tree.recordTombstone(keyID, version.modRevision)
 	}
 	if superseded.isResident() {
 		x.queueEviction(supersededID, superseded.length)

@@ -111,6 +111,7 @@ func listBitInversions(s testStore, random *rand.Rand) map[string]func() {
 		"leaf length":        func() { leaf.entries = leaf.entries[:len(leaf.entries)^1<<(bit%6)] },
 		"leaf index":         func() { leaf.indexInParent ^= 1 << bit },
 		"leaf ID":            func() { leaf.leafID ^= 1 << bit },
+		"leaf deletion":      func() { leaf.deleteRevision ^= 4 << bit },
 		"leaf marks":         func() { leaf.marks ^= 1 << bit },
 		"key bytes":          func() { *selectRandom(random, s.getKey(keyID)) ^= 1 << bit },
 		"key hash":           func() { key.hash ^= 4 << bit },

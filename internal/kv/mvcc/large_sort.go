@@ -21,7 +21,7 @@ func (x *session) collectByRank(query *rangeQuery, revision int64) (items []item
 		err = x.runUnlocked(func() { matches, items = make([]rankedKey, 0, count), make([]item, 0, query.limit+1) })
 	}
 	if err == nil {
-		err = x.scanKeys(query.keys, func(keyID uint32, _ []byte) bool {
+		err = x.scanKeys(query.keys, revision, func(keyID uint32, _ []byte) bool {
 			if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
 				matches = append(matches, rankedKey{query.getSortNumber(version), keyID})
 			}

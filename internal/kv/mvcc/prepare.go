@@ -106,7 +106,7 @@ func (s *Store) listUnloadedValues(compare *comparison) (items []item, err error
 	if err != nil {
 		return nil, err
 	}
-	err = x.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
+	err = x.scanKeys(compare.keys, x.baseRevision, func(keyID uint32, _ []byte) bool {
 		if latest := x.getLatest(keyID); latest.needsLoad() {
 			items = append(items, item{record: *latest})
 		}

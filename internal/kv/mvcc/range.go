@@ -130,10 +130,6 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 	if err != nil {
 		return nil, 0, err
 	}
-	if x.skipsDeletedKeys && revision != currentRevision {
-		x.skipsDeletedKeys = false
-		defer func() { x.skipsDeletedKeys = true }()
-	}
 	if query.isCountOnly {
 		count, err = x.countKeys(query.keys, revision)
 		return nil, count, err
@@ -162,7 +158,7 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 	}
 	for keys, matchCount := query.keys, int64(0); ; {
 		hasSurplus := false
-		err = x.scanKeys(keys, func(keyID uint32, _ []byte) bool {
+		err = x.scanKeys(keys, revision, func(keyID uint32, _ []byte) bool {
 			version := x.findLiveVersion(keyID, revision)
 			if version == nil {
 				return true
@@ -319,7 +315,7 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 	items := itemArrays.allocate(scratch, stream.maxChunkKeys)[:0]
 	chunkBytes, hasMore := 0, false
 	isAtLimit := func() bool { return query.limit > 0 && stream.sentCount == query.limit }
-	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
+	err = x.scanKeys(query.keys, query.revision, func(keyID uint32, key []byte) bool {
 		version := x.findLiveVersion(keyID, query.revision)
 		if version == nil {
 			return true

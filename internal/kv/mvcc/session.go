@@ -56,8 +56,6 @@ type session struct {
 	buffer              byteBuffer
 	// hasUncopiedValues is set once the session has left a value to makeKeyValues.
 	hasUncopiedValues bool
-	// skipsDeletedKeys makes scanKeys omit the keys of a range whose latest version is a tombstone.
-	skipsDeletedKeys bool
 	// firstHidden, unless it is zero, hides that change and the later ones of its revision.
 	firstHidden changeID
 }
@@ -168,20 +166,23 @@ func (x *session) yieldIfDue() error {
 	return nil
 }
 
-// scanKeys calls visit for the keys in keys, live or not, until it returns
-// false. visit must not yield or change the tree.
-func (x *session) scanKeys(keys keyrange.Range, visit func(keyID uint32, key []byte) bool) error {
+// scanKeys calls visit for the keys in keys, live or not, until it returns false. It omits most of those
+// whose latest version is a tombstone at or below revision. visit must not yield or change the tree.
+func (x *session) scanKeys(keys keyrange.Range, revision int64, visit func(keyID uint32, key []byte) bool) error {
 	if keys.IsSingleKey() {
 		if keyID := x.findKey(keys.Key); keyID != 0 {
 			visit(keyID, keys.Key)
 		}
 		return x.yieldIfDue()
 	}
+	if revision == x.firstHidden.revision {
+		revision-- // A tombstone of that revision may be hidden.
+	}
 	start, isUnbounded := keys.Key, keys.IsUnbounded()
 	var resumeKey []byte
 	for {
 		isPaused := false
-		x.tree.ascendBelow(&x.tree.root, start, x.skipsDeletedKeys, func(keyID uint32) bool {
+		x.tree.ascendBelow(&x.tree.root, start, revision, func(keyID uint32) bool {
 			key := x.getVerifiedKey(keyID)
 			if !isUnbounded && bytes.Compare(key, keys.End) >= 0 {
 				return false

@@ -125,9 +125,8 @@ func (m *meter) measureCompare(request *pb.Compare) {
 	if err != nil {
 		return
 	}
-	x.skipsDeletedKeys = true
 	compare := comparison{result: request.Result, target: request.Target, number: getCompareNumber(request)}
-	_ = x.scanKeys(keyrange.Range{Key: request.Key, End: request.RangeEnd}, func(keyID uint32, _ []byte) bool {
+	_ = x.scanKeys(keyrange.Range{Key: request.Key, End: request.RangeEnd}, x.baseRevision, func(keyID uint32, _ []byte) bool {
 		m.work++
 		version := x.findLiveVersion(keyID, x.baseRevision)
 		if version != nil && comparesValues {
@@ -158,12 +157,11 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	if err != nil {
 		return Cost{}
 	}
-	x.skipsDeletedKeys = m.isWrite && query.revision <= 0
 	// A read reserves the sort that a tie needs once it has found the tie. The applier cannot wait.
 	needsSort := query.isSorted() && !query.selectsExtremum()
 	if m.isWrite && query.revision > 0 {
 		// The count of an earlier revision also visits the keys that have been deleted since.
-		_ = x.scanKeys(query.keys, func(uint32, []byte) bool {
+		_ = x.scanKeys(query.keys, revision, func(uint32, []byte) bool {
 			m.work++
 			return !m.isExcessive()
 		})
@@ -190,7 +188,7 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 
 // findMaxItemBytes returns the memory of the largest key that query can return.
 func (x *session) findMaxItemBytes(query *rangeQuery, revision int64) (maxBytes int64) {
-	_ = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
+	_ = x.scanKeys(query.keys, revision, func(keyID uint32, key []byte) bool {
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
 			itemBytes := int64(len(key) + responseItemBytes)
 			if query.needsValues() {
@@ -211,7 +209,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	// The read continues to one more match, which filters can put at the end of the range.
 	needsNextMatch := query.hasFilters() && scanLimit < query.getScanLimit()
 	var work, count, keyBytes, valueBytes, readBytes, maxItemBytes int64
-	err = x.scanKeys(query.keys, func(keyID uint32, key []byte) bool {
+	err = x.scanKeys(query.keys, revision, func(keyID uint32, key []byte) bool {
 		work++
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
 			if count == scanLimit {

@@ -66,7 +66,7 @@ func TestTreeMatchesSortedArray(t *testing.T) {
 	for range keys {
 		records.grow(&memory)
 	}
-	tree := keyTree{keys: &records, getKey: func(id uint32) []byte { return keys[id] }, prefetch: func([]treeEntry) uint32 { return 0 }}
+	tree := keyTree{keys: &records, getKey: func(id uint32) []byte { return keys[id] }, prefetch: func([]treeEntry, bool) uint32 { return 0 }}
 	isPresent, liveCounts := make([]bool, keyCount), make([]int32, keyCount)
 	check := func() {
 		start := random.IntN(keyCount)

@@ -134,7 +134,7 @@ func (s *Store) ImportChunk(chunk []byte, address uint64, separatesGaps bool) er
 // revision, which makes all their versions obsolete.
 func (x *session) removeUnlistedKeys(header *transferHeader, entries []chunkEntry) error {
 	var unlisted []uint32
-	err := x.scanKeys(makeOpenRange(header.startCursor.key), func(keyID uint32, key []byte) bool {
+	err := x.scanKeys(makeOpenRange(header.startCursor.key), includeDeletedKeys, func(keyID uint32, key []byte) bool {
 		if !header.covers(key) {
 			return false
 		}

@@ -38,7 +38,7 @@ func (s *Store) NeedsRewind(minBytes int64) (bool, error) {
 	var unconfirmedBytes, listingBytes int64
 	var keys keyCodec
 	var encodedKey []byte
-	err = x.scanKeys(makeOpenRange(nil), func(keyID uint32, key []byte) bool {
+	err = x.scanKeys(makeOpenRange(nil), includeDeletedKeys, func(keyID uint32, key []byte) bool {
 		switch version := x.getLatest(keyID); {
 		case bytes.Compare(key, t.cursor.key) >= 0:
 			return false

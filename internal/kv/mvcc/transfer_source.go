@@ -173,7 +173,7 @@ func (b *chunkBuilder) collect() error {
 	default:
 		b.kind = chunkChangedKeys
 	}
-	return b.scanKeys(makeOpenRange(b.startCursor.key), func(keyID uint32, key []byte) bool {
+	return b.scanKeys(makeOpenRange(b.startCursor.key), includeDeletedKeys, func(keyID uint32, key []byte) bool {
 		if b.remainingKeys--; b.remainingKeys < 0 || b.remainingBytes <= 0 {
 			b.endCursor, b.isLast = scanCursor{key: bytes.Clone(key)}, false
 			return false

@@ -9,6 +9,8 @@ const (
 	// maxNodeEntries is at most the number of bits in treeNode.marks.
 	maxNodeEntries  = 64
 	prefetchEntries = 16
+	// includeDeletedKeys is a revision below every tombstone, at which a scan omits no key.
+	includeDeletedKeys = -1
 )
 
 // treeEntry is one key in a leaf, or the smallest key of a child in an inner
@@ -29,7 +31,10 @@ type treeNode struct {
 	// marks has a bit for each entry that covers a key of markKey.
 	marks    uint64
 	checksum int64 // see tree_checksum.go
-	children []*treeNode
+	// deleteRevision is at least the revision of each tombstone that is the latest version of a key below
+	// the node, and at least that of each child. So a read at or above it can skip the entries without a live key.
+	deleteRevision int64
+	children       []*treeNode
 }
 
 // keyTree is a counted B+ tree of key IDs in key order. A key links to its leaf and a
@@ -40,7 +45,7 @@ type keyTree struct {
 	// verifyKey, unless nil, panics for a key that is damaged in memory.
 	verifyKey func(keyID uint32)
 	// prefetch is told of the keys that a scan is about to visit.
-	prefetch func(entries []treeEntry) uint32
+	prefetch func(entries []treeEntry, skipsDeletedKeys bool) uint32
 	// keys is the table whose leafID fields the tree maintains.
 	keys        *table[keyRecord]
 	leaves      []*treeNode
@@ -101,8 +106,9 @@ func (t *keyTree) insert(keyID uint32, liveCount int32, isLargest bool) {
 	if sibling := t.insertBelow(&t.root, treeEntry{keyID, liveCount}, isLargest); sibling != nil {
 		first := t.root
 		t.root = treeNode{
-			entries:  []treeEntry{first.summarize(), sibling.summarize()},
-			children: []*treeNode{&first, sibling},
+			entries:        []treeEntry{first.summarize(), sibling.summarize()},
+			children:       []*treeNode{&first, sibling},
+			deleteRevision: first.deleteRevision,
 		}
 		t.root.checksum = t.root.computeChecksum()
 		t.relinkNode(&first)
@@ -177,7 +183,7 @@ func (t *keyTree) insertBelow(node *treeNode, entry treeEntry, isLargest bool) *
 		kept = maxNodeEntries * 7 / 8
 	}
 	node.verifyChecksum()
-	sibling := &treeNode{entries: append(make([]treeEntry, 0, maxNodeEntries), node.entries[kept:]...)}
+	sibling := &treeNode{entries: append(make([]treeEntry, 0, maxNodeEntries), node.entries[kept:]...), deleteRevision: node.deleteRevision}
 	node.entries = node.entries[:kept]
 	node.checksum, sibling.checksum = node.computeChecksum(), sibling.computeChecksum()
 	if node.children != nil {
@@ -204,7 +210,8 @@ func (t *keyTree) remove(keyID uint32) {
 				continue
 			}
 			left := parent.getChild(index - 1)
-			left.checksum += node.checksum
+			left.checksum += node.checksum - node.deleteRevision
+			left.raiseDeleteRevision(node.deleteRevision)
 			left.entries = append(left.entries, node.entries...)
 			left.children = append(left.children, node.children...)
 			t.linkEntries(left, len(left.entries)-len(node.entries))
@@ -232,6 +239,14 @@ func (t *keyTree) addLiveCount(keyID uint32, delta int32) {
 	}
 }
 
+// recordTombstone must follow each change that makes a tombstone at revision the latest version of keyID.
+func (t *keyTree) recordTombstone(keyID uint32, revision int64) {
+	leaf, _ := t.locateKey(keyID)
+	for node := leaf; node != nil && node.deleteRevision < revision; node = node.getParent() {
+		node.raiseDeleteRevision(revision)
+	}
+}
+
 // countLiveBelow returns the number of live keys that are less than key.
 func (t *keyTree) countLiveBelow(key []byte) (count int64) {
 	for node := &t.root; ; {
@@ -247,20 +262,22 @@ func (t *keyTree) countLiveBelow(key []byte) (count int64) {
 // ascend calls visit for the keys at or above start until it returns false, and
 // reports whether it reached the end.
 func (t *keyTree) ascend(start []byte, visit func(keyID uint32) bool) bool {
-	return t.ascendBelow(&t.root, start, false, visit)
+	return t.ascendBelow(&t.root, start, includeDeletedKeys, visit)
 }
 
-func (t *keyTree) ascendBelow(node *treeNode, start []byte, skipsDeletedKeys bool, visit func(keyID uint32) bool) bool {
+// ascendBelow is ascend for the keys below node. It may omit those whose latest version is a tombstone at or below revision.
+func (t *keyTree) ascendBelow(node *treeNode, start []byte, revision int64, visit func(keyID uint32) bool) bool {
+	skipsDeletedKeys := node.deleteRevision <= revision
 	for index := t.search(node, start); index < len(node.entries); index++ {
 		isSkipped := skipsDeletedKeys && node.entries[index].liveCount == 0
 		if node.children == nil {
 			if index%prefetchEntries == 0 {
-				t.prefetch(node.entries[index:min(index+prefetchEntries, len(node.entries))])
+				t.prefetch(node.entries[index:min(index+prefetchEntries, len(node.entries))], skipsDeletedKeys)
 			}
 			if !isSkipped && !visit(node.entries[index].keyID) {
 				return false
 			}
-		} else if !isSkipped && !t.ascendBelow(node.getChild(index), start, skipsDeletedKeys, visit) {
+		} else if !isSkipped && !t.ascendBelow(node.getChild(index), start, revision, visit) {
 			return false
 		}
 		start = nil

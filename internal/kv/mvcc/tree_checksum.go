@@ -2,7 +2,7 @@ package mvcc
 
 import "slices"
 
-// A node's checksum is a sum over its entries. A change adds its difference instead
+// A node's checksum is a sum over its entries and deleteRevision. A change adds its difference instead
 // of computing the sum again, so a mismatch persists until the node is verified.
 
 // computeChecksum is positive, so the sum also covers the number of entries.
@@ -12,7 +12,7 @@ func (n *treeNode) computeChecksum() (sum int64) {
 	for _, entry := range n.entries {
 		sum += entry.computeChecksum()
 	}
-	return sum
+	return sum + n.deleteRevision
 }
 
 func (n *treeNode) verifyChecksum() {
@@ -24,6 +24,12 @@ func (n *treeNode) verifyChecksum() {
 func (n *treeNode) setEntry(index int, entry treeEntry) {
 	n.checksum += entry.computeChecksum() - n.entries[index].computeChecksum()
 	n.entries[index] = entry
+}
+
+func (n *treeNode) raiseDeleteRevision(revision int64) {
+	increase := max(revision-n.deleteRevision, 0)
+	n.checksum += increase
+	n.deleteRevision += increase
 }
 
 func (n *treeNode) insertEntry(index int, entry treeEntry) {

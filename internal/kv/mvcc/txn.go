@@ -48,7 +48,6 @@ type ApplyOptions struct {
 // is not importing, and after PrepareTxn, it is the same on all members.
 func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
 	x, err := s.beginSession(modeApply)
-	x.skipsDeletedKeys = true
 	t := transaction{session: x, options: options, address: address}
 	defer t.end()
 	if err != nil {
@@ -226,7 +225,7 @@ func (t *transaction) evaluate(compare *comparison) (holds bool, err error) {
 }
 
 func (t *transaction) evaluateNumbers(compare *comparison) (holds bool, keyCount int, err error) {
-	err = t.scanKeys(compare.keys, func(keyID uint32, _ []byte) bool {
+	err = t.scanKeys(compare.keys, t.baseRevision, func(keyID uint32, _ []byte) bool {
 		version := t.findLiveVersion(keyID, t.baseRevision)
 		if version != nil {
 			holds, keyCount = compare.acceptsVersion(version), keyCount+1
@@ -244,7 +243,7 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 	var items []item
 	for keys := compare.keys; ; items = items[:0] {
 		var nextKey []byte
-		err = t.scanKeys(keys, func(keyID uint32, key []byte) bool {
+		err = t.scanKeys(keys, t.baseRevision, func(keyID uint32, key []byte) bool {
 			version := t.findLiveVersion(keyID, t.baseRevision)
 			if version == nil {
 				return true
