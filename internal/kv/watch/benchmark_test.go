@@ -139,7 +139,9 @@ func BenchmarkSelectRange(b *testing.B) {
 		keys[i] = []byte(formatObject(random.IntN(rangeCount * keysPerRange)))
 	}
 	b.ReportAllocs()
+	var selector keySelector
 	for i := 0; b.Loop(); i++ {
-		x.selectKey(keys[i%len(keys)])
+		selector.reset(&x)
+		selector.selectKey(keys[i%len(keys)])
 	}
 }

@@ -15,14 +15,7 @@ import (
 func (h *Hub) demoteWatchersOf(key []byte, revision int64) (hadWatchers bool) {
 	buckets := h.live.appendMatches(nil, key)
 	for _, id := range buckets {
-		h.visitLiveWatchers(id, func(s *Stream, w *watcher) {
-			if s.isFinished {
-				h.removeLive(w)
-				w.state = stateEnded
-			} else {
-				s.demote(w, revision)
-			}
-		})
+		h.visitLiveWatchers(id, func(s *Stream, w *watcher) { s.demoteOrEnd(w, revision) })
 	}
 	return len(buckets) > 0
 }

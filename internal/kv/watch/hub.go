@@ -3,7 +3,7 @@
 //
 // A watcher is live or lagging. The dispatcher tails the store once for all live
 // watchers. A watcher lags if it starts in the past, if its stream's queue is
-// full, or if the store jumps over history. Replay takes lagging watchers of all streams
+// full, if it is too expensive, or if the store jumps over history. Replay takes lagging watchers of all streams
 // in batches. It reads the history of each narrow range through the key index, reads
 // the rest in scans that the watchers share, and makes them live again.
 //
@@ -39,10 +39,11 @@ const (
 	DefaultMaxStepChanges   = 2048
 	DefaultMaxStepBytes     = 1 << 20
 	DefaultReplayWorkers    = 4
+	DefaultMaxExcessCost    = 2 << 20 // about 30 ms
 )
 
 const (
-	// maxStepMatches ends a step early, at the next revision, when events match
+	// maxStepMatches ends a step early, at the next revision, when events visit
 	// many watchers each.
 	maxStepMatches = 1 << 16
 	// streamShareDivisor limits one stream to this fraction of Config.MaxTotalBytes.
@@ -85,6 +86,8 @@ type Config struct {
 	MaxFragmentBytes int
 	// MaxStepChanges and MaxStepBytes bound the history read by one step.
 	MaxStepChanges, MaxStepBytes int
+	// MaxExcessCost is the cost, in visits of a watcher, by which expensive watchers may delay the others.
+	MaxExcessCost int
 	// ReplayWorkers is the number of goroutines of RunReplay.
 	ReplayWorkers int
 }
@@ -98,6 +101,8 @@ type Stats struct {
 	Events, Demotions int64
 	// Unloads counts the times that a stream lost its queued events for lack of memory.
 	Unloads int64
+	// Evictions counts the demotions of watchers that delayed the dispatcher.
+	Evictions int64
 }
 
 // match pairs a watcher with an event of the current step.
@@ -133,6 +138,7 @@ type Hub struct {
 	retainedRevisions []*retainedRevision
 	// checkedGapEnd is the end of the latest gap that checkNewGaps has seen.
 	checkedGapEnd int64
+	cost          dispatchCost
 	// Scratch space of a dispatch step.
 	storage        stepStorage
 	matches        []match
@@ -141,6 +147,7 @@ type Hub struct {
 	progressWaiters progressWaiters
 	wakes           wakeQueue
 
+	evicted             evictedWatchers
 	replays             replayQueue
 	scans               scanSet
 	nextStepKind        atomic.Uint32
@@ -171,6 +178,7 @@ func NewHub(config Config) *Hub {
 	config.MaxStepChanges = cmp.Or(config.MaxStepChanges, DefaultMaxStepChanges)
 	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
 	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
+	config.MaxExcessCost = cmp.Or(config.MaxExcessCost, DefaultMaxExcessCost)
 	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
 	h.idleRecords = resume.NewRecords(config.ProcessID, config.MaxWatcherBytes/recordShareDivisor/resume.RecordBytes)
 	h.live.buckets, h.pieces.reads = &h.buckets, newStepSemaphore(func() {})
@@ -184,6 +192,7 @@ func (h *Hub) Stats() Stats {
 		Streams: h.streamCount.Load(), Watchers: h.watcherCount.Load(), LaggingWatchers: h.laggingCount.Load(),
 		QueuedBytes: h.queuedBytes.Load(),
 		Events:      h.eventCount.Load(), Demotions: h.demotionCount.Load(), Unloads: h.unloadCount.Load(),
+		Evictions: h.evicted.totalCount.Load(),
 	}
 }
 
@@ -191,24 +200,47 @@ func (h *Hub) Stats() Stats {
 // reports whether it advanced. Call it until it returns false after each apply
 // and after the end of an import, even if there is no watch: the store trims no
 // history that has not been dispatched.
-func (h *Hub) Dispatch() bool {
+func (h *Hub) Dispatch() bool { return h.DispatchStep().HasAdvanced }
+
+// DispatchResult describes one step of the dispatcher.
+type DispatchResult struct {
+	HasAdvanced bool
+	Load        DispatchLoad
+	// RevisionCount is the number of revisions that the step has passed.
+	RevisionCount int64
+}
+
+// DispatchStep is Dispatch with the details that back pressure needs.
+func (h *Hub) DispatchStep() DispatchResult {
 	h.limitQueues()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	from, to := h.revision.Load()+1, h.config.Source.Revision()
-	if to < from {
-		return false
+	if to < from || !h.dispatchRevisions(from, to) {
+		return DispatchResult{}
 	}
+	revision := h.revision.Load()
+	return DispatchResult{HasAdvanced: true, Load: h.cost.finishStep(revision == to), RevisionCount: h.config.Source.RevisionGaps().CountRevisions(from-1, revision)}
+}
+
+// dispatchRevisions passes the first revisions of [from, to], or demotes watchers that prevent it. The caller holds mutex.
+func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 	h.checkNewGaps()
 	if h.live.isEmpty() {
 		h.advanceRevision(to)
 		return true
 	}
-	query := h.buildQuery(&h.storage, h.live.selectKey, from, to)
+	h.storage.selector.reset(&h.live)
+	query := h.buildQuery(&h.storage, h.storage.selector.selectKey, from, to)
 	query.IsTail = true
 	page, err := h.readChanges(query)
 	if err == nil {
-		if h.dispatchPage(&page); page.isNextLarge {
+		h.storage.selector.truncatePage(&page)
+		if h.isEvictionDue() && h.evictWatchers(h.tallyPage(&page), h.countChanges(&page)) {
+			return true
+		}
+		h.dispatchPage(&page)
+		if page.isNextLarge {
 			from = page.nextRevision
 			err = h.dispatchLargeRevision(from)
 		}
@@ -252,6 +284,7 @@ func (h *Hub) dispatchPage(page *historyPage) {
 	h.matches = append(h.matches[:0], match{}) // index 0 ends a list
 	h.storage.batch.reset(h, page.events)
 	page.matchEvents(func(eventIndex int32) int { return h.matchEvent(page.events[eventIndex], eventIndex) })
+	h.cost.stepChangeCount += h.countChanges(page)
 	h.enqueueStep(dispatchStep{revision: page.nextRevision - 1})
 	h.storage.batch.reset(h, nil)
 	h.advanceRevision(page.nextRevision - 1)
@@ -273,27 +306,28 @@ func (h *Hub) enqueueStep(step dispatchStep) {
 	}
 }
 
-// matchEvent adds a match for each live watcher of event, and returns their number.
-func (h *Hub) matchEvent(event *mvccpb.Event, eventIndex int32) int {
+// matchEvent adds a match for each live watcher that accepts event, and returns the number of watchers that it has visited.
+func (h *Hub) matchEvent(event *mvccpb.Event, eventIndex int32) (visitCount int) {
 	firstIndex := len(h.matches)
-	h.storage.buckets = h.live.appendMatches(h.storage.buckets[:0], event.Kv.Key)
-	for _, id := range h.storage.buckets {
-		for row := h.buckets.get(id).head; row != 0; {
+	for _, id := range h.storage.selector.getBuckets(eventIndex) {
+		for row := h.buckets.get(id).head; row != 0; visitCount++ {
 			w := h.getWatcher(row)
 			if row = w.next; w.accepts(event) {
 				h.addMatch(w, eventIndex)
 			}
 		}
 	}
+	h.cost.stepCost += visitCount
 	added := h.matches[firstIndex:]
 	for i := range added {
 		added[i].isFanOut = len(added) > maxUnpacedWatchers
 	}
-	return len(added)
+	return visitCount
 }
 
 func (h *Hub) addMatch(w *watcher, eventIndex int32) {
 	s, matchIndex := h.streams[w.streamIndex], int32(len(h.matches))
+	h.cost.stepCost += matchCost
 	h.matches = append(h.matches, match{watcher: w.row, eventIndex: eventIndex})
 	if s.firstMatch == 0 {
 		s.firstMatch = matchIndex
@@ -346,4 +380,7 @@ func (h *Hub) advanceRevision(revision int64) {
 	h.revision.Store(revision)
 	h.retainHistory()
 	h.answerProgressWaiters()
+	if h.evicted.isActive() {
+		h.requestReplay()
+	}
 }

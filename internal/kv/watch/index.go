@@ -50,18 +50,6 @@ func (x *index) appendMatches(matches []bucketID, key []byte) []bucketID {
 	return x.ranges.appendMatches(x.prefixes.appendMatches(x.buckets, matches, key), key)
 }
 
-// selectKey implements mvcc.ChangeQuery.Select.
-func (x *index) selectKey(key []byte) (selected, needsPrevious bool) {
-	var storage [16]bucketID
-	for _, id := range x.appendMatches(storage[:0], key) {
-		if x.buckets.get(id).previousCount > 0 {
-			return true, true
-		}
-		selected = true
-	}
-	return selected, false
-}
-
 // insertLive adds w to the live index as a watcher of keys. The caller holds mutex.
 func (h *Hub) insertLive(w *watcher, keys keyrange.Range) {
 	id := h.live.insert(keys)

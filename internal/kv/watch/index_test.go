@@ -48,7 +48,9 @@ func TestIndexMatchesLinearScan(t *testing.T) {
 			}
 		}
 		slices.Sort(actual)
-		isSelected, needsPrevious := x.selectKey(key)
+		var selector keySelector
+		selector.reset(x)
+		isSelected, needsPrevious := selector.selectKey(key)
 		if !slices.Equal(actual, expected) || isSelected != (len(expected) > 0) || needsPrevious != expectsPrevious {
 			t.Fatalf("step=%d key=%q: matches=%v needsPrevious=%t, expected %v and %t", step, key, actual, needsPrevious, expected, expectsPrevious)
 		}

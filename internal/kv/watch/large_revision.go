@@ -36,35 +36,33 @@ func (h *Hub) readChanges(query mvcc.ChangeQuery) (historyPage, error) {
 }
 
 // matchRevision returns the buckets of watched that contain a key that revision changes.
-func (h *Hub) matchRevision(storage *stepStorage, watched *index, revision int64) (buckets []bucketID, err error) {
-	isMatched := map[bucketID]bool{}
+func (h *Hub) matchRevision(storage *stepStorage, watched *index, revision int64) (tally bucketTally, err error) {
 	query := h.buildQuery(storage, func(key []byte) (isSelected, needsPrevious bool) {
 		storage.buckets = watched.appendMatches(storage.buckets[:0], key)
-		for _, id := range storage.buckets {
-			if !isMatched[id] {
-				isMatched[id], buckets = true, append(buckets, id)
-			}
-		}
+		tally.addEvent(storage.buckets)
 		return false, false
 	}, revision, revision)
 	_, err = h.readChanges(query)
-	return buckets, err
+	return tally, err
 }
 
-// dispatchLargeRevision dispatches revision, which follows Hub.revision. The caller holds mutex.
+// dispatchLargeRevision dispatches revision, which follows Hub.revision, unless it evicts watchers. The caller holds mutex.
 func (h *Hub) dispatchLargeRevision(revision int64) error {
-	buckets, err := h.matchRevision(&h.storage, &h.live, revision)
-	if err != nil {
+	tally, err := h.matchRevision(&h.storage, &h.live, revision)
+	if err != nil || h.isEvictionDue() && h.evictWatchers(&tally, tally.eventCount) {
 		return err
 	}
 	h.matches = append(h.matches[:0], match{})
-	for _, id := range buckets {
+	for _, id := range tally.ids {
 		for row := h.buckets.get(id).head; row != 0; row = h.getWatcher(row).next {
+			h.cost.stepCost++
 			if w := h.getWatcher(row); w.nextRevision <= revision {
 				h.addMatch(w, 0)
 			}
 		}
 	}
+	h.cost.stepCost += tally.lookupCount
+	h.cost.stepChangeCount += tally.eventCount
 	retained := &retainedRevision{revision: revision}
 	h.retainedRevisions = append(h.retainedRevisions, retained)
 	h.enqueueStep(dispatchStep{revision: revision, large: retained})
@@ -86,7 +84,8 @@ func (c *scan) enqueueLargeRevision(storage *stepStorage) error {
 			return true
 		})
 	}
-	buckets, err := c.hub.matchRevision(storage, &c.index, revision)
+	tally, err := c.hub.matchRevision(storage, &c.index, revision)
+	buckets := tally.ids
 	if c.hub.needsRemoteRead(err) && len(c.groups) > maxUnmatchedGroups {
 		buckets, err = c.hub.matchRemoteRevision(&c.index, revision)
 	}

@@ -252,7 +252,7 @@ func newSmallHub(random *rand.Rand, source *fakeSource, fetch func(context.Conte
 	})
 }
 
-func runModel(t *testing.T, seed uint64, counts map[string]int) {
+func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string]int) {
 	random, source := rand.New(rand.NewPCG(seed, 0)), newFakeSource()
 	fetch, isPeerDown := newRemoteFetcher(source), false
 	hub := newSmallHub(random, source, func(ctx context.Context, request []byte) ([]byte, error) {
@@ -263,6 +263,12 @@ func runModel(t *testing.T, seed uint64, counts map[string]int) {
 		return fetch(ctx, request)
 	})
 	clients := []*modelClient{newModelClient(source, hub, counts), newModelClient(source, hub, counts), newModelClient(source, hub, counts)}
+	if causesEvictions {
+		hub.config.MaxExcessCost = -1 // Every step above its allowance evicts.
+		for i := range 90 {
+			clients[i%len(clients)].createRandom(random)
+		}
+	}
 	for range 600 {
 		clientIndex := random.IntN(len(clients))
 		client := clients[clientIndex]
@@ -297,10 +303,14 @@ func runModel(t *testing.T, seed uint64, counts map[string]int) {
 		}
 	}
 	isPeerDown = false
+	if causesEvictions {
+		endEviction(t, hub)
+	}
 	for _, client := range clients {
 		client.checkComplete(t)
 		client.stream.Close()
 	}
+	counts["evictions"] += int(hub.Stats().Evictions)
 	counts["seeks"] += source.seekCount
 	counts["unloads"] += int(hub.Stats().Unloads)
 	counts["demotions"] += int(hub.Stats().Demotions)
@@ -310,7 +320,7 @@ func runModel(t *testing.T, seed uint64, counts map[string]int) {
 func TestRandomOperationsMatchLinearScan(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(400) {
-		if runModel(t, seed, counts); t.Failed() {
+		if runModel(t, seed, false, counts); t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}
 	}

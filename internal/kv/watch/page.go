@@ -30,9 +30,10 @@ type historyPage struct {
 
 // stepStorage is the memory that the reads of a step reuse.
 type stepStorage struct {
-	changes mvcc.ChangeBuffer
-	batch   eventBatch
-	buckets []bucketID
+	changes  mvcc.ChangeBuffer
+	batch    eventBatch
+	selector keySelector
+	buckets  []bucketID
 }
 
 var stepStorages = sync.Pool{New: func() any { return new(stepStorage) }}
@@ -40,7 +41,8 @@ var stepStorages = sync.Pool{New: func() any { return new(stepStorage) }}
 // readLocal returns a page that is valid until the next use of storage.
 func (c *scan) readLocal(storage *stepStorage, ranges []keyrange.Range, to int64) (historyPage, error) {
 	h, from := c.hub, c.cursor
-	query := h.buildQuery(storage, c.index.selectKey, from, to)
+	storage.selector.reset(&c.index)
+	query := h.buildQuery(storage, storage.selector.selectKey, from, to)
 	var lost lostValues
 	query.Ranges, query.OnLostValue = ranges, lost.add
 	page, err := h.readChanges(query)
@@ -49,6 +51,7 @@ func (c *scan) readLocal(storage *stepStorage, ranges []keyrange.Range, to int64
 			return historyPage{compactRevision: compactRevision}, nil
 		}
 	}
+	storage.selector.truncatePage(&page)
 	page.lost = lost
 	return page, err
 }
@@ -79,6 +82,9 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 			return nil
 		}
 	}
+	if h.evicted.isActive() {
+		c.parkEvictedReaders()
+	}
 	if c.readerCount == 0 {
 		return nil
 	}
@@ -107,6 +113,7 @@ func (c *scan) promoteReaders() {
 	c.trimReaders(func(r *reader) bool {
 		return c.readerCount == remainingCount || r.updateWatcher(func(s *Stream, w *watcher) bool {
 			c.hub.insertLive(w, c.hub.buckets.getRange(w.bucket))
+			w.isEvicted = false
 			s.addLaggingCount(-1)
 			return false
 		})

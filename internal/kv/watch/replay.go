@@ -87,8 +87,9 @@ func (s stepSemaphore) run(step func()) {
 	}
 }
 
-// releaseIdle ages the cached pieces and the history that is retained for slow clients.
+// releaseIdle ages an eviction, the cached pieces and the history that is retained for slow clients.
 func (h *Hub) releaseIdle() {
+	h.ageEviction()
 	h.ageRetainedRevisions(1)
 	h.pieces.mutex.Lock()
 	defer h.pieces.mutex.Unlock()
@@ -128,6 +129,9 @@ func (h *Hub) RunReplay(ctx context.Context) {
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	if h.unloadQueues(); h.hasReleasedRevision.Swap(false) {
 		h.ageRetainedRevisions(0)
+	}
+	for _, r := range h.evicted.takeParkedReaders(h.revision.Load()) {
+		r.returnToStream()
 	}
 	storage := stepStorages.Get().(*stepStorage)
 	defer stepStorages.Put(storage)
@@ -255,6 +259,16 @@ func (s *Stream) beginLag(w *watcher, revision int64) {
 func (s *Stream) demote(w *watcher, revision int64) {
 	s.beginLag(w, revision)
 	s.addWaiting(w)
+}
+
+// demoteOrEnd takes w out of the live index, even if its stream has finished and gets no replay.
+func (s *Stream) demoteOrEnd(w *watcher, revision int64) {
+	if s.isFinished {
+		s.hub.removeLive(w)
+		w.state = stateEnded
+	} else {
+		s.demote(w, revision)
+	}
 }
 
 // demoteAll makes the watchers lag that need a revision in [from, to], which the

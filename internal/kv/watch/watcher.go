@@ -72,6 +72,8 @@ type watcher struct {
 	// hasEarlierEvent means that the "created" revision may have a matching change. clientv3
 	// would get it if it resumed the watch before any other response (bug 692).
 	hasEarlierEvent bool
+	// isEvicted means that the watcher lags because of its cost. See eviction.go.
+	isEvicted bool
 }
 
 // eventFilter selects the events of a watcher among those of its range.

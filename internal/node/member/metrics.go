@@ -17,8 +17,8 @@ const slowApplyThreshold = 100 * time.Millisecond
 
 // observations are the metrics that the goroutines update. The others are read at each scrape.
 type observations struct {
-	syncSeconds                 prometheus.Histogram
-	slowApplies, hashMismatches prometheus.Counter
+	syncSeconds                                      prometheus.Histogram
+	slowApplies, hashMismatches, backPressureSeconds prometheus.Counter
 }
 
 // sample is the state that one scrape reports.
@@ -72,6 +72,7 @@ func listMetrics() []metric {
 		newGauge("etcd_debugging_mvcc_watcher_total", "Open watches.", func(s *sample) float64 { return float64(s.watches.Watchers) }),
 		newGauge("etcd_debugging_mvcc_slow_watcher_total", "Watches that are served from history.", func(s *sample) float64 { return float64(s.watches.LaggingWatchers) }),
 		newGauge("steadykv_watch_queued_bytes", "Memory of the responses that watch streams have not sent.", func(s *sample) float64 { return float64(s.watches.QueuedBytes) }),
+		newCounter("steadykv_watch_evictions_total", "Watches that began to lag because they delayed the others.", func(s *sample) float64 { return float64(s.watches.Evictions) }),
 		newCounter("steadykv_watch_unloads_total", "Times that a slow watch stream had to read its queued events from the store again.", func(s *sample) float64 { return float64(s.watches.Unloads) }),
 		newCounter("etcd_debugging_mvcc_events_total", "Events queued for watches.", func(s *sample) float64 { return float64(s.watches.Events) }),
 		newCounter("etcd_debugging_server_lease_expired_total", "Leases that expired.", func(s *sample) float64 { return float64(s.replica.ExpiredLeases) }),
@@ -132,8 +133,9 @@ func newCollector(m *Member) *collector {
 			syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 				Name: "etcd_disk_wal_fsync_duration_seconds", Help: "Duration of a log write and its sync.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 			}),
-			slowApplies:    prometheus.NewCounter(prometheus.CounterOpts{Name: "etcd_server_slow_apply_total", Help: "Entries that took over 100 ms to apply."}),
-			hashMismatches: prometheus.NewCounter(prometheus.CounterOpts{Name: "steadykv_hash_mismatches_total", Help: "State hashes of peers that differed from this member's."}),
+			slowApplies:         prometheus.NewCounter(prometheus.CounterOpts{Name: "etcd_server_slow_apply_total", Help: "Entries that took over 100 ms to apply."}),
+			backPressureSeconds: prometheus.NewCounter(prometheus.CounterOpts{Name: "steadykv_watch_back_pressure_seconds_total", Help: "Time for which writes waited for the matching of earlier ones against the watches."}),
+			hashMismatches:      prometheus.NewCounter(prometheus.CounterOpts{Name: "steadykv_hash_mismatches_total", Help: "State hashes of peers that differed from this member's."}),
 		},
 		id:          prometheus.NewDesc("etcd_server_id", "The member's ID, as a label.", []string{"server_id"}, nil),
 		release:     prometheus.NewDesc("steadykv_release", "The member's release, as a label.", []string{"release"}, nil),
@@ -150,6 +152,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	output <- c.observations.syncSeconds
 	output <- c.observations.slowApplies
 	output <- c.observations.hashMismatches
+	output <- c.observations.backPressureSeconds
 	// The log is the store, so a backend commit is a log sync.
 	output <- renamedMetric{c.observations.syncSeconds, prometheus.NewDesc("etcd_disk_backend_commit_duration_seconds", "Same as the log sync, as there is no separate backend.", nil, nil)}
 	output <- prometheus.MustNewConstMetric(c.release, prometheus.GaugeValue, 1, version.Release)

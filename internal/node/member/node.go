@@ -54,6 +54,7 @@ type node struct {
 	calls *sync.Pool
 	// dispatchNeeded holds a value when the store has changes that the hub has not seen.
 	dispatchNeeded      chan struct{}
+	backPressure        backPressure
 	failedProposalCount atomic.Uint64
 	isCPUCongested      atomic.Bool
 	starvation          starvation
@@ -71,6 +72,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
 		isRepair: store.GetQuarantineReason() != "",
 	}
+	n.backPressure.stepFinished = make(chan struct{}, 1)
 	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
 	n.network = &network{Transport: m.transport, peerURLs: map[uint64][]string{}, history: peerURLHistory{changed: make(chan struct{}, 1)}}
@@ -184,11 +186,11 @@ func (n *node) runConsensus(ctx context.Context) error {
 }
 
 func (n *node) runApplier(ctx context.Context) error {
-	applier := n.replica.Applier()
+	applier, store := n.replica.Applier(), n.machine.Store()
 	var dispatchedAt time.Time
 	for ctx.Err() == nil {
 		n.priorityGate.WaitUntilOpen(ctx.Done())
-		startedAt := time.Now()
+		startedAt, previousRevision := time.Now(), store.Revision()
 		entry, outcome, err := applier.ApplyNext()
 		if errors.Is(err, state.ErrValueNeeded) {
 			n.requestDispatch()
@@ -215,6 +217,9 @@ func (n *node) runApplier(ctx context.Context) error {
 		if err := n.handleHashOutcome(outcome); err != nil {
 			return err
 		}
+		if waitDuration := n.backPressure.waitForCredit(ctx, store.RevisionGaps().CountRevisions(previousRevision, store.Revision())); waitDuration > 0 {
+			n.observations.backPressureSeconds.Add(waitDuration.Seconds())
+		}
 	}
 	return nil
 }
@@ -223,7 +228,11 @@ func (n *node) requestDispatch() { wait.Notify(n.dispatchNeeded) }
 
 func (n *node) runDispatcher(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if n.priorityGate.WaitUntilOpen(ctx.Done()); !n.hub.Dispatch() {
+		n.priorityGate.WaitUntilOpen(ctx.Done())
+		startTime := n.getTime()
+		step := n.hub.DispatchStep()
+		n.backPressure.recordStep(step, n.getTime()-startTime)
+		if !step.HasAdvanced {
 			waitForSignal(ctx, n.dispatchNeeded)
 		}
 	}
