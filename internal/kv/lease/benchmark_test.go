@@ -23,7 +23,9 @@ func BenchmarkLeases(b *testing.B) {
 			name string
 			run  func()
 		}{
-			{"Renew", func() { keeper.Renew(0, 1+rand.Int64N(int64(leaseCount))) }},
+			{"Renew", func() { keeper.Renew(0, 1+rand.Int64N(int64(leaseCount)), 1) }},
+			{"RenewThroughAnyOf20Members", func() { keeper.Renew(0, 1+rand.Int64N(int64(leaseCount)), 1+rand.Uint64N(20)) }},
+			{"UpdateCarriers", func() { keeper.UpdateCarriers(0, func(uint64) CarrierHealth { return CarrierHealth(rand.IntN(2)) }) }},
 			{"GarbageCollection", runtime.GC},
 			{"StartTerm", func() { keeper.StartTerm(0) }},
 			{"CountOverdue", func() { keeper.CountOverdue(2 * ttl) }},

@@ -33,13 +33,14 @@ const (
 // not safe for concurrent use. The now arguments must never decrease. The zero
 // value is empty.
 //
-// Leases with the same TTL expire in the order of their last renewal, so each
-// TTL has a queue, and a heap orders only the queues. A renewal takes constant
+// Leases with the same TTL and carrier expire in the order of their last renewal, so
+// they share a queue, and a heap orders only the queues. A renewal takes constant
 // time for a fixed number of distinct TTLs.
 type Keeper struct {
-	timers map[int64]*timer // by lease ID
-	queues map[int64]*queue // by TTL; only queues that are not empty
-	heap   queueHeap
+	timers   map[int64]*timer    // by lease ID
+	queues   map[queueKey]*queue // only queues that are not empty
+	carriers map[uint64]*carrier // by member ID
+	heap     queueHeap
 	// expiring lists the timers that TakeExpired returned, and retries those
 	// that it must return again.
 	expiring, retries queue
@@ -50,17 +51,20 @@ type Keeper struct {
 }
 
 type timer struct {
-	lease          Lease
-	renewTime      time.Duration
-	queue          *queue
-	previous, next *timer
+	lease     Lease
+	renewTime time.Duration
+	// carrier is nil before the first renewal. unhealthyTimeAtRenewal is its total at renewTime.
+	carrier                *carrier
+	unhealthyTimeAtRenewal time.Duration
+	queue                  *queue
+	previous, next         *timer
 }
 
 // Restart replaces all leases and starts each TTL in full at now. It forgets
 // which leases were expiring, so it is only for the start of a term, after an
 // entry of that term was applied. Within a term, use Extend.
 func (k *Keeper) Restart(now time.Duration, leases []Lease) {
-	*k = Keeper{timers: make(map[int64]*timer, len(leases)), queues: map[int64]*queue{}, restartTime: now}
+	*k = Keeper{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, restartTime: now}
 	timers := make([]timer, len(leases))
 	for index, lease := range leases {
 		timers[index].lease = lease
@@ -89,9 +93,16 @@ func (k *Keeper) startAll(now time.Duration, list *queue) {
 // expiry can still commit.
 func (k *Keeper) Extend(now time.Duration) {
 	k.restartTime = now
+	for _, c := range k.carriers {
+		c.unhealthyTimeAtRestart = c.getUnhealthyTime(now)
+	}
 	for class := range k.due {
 		k.startAll(now, &k.due[class])
 	}
+	k.updateAllDeadlines()
+}
+
+func (k *Keeper) updateAllDeadlines() {
 	for _, queue := range k.heap {
 		queue.deadline = k.getDeadline(queue.head)
 	}
@@ -115,7 +126,7 @@ func (k *Keeper) Add(now time.Duration, lease Lease) {
 		return
 	}
 	if k.timers == nil {
-		k.timers, k.queues = map[int64]*timer{}, map[int64]*queue{}
+		k.Restart(k.restartTime, nil)
 	}
 	k.Remove(lease.ID)
 	added := &timer{lease: lease}
@@ -132,17 +143,19 @@ func (k *Keeper) Remove(id int64) {
 }
 
 // Renew starts the TTL of a live lease again at now, and returns it in seconds.
-func (k *Keeper) Renew(now time.Duration, id int64) (ttl int64, status Status) {
+// carrierID is the member that received the renewal from the client.
+func (k *Keeper) Renew(now time.Duration, id int64, carrierID uint64) (ttl int64, status Status) {
 	renewed := k.timers[id]
 	if status = k.getStatus(renewed); status != StatusLive {
 		return 0, status
 	}
-	if queue := renewed.queue; queue.ttl == 0 {
+	if queue := renewed.queue; queue.ttl == 0 || renewed.carrier == nil || renewed.carrier.id != carrierID {
 		k.unlink(renewed)
+		renewed.carrier = k.findOrAddCarrier(carrierID)
 		k.start(now, renewed)
 	} else {
 		queue.remove(renewed)
-		renewed.renewTime = now
+		renewed.markRenewed(now)
 		queue.push(renewed)
 		k.updateDeadline(queue)
 	}
@@ -155,7 +168,7 @@ func (k *Keeper) GetRemaining(now time.Duration, id int64) (remaining time.Durat
 	found := k.timers[id]
 	switch status = k.getStatus(found); status {
 	case StatusLive:
-		return max(0, k.getDeadline(found)-now), found.lease.TTL, status
+		return max(0, min(k.getDeadline(found), k.getDeadlineAt(now, found))-now), found.lease.TTL, status
 	case StatusExpiring:
 		return 0, found.lease.TTL, status
 	default:
@@ -221,7 +234,7 @@ func (k *Keeper) Len() int { return len(k.timers) }
 
 // CountOverdue returns the number of live leases whose last renewal known to
 // this Keeper is more than one TTL before now. They are live because StartTerm
-// or Extend moved their deadline. It counts up to maxOverdueCount.
+// or Extend moved their deadline, or they have grace. It counts up to maxOverdueCount.
 func (k *Keeper) CountOverdue(now time.Duration) int {
 	count := 0
 	for _, queue := range k.heap {
@@ -243,21 +256,22 @@ func (k *Keeper) getStatus(found *timer) Status {
 	}
 }
 
-func (k *Keeper) getDeadline(live *timer) time.Duration {
-	return max(live.renewTime, k.restartTime) + time.Duration(live.lease.TTL)*time.Second
+func (t *timer) markRenewed(now time.Duration) {
+	t.renewTime, t.unhealthyTimeAtRenewal = now, t.carrier.getUnhealthyTime(now)
 }
 
-// start puts an unlinked timer at the end of the queue for its TTL.
+// start puts an unlinked timer at the end of the queue for its TTL and carrier.
 func (k *Keeper) start(now time.Duration, started *timer) {
-	started.renewTime = now
-	if existing := k.queues[started.lease.TTL]; existing != nil {
+	started.markRenewed(now)
+	key := queueKey{started.lease.TTL, started.carrier}
+	if existing := k.queues[key]; existing != nil {
 		existing.push(started)
 		return
 	}
-	created := &queue{ttl: started.lease.TTL}
+	created := &queue{queueKey: key}
 	created.push(started)
 	created.deadline = k.getDeadline(started)
-	k.queues[created.ttl] = created
+	k.queues[key] = created
 	heap.Push(&k.heap, created)
 }
 
@@ -268,7 +282,7 @@ func (k *Keeper) unlink(linked *timer) {
 	case queue.ttl == 0:
 	case queue.head == nil:
 		heap.Remove(&k.heap, queue.heapIndex)
-		delete(k.queues, queue.ttl)
+		delete(k.queues, queue.queueKey)
 	default:
 		k.updateDeadline(queue)
 	}

@@ -16,10 +16,20 @@ type modelTimer struct {
 	deadline             time.Duration
 	status               Status
 	isAwaitingNextExpiry bool
+	carrierID            uint64
+	grace                time.Duration
 }
 
 func (m *modelTimer) start(now time.Duration) {
-	*m = modelTimer{lease: m.lease, deadline: now + time.Duration(m.lease.TTL)*time.Second, status: StatusLive}
+	*m = modelTimer{lease: m.lease, carrierID: m.carrierID, deadline: now + time.Duration(m.lease.TTL)*time.Second, status: StatusLive}
+}
+
+// addGrace covers an interval from now in which the carrier is unhealthy.
+func (m *modelTimer) addGrace(now, elapsed time.Duration) {
+	if m.deadline > now {
+		added := min(elapsed, time.Duration(m.lease.TTL)*time.Second-m.grace)
+		m.deadline, m.grace = m.deadline+added, m.grace+added
+	}
 }
 
 func (m *modelTimer) isDue(now time.Duration) bool {
@@ -32,9 +42,23 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 		var now, roundStart time.Duration
 		var grantIndex uint64
 		model := map[int64]*modelTimer{}
-		ids := rapid.Int64Range(1, 8)
+		ids, carrierIDs := rapid.Int64Range(1, 8), rapid.Uint64Range(1, 2)
+		healths := map[uint64]CarrierHealth{}
 		t.Repeat(map[string]func(*rapid.T){
-			"advance": func(t *rapid.T) { now += time.Duration(rapid.IntRange(0, 6).Draw(t, "steps")) * time.Second / 2 },
+			"advance": func(t *rapid.T) {
+				roundStart = now // A lease that is already due may look later to a round from before a recovery.
+				keeper.UpdateCarriers(now, func(id uint64) CarrierHealth { return healths[id] })
+				elapsed := time.Duration(rapid.IntRange(0, 6).Draw(t, "steps")) * time.Second / 2
+				for _, expected := range model {
+					if healths[expected.carrierID] == CarrierUnhealthy {
+						expected.addGrace(now, elapsed)
+					}
+				}
+				now += elapsed
+			},
+			"change health": func(t *rapid.T) {
+				healths[carrierIDs.Draw(t, "carrier")] = CarrierHealth(rapid.IntRange(0, 1).Draw(t, "health"))
+			},
 			"grant": func(t *rapid.T) {
 				grantIndex++
 				added := &modelTimer{lease: Lease{ID: ids.Draw(t, "id"), TTL: rapid.Int64Range(1, 4).Draw(t, "ttl"), GrantIndex: grantIndex}}
@@ -53,12 +77,13 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				keeper.Apply(now, []Change{{Lease: Lease{ID: id}, IsRevoked: true}})
 			},
 			"renew": func(t *rapid.T) {
-				id := ids.Draw(t, "id")
-				ttl, status := keeper.Renew(now, id)
+				id, carrierID := ids.Draw(t, "id"), carrierIDs.Draw(t, "carrier")
+				ttl, status := keeper.Renew(now, id, carrierID)
 				expected := model[id]
 				if isLive := expected != nil && expected.status == StatusLive; isLive != (status == StatusLive) || isLive && ttl != expected.lease.TTL {
 					t.Fatalf("Renew(%d) = %d, %d; model has %+v", id, ttl, status, expected)
 				} else if isLive {
+					expected.carrierID = carrierID
 					expected.start(now)
 				}
 			},
@@ -78,6 +103,9 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				}
 				if rapid.Bool().Draw(t, "rebuild") {
 					keeper.Restart(now, leases)
+					for _, expected := range model {
+						expected.carrierID = 0
+					}
 				} else {
 					keeper.StartTerm(now)
 				}
@@ -128,9 +156,19 @@ func TestLeaseThatOutlivesItsTTLThroughLeaderChangesIsOverdue(t *testing.T) {
 	var keeper Keeper
 	keeper.Restart(0, []Lease{{ID: 1, TTL: 10}, {ID: 2, TTL: 10}, {ID: 3, TTL: MaxTTL}})
 	keeper.StartTerm(8 * time.Second)
-	keeper.Renew(9*time.Second, 2)
+	keeper.Renew(9*time.Second, 2, 1)
 	if count := keeper.CountOverdue(12 * time.Second); count != 1 || keeper.HasDue(12*time.Second) {
 		t.Fatalf("CountOverdue = %d, HasDue = %t; expected 1, false", count, keeper.HasDue(12*time.Second))
+	}
+}
+
+func TestGraceOfTheLongestTTLDoesNotOverflow(t *testing.T) {
+	var keeper Keeper
+	keeper.Add(0, Lease{ID: 1, TTL: MaxTTL})
+	keeper.Renew(0, 1, 1)
+	keeper.UpdateCarriers(0, func(uint64) CarrierHealth { return CarrierUnhealthy })
+	if remaining, _, _ := keeper.GetRemaining(time.Hour, 1); remaining != MaxTTL*time.Second || keeper.HasDue(time.Hour) {
+		t.Errorf("remaining=%v, HasDue=%t, expected the full TTL", remaining, keeper.HasDue(time.Hour))
 	}
 }
 

@@ -2,9 +2,15 @@ package lease
 
 import "time"
 
+// queueKey is what the timers of a queue share. It is zero in the lists of due and expiring timers.
+type queueKey struct {
+	ttl     int64 // in seconds
+	carrier *carrier
+}
+
 // queue is a doubly linked list of timers in the order of their last renewal.
 type queue struct {
-	ttl        int64 // in seconds; 0 in the lists of due and expiring timers
+	queueKey
 	head, tail *timer
 	deadline   time.Duration // of head
 	heapIndex  int

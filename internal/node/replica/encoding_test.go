@@ -61,6 +61,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameCommandDeadlines, 0), 1, 0, 0, 0, 0, 0, 0, 0, 1, 9, 0, 0, 0, 0, 0, 0, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, []state.Command{state.SkippedCommand})))
 	f.Add(sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), raft.NewConfiguration([]raft.Member{{ID: 2}}))))
 	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
+	f.Add(sealFrame(append(newFrame(frameRenewals, 0), make([]byte, renewalNoticeBytes)...)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := newFollower(t, discardNetwork{})

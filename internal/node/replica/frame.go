@@ -33,6 +33,8 @@ const (
 	frameDeadlineProposal // leader's incarnation uint64 | deadline in nanoseconds uint64 | state.AppendBatch
 	// frameCommandDeadlines requires cluster version 4. It is valid wherever frameProposal is.
 	frameCommandDeadlines // leader's incarnation uint64 | count uvarint | count * deadline in nanoseconds uint64 | state.AppendBatch
+	// frameRenewals requires cluster version 4.
+	frameRenewals // see lease_carriers.go
 )
 
 func (k frameKind) isProposal() bool {
@@ -61,14 +63,14 @@ func isUrgentMessage(message []byte) bool {
 }
 
 // receive handles each frame of message. It stops at the first one that is
-// malformed or has a kind above maxKind, other than a proposal. It does not retain message.
+// malformed, or is a relay frame with a kind above maxKind. It does not retain message.
 func (r *Replica) receive(from uint64, message []byte, maxKind frameKind) error {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		version, kind := reader.Byte(), frameKind(reader.Byte())
 		if version != frameVersion {
 			return fmt.Errorf("frame version %d, expected %d", version, frameVersion)
 		}
-		if kind > maxKind && !kind.isProposal() {
+		if kind > maxKind && kind <= frameRelayed {
 			return fmt.Errorf("frame kind %d, expected at most %d", kind, maxKind)
 		}
 		payload := reader.Raw(int(reader.Uint32()))
@@ -100,6 +102,8 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		return r.receiveAnswer(from, payload)
 	case frameConfiguration:
 		return r.receiveConfiguration(from, payload)
+	case frameRenewals:
+		return r.leases.receiveRenewalNotices(payload)
 	case frameRelayRequest:
 		return r.receiveRelayRequest(from, payload)
 	case frameRelayed:

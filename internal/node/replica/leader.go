@@ -167,6 +167,8 @@ func (l *leaderRole) advance(isTick bool) {
 		return
 	}
 	l.leases.pollQuorum()
+	l.leases.updateCarriers(l.links.monitor)
+	l.sendRenewalNotices()
 	if l.leases.isExpiryDue() {
 		// Renewals that have arrived get this round too, and so precede the expiry.
 		l.startRequests()

@@ -28,6 +28,8 @@ type leaseDeadlines struct {
 
 	keeper lease.Keeper
 	clock  lease.Clock
+	// renewalNotices is the payload of the next frameRenewals.
+	renewalNotices []byte
 	leaseTerm
 }
 
@@ -102,7 +104,7 @@ func (d *leaseDeadlines) answerQuery(pending leaderQuery) (answers []Answer, isA
 	for i, id := range pending.leaseIDs {
 		var status lease.Status
 		if pending.kind == queryRenewLease {
-			answers[i].TTL, status = d.keeper.Renew(d.clock.Now(), id)
+			answers[i].TTL, status = d.renewLease(id, pending.from)
 		} else {
 			answers[i].Remaining, answers[i].TTL, status = d.keeper.GetRemaining(d.clock.Now(), id)
 		}

@@ -1,0 +1,102 @@
+package lease
+
+import "time"
+
+// maxGrace keeps the deadline of a lease with MaxTTL within a time.Duration.
+const maxGrace = 365 * 24 * time.Hour
+
+// CarrierHealth is the condition of a member that carries renewals.
+type CarrierHealth uint8
+
+const (
+	// CarrierHealthy means that the member delivers the renewals of its clients.
+	CarrierHealthy CarrierHealth = iota
+	// CarrierUnhealthy means that it may delay or drop them.
+	CarrierUnhealthy
+	// CarrierRemoved means that it is no longer a member.
+	CarrierRemoved
+)
+
+// carrier is the member that received the last renewal of some leases from their clients. The time for which
+// it is unhealthy does not count against them, up to one TTL since that renewal. The invariants are:
+//
+//   - Grace only moves a deadline later, so a wrong verdict cannot expire a lease early.
+//   - The unhealthy time grows no faster than the clock, so the leases of one carrier and TTL
+//     still expire in the order of their renewals. A change of health visits queues, and no lease.
+type carrier struct {
+	id          uint64
+	isUnhealthy bool
+	// unhealthyTime is the total until changeTime, when isUnhealthy last changed.
+	unhealthyTime, changeTime time.Duration
+	// unhealthyTimeAtRestart is the total at Keeper.restartTime.
+	unhealthyTimeAtRestart time.Duration
+}
+
+// getUnhealthyTime returns the total at now. The receiver is nil for a lease that was never renewed.
+func (c *carrier) getUnhealthyTime(now time.Duration) time.Duration {
+	switch {
+	case c == nil:
+		return 0
+	case c.isUnhealthy:
+		return c.unhealthyTime + now - c.changeTime
+	default:
+		return c.unhealthyTime
+	}
+}
+
+// getDeadlineAt returns the deadline of live with the grace that it has at now.
+func (k *Keeper) getDeadlineAt(now time.Duration, live *timer) time.Duration {
+	deadline := k.getDeadlineWithoutGrace(live)
+	if c := live.carrier; c != nil {
+		deadline += min(c.getUnhealthyTime(now)-max(live.unhealthyTimeAtRenewal, c.unhealthyTimeAtRestart), live.getMaxGrace())
+	}
+	return deadline
+}
+
+// getDeadline returns the deadline of live if the health of its carrier does not change.
+func (k *Keeper) getDeadline(live *timer) time.Duration {
+	c := live.carrier
+	if c == nil {
+		return k.getDeadlineWithoutGrace(live)
+	}
+	deadline := k.getDeadlineAt(c.changeTime, live)
+	if c.isUnhealthy && deadline > c.changeTime {
+		return k.getDeadlineWithoutGrace(live) + live.getMaxGrace()
+	}
+	return deadline
+}
+
+func (k *Keeper) getDeadlineWithoutGrace(live *timer) time.Duration {
+	return max(live.renewTime, k.restartTime) + time.Duration(live.lease.TTL)*time.Second
+}
+
+func (t *timer) getMaxGrace() time.Duration {
+	return min(time.Duration(t.lease.TTL)*time.Second, maxGrace)
+}
+
+func (k *Keeper) findOrAddCarrier(id uint64) *carrier {
+	found := k.carriers[id]
+	if found == nil {
+		found = &carrier{id: id}
+		k.carriers[id] = found
+	}
+	return found
+}
+
+// UpdateCarriers sets the health of each member that has carried a renewal, from now on.
+func (k *Keeper) UpdateCarriers(now time.Duration, getHealth func(id uint64) CarrierHealth) {
+	hasChange := false
+	for id, c := range k.carriers {
+		health := getHealth(id)
+		if isUnhealthy := health == CarrierUnhealthy; isUnhealthy != c.isUnhealthy {
+			c.unhealthyTime, c.changeTime, c.isUnhealthy = c.getUnhealthyTime(now), now, isUnhealthy
+			hasChange = true
+		}
+		if health == CarrierRemoved {
+			delete(k.carriers, id)
+		}
+	}
+	if hasChange {
+		k.updateAllDeadlines()
+	}
+}
