@@ -7,6 +7,21 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+const maxImportAttempts = 10
+
+func wipeAndAwaitImport(s *simulation, wiped *host, founderCount int) {
+	s.waitUntil("the member can be wiped", wiped.injectWipe)
+	// waitUntil polls so seldom that the backfill could end between two polls.
+	for deadline := s.now + progressTimeout; wiped.process == nil || wiped.process.machine.Applied().Index == 0; s.runFor(100 * time.Microsecond) {
+		if founderCount == 2 {
+			s.acceptDisksIfSafe()
+		}
+		if s.now > deadline {
+			s.fail("scenario", "member %d has not imported the later version", wiped.id)
+		}
+	}
+}
+
 // A member that has imported only the later version of a repeated value cannot supply the earlier one.
 func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
 	for _, founderCount := range []int{2, 3} {
@@ -22,17 +37,12 @@ func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
 			s.runFor(100 * time.Millisecond)
 			later := m.getVersion(string(key), m.revision)
 			earlier := m.getVersion(string(key), later.ModRevision-1)
-			if !wiped.injectWipe() {
-				s.fail("scenario", "member %d cannot be wiped", wiped.id)
-			}
-			// waitUntil polls so seldom that the backfill could end between two polls.
-			for deadline := s.now + progressTimeout; wiped.process == nil || wiped.process.machine.Applied().Index == 0; s.runFor(100 * time.Microsecond) {
-				if founderCount == 2 {
-					s.acceptDisksIfSafe()
+			// Depending on the schedule, an import stores the value twice, so that the scenario does not arise.
+			for attempt := 0; attempt == 0 || wiped.countStoredCopies(value) != 1; attempt++ {
+				if attempt == maxImportAttempts {
+					s.fail("scenario", "member %d stored the value twice in %d imports", wiped.id, attempt)
 				}
-				if s.now > deadline {
-					s.fail("scenario", "member %d has not imported the later version", wiped.id)
-				}
+				wipeAndAwaitImport(s, wiped, founderCount)
 			}
 			leader.recordLossOfEarlierVersions(value)
 			if damage := &s.faults.values; damage.isLost(later) || damage.isLost(earlier) != (founderCount == 2) {
