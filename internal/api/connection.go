@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync"
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/rpc/frontend"
@@ -11,6 +12,8 @@ import (
 type connection struct {
 	serving.Connection
 	retries retryTracker
+	// watchTurn belongs to sendInTurn.
+	watchTurn sync.Mutex
 	// streamWindow and loginWindow belong to redirectIfBlocked and refuseDeferredWatch.
 	streamWindow, loginWindow frontend.RetryWindow
 }

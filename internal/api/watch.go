@@ -111,7 +111,7 @@ func (w *watchSession) SendResponses() (bool, error) {
 func (w *watchSession) sendQueued() error {
 	for w.call.GetCause() == nil {
 		w.notifyIdleWatches()
-		if didSend, err := w.sendResponse(); err != nil || !didSend {
+		if didSend, err := w.sendInTurn(); err != nil || !didSend {
 			return err
 		}
 	}

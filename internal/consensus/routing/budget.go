@@ -1,6 +1,10 @@
 package routing
 
-import "time"
+import (
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
 
 const (
 	// ClusterMoveRate is the number of connections and streams that all members together move per second.
@@ -22,7 +26,7 @@ type condition struct {
 
 // budget is what a member may do if its mode or its drain sends clients elsewhere.
 type budget struct {
-	mayRedirect, mayMoveStreams, mayDrain, mayStayDrained, mustPaceArrivals bool
+	mayRedirect, mayMoveStreams, mayDrain, mayStayDrained, mayRefuse, mustPaceArrivals bool
 	// moveRate is the member's share of ClusterMoveRate.
 	moveRate float64
 }
@@ -32,12 +36,15 @@ type budget struct {
 func computeBudget(s *Signals, own condition) budget {
 	// The counts include this member.
 	presentCount, affectedCount, movingCount, drainedCount := 1, 1, 1, 1
-	isOnlySlowMember, isFurthestBehind := true, s.Lag >= redirectCallsLag
+	isOnlySlowMember, isFurthestBehind, mayRefuse := true, s.Lag >= redirectCallsLag, true
 	for i := range s.Peers {
 		peer, report := &s.Peers[i], &s.Peers[i].Report
 		isAbsent := !peer.IsHeard || !report.IsPromoted
 		if isAbsent || report.RequestsDrain && peer.ID < s.Self.ID {
 			drainedCount++
+		}
+		if peer.ID < s.Self.ID && maySoonDrain(peer) {
+			mayRefuse = false
 		}
 		if isAbsent {
 			continue
@@ -66,7 +73,14 @@ func computeBudget(s *Signals, own condition) budget {
 		mayMoveStreams:   own.isCutOff || isOverdue || isOwnFault && !isDeferred,
 		mayDrain:         mayStayDrained && (!isDeferred || isOnlySlowMember),
 		mayStayDrained:   mayStayDrained,
+		mayRefuse:        mayRefuse,
 		mustPaceArrivals: own.isSurging && (own.hasSymptom || !isOnlySlowMember),
 		moveRate:         ClusterMoveRate / float64(movingCount),
 	}
+}
+
+// maySoonDrain accepts a peer with any symptom, because its probes are late when it or this member is slow.
+func maySoonDrain(peer *health.MemberStatus) bool {
+	hasSymptom := peer.Silence > MaxQuorumSilence || Mode(peer.Report.Mode) != ModeServe || scaleDuration(slowTimePeriod, peer.SlowShare) >= minSlowTime/2
+	return hasSymptom && peer.Silence < maxUnavailableDuration
 }

@@ -53,6 +53,10 @@ type Decision struct {
 	// IsDrained means that the member fails readiness, takes no client that has an
 	// alternative, and sends GOAWAY to those that it has, once MoveRate is positive.
 	IsDrained bool
+	// ExpectsDrain means that a drain follows within a second if the present symptom lasts.
+	ExpectsDrain bool
+	// MayRefuse lets a GOAWAY exclude calls in transit. gRPC repeats a call only once, so of several slow members only one may.
+	MayRefuse bool
 	// HasResumed means that pauses of the process caused the drain, and have ended.
 	HasResumed bool
 	// GoAwayRate is the number of GOAWAYs per second. It is constant during a drain.

@@ -159,6 +159,7 @@ func (p *Policy) Update(s *Signals) Output {
 		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
 		HasResumed: p.isDrained && p.isDrainedForPauses && (s.Now >= p.slow.clientSymptomUntil+recoveryDelay || !p.slow.isSlow()),
 	}
+	decision.ExpectsDrain, decision.MayRefuse = !p.isDrained && budget.mayDrain && p.slow.isRising(s.Now), isDraining && budget.mayRefuse
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
 	}

@@ -69,6 +69,11 @@ func (t *slowTime) isSlow() bool { return t.total > t.threshold && t.confirmedTi
 
 func (t *slowTime) isUnconfirmed() bool { return t.total > t.threshold && !t.isSlow() }
 
+// isRising reports whether clientTime has begun to grow, and total is near its threshold.
+func (t *slowTime) isRising(now time.Duration) bool {
+	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/2 && t.total+minSlowTime/2 > t.threshold
+}
+
 // getCode returns the cause with the largest part of total.
 func (t *slowTime) getCode() health.Code {
 	largest := 0

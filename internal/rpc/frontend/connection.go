@@ -35,6 +35,7 @@ type Connection struct {
 	polled  *polledSocket
 	records recordBuffer
 	client  client
+	loss    lossDetector
 }
 
 func (c *Connection) Read(destination []byte) (int, error) {
@@ -59,6 +60,7 @@ func (c *Connection) Write(data []byte) (int, error) {
 	}
 	length, err := c.Conn.Write(data)
 	if err == nil && c.polled != nil {
+		c.detectLoss()
 		err = c.polled.waitUntilSent()
 	}
 	return length, err
@@ -76,7 +78,7 @@ func (c *Connection) Close() error {
 }
 
 // HasUndeliveredData implements grpcserver.Transport.
-func (c *Connection) HasUndeliveredData() bool { return hasUnacknowledgedData(c.socket.raw) }
+func (c *Connection) HasUndeliveredData() bool { return countUnacknowledgedBytes(c.socket.raw) > 0 }
 
 // drain sends GOAWAY on a gRPC connection, without blocking. The calls in progress
 // continue, and the connection closes after the last one.

@@ -77,11 +77,10 @@ func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 	return sample, ok && err == nil
 }
 
-// hasUnacknowledgedData returns false for a socket that is closed.
-func hasUnacknowledgedData(raw descriptorOwner) bool {
-	var queuedBytes int
+// countUnacknowledgedBytes returns 0 for a socket that is closed.
+func countUnacknowledgedBytes(raw descriptorOwner) (queuedBytes int) {
 	_ = raw.Control(func(descriptor uintptr) { queuedBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
-	return queuedBytes > 0
+	return queuedBytes
 }
 
 // readNetworkIdentity returns a string that is equal for processes that share a loopback interface.

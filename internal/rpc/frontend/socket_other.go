@@ -12,7 +12,7 @@ func configureListener(_, _ string, _ syscall.RawConn) error { return nil }
 // readLinkSample needs Linux's TCP_INFO, so loss on client links is not detected here.
 func readLinkSample(descriptorOwner) (linkSample, bool) { return linkSample{}, false }
 
-func hasUnacknowledgedData(descriptorOwner) bool { return false }
+func countUnacknowledgedBytes(descriptorOwner) int { return 0 }
 
 func isClosedByPeer(descriptorOwner) bool { return false }
 

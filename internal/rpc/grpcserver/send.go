@@ -232,3 +232,12 @@ func (s *stream) sendStatus(result error) {
 	}
 	c.flush()
 }
+
+// CanSendAtOnce reports whether the connection of the call has written all its output, and both windows have room for byteCount.
+func (c *Call) CanSendAtOnce(byteCount int) bool {
+	s := c.transport.(*stream)
+	conn := s.connection
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	return !conn.output.isFlushing && min(s.getSendWindow(), conn.sendWindow) >= byteCount
+}

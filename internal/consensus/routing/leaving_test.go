@@ -1,0 +1,49 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+func TestDrainIsExpectedOnlyForARecentSymptomThatPeersLack(t *testing.T) {
+	pause := runTick(setPause(150 * millisecond))
+	slowPeers := changePeers(4, func(peer *health.MemberStatus) { peer.SlowShare = 0.1 })
+	for name, test := range map[string]struct {
+		phases   []phase
+		expected bool
+	}{
+		"pause":             {[]phase{pause}, true},
+		"lossy clients":     {[]phase{runFor(150*millisecond, addLossyClient, addLossyClient)}, true},
+		"short pause":       {[]phase{runTick(setPause(50 * millisecond))}, false},
+		"past pause":        {[]phase{pause, runFor(time.Second)}, false},
+		"slow peers":        {[]phase{pause, runTick(slowPeers)}, false},
+		"no budget":         {[]phase{pause, runTick(stopTwoPeers)}, false},
+		"drain has started": {[]phase{repeatedPauses}, false},
+	} {
+		if actual := runPhases(test.phases...).Decision.ExpectsDrain; actual != test.expected {
+			t.Errorf("%s: ExpectsDrain=%t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestOnlyTheFirstSlowMemberMayRefuseCalls(t *testing.T) {
+	latePeer, deadPeer, pausedPeer := healthyPeer, absentPeer, healthyPeer
+	latePeer.Silence, deadPeer.Silence, pausedPeer.SlowShare = 100*millisecond, time.Minute, 0.1
+	for name, test := range map[string]struct {
+		signals  Signals
+		expected bool
+	}{
+		"only slow member": {newView(1, healthyPeer, redirectingPeer, healthyPeer), true},
+		"first of two":     {newView(0, redirectingPeer, redirectingPeer, healthyPeer), true},
+		"second of two":    {newView(1, redirectingPeer, redirectingPeer, healthyPeer), false},
+		"late probes":      {newView(1, latePeer, redirectingPeer, healthyPeer), false},
+		"paused peer":      {newView(1, pausedPeer, redirectingPeer, healthyPeer), false},
+		"dead peer":        {newView(1, deadPeer, redirectingPeer, healthyPeer), true},
+	} {
+		if actual := computeBudget(&test.signals, symptom).mayRefuse; actual != test.expected {
+			t.Errorf("%s: mayRefuse=%t, expected %t", name, actual, test.expected)
+		}
+	}
+}
