@@ -70,7 +70,7 @@ func (f *clientFlags) registerCredentials(command *cobra.Command) {
 	}
 }
 
-func (f *clientFlags) newHTTPClient() (*http.Client, error) {
+func (f *clientFlags) loadTLS() (*tls.Config, error) {
 	clientTLS := &tls.Config{InsecureSkipVerify: f.skipsTLSVerification}
 	if f.caFile != "" {
 		authorities, err := config.ReadAuthorities(f.caFile)
@@ -88,6 +88,14 @@ func (f *clientFlags) newHTTPClient() (*http.Client, error) {
 	}
 	if len(f.endpoints) == 0 {
 		return nil, errors.New("--endpoints is empty")
+	}
+	return clientTLS, nil
+}
+
+func (f *clientFlags) newHTTPClient() (*http.Client, error) {
+	clientTLS, err := f.loadTLS()
+	if err != nil {
+		return nil, err
 	}
 	f.wasRefused = new(sync.Map)
 	return &http.Client{
@@ -137,7 +145,7 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 
 func (f *clientFlags) completeURL(endpoint string) string {
 	switch endpoint = strings.TrimSuffix(strings.TrimSpace(endpoint), "/"); {
-	case strings.Contains(endpoint, "://"):
+	case strings.Contains(endpoint, "://"), strings.HasPrefix(endpoint, "unix:"), strings.HasPrefix(endpoint, "unixs:"):
 		return endpoint
 	case f.caFile != "" || f.certFile != "" || f.skipsTLSVerification:
 		return "https://" + endpoint
@@ -160,12 +168,17 @@ func (f *clientFlags) requestStatusWithRetries(ctx context.Context, client *http
 	return status, err
 }
 
-// setCredentials reads --user as etcdctl does: it is NAME:PASSWORD only without --password.
-func (f *clientFlags) setCredentials(request *http.Request) {
-	name, password := f.user, f.password
-	if password == "" {
-		name, password, _ = strings.Cut(f.user, ":")
+// getCredentials reads --user as etcdctl does: it is NAME:PASSWORD only without --password.
+func (f *clientFlags) getCredentials() (name, password string) {
+	if f.password != "" {
+		return f.user, f.password
 	}
+	name, password, _ = strings.Cut(f.user, ":")
+	return name, password
+}
+
+func (f *clientFlags) setCredentials(request *http.Request) {
+	name, password := f.getCredentials()
 	if strings.Contains(name, ":") {
 		request.Header.Set(api.UserHeader, url.QueryEscape(name))
 		request.SetBasicAuth("", password)

@@ -18,10 +18,10 @@ import (
 
 func newSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "snapshot", Short: "Inspect and restore backups and etcd snapshots (use etcdctl to save one)", Args: cobra.NoArgs,
+		Use: "snapshot", Short: "Save, inspect, convert and restore backups", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newSnapshotRestoreCommand(), newSnapshotStatusCommand(), newSnapshotExportCommand())
+	command.AddCommand(newSnapshotSaveCommand(), newSnapshotConvertCommand(), newSnapshotRestoreCommand(), newSnapshotStatusCommand(), newSnapshotExportCommand())
 	return command
 }
 
@@ -117,9 +117,27 @@ func newSnapshotStatusCommand() *cobra.Command {
 	return command
 }
 
+func newSnapshotConvertCommand() *cobra.Command {
+	var source backup.Source
+	command := &cobra.Command{Use: "convert BACKUP FILE", Short: "Write a compact backup again in etcd's format, for etcdutl", Args: requireArguments(2)}
+	addSourceFlags(command, &source)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		source.Path, source.ReportProgress = arguments[0], newProgressPrinter(command.ErrOrStderr())
+		if info, err := os.Stat(source.Path); err == nil && info.IsDir() {
+			return fmt.Errorf("%q is a directory: use steadykv snapshot export, which also writes etcd's format", source.Path)
+		}
+		summary, err := backup.Convert(command.Context(), source, arguments[1])
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Converted revision %d with %d keys to %q.\n", summary.Revision, summary.KeyCount, arguments[1])
+		}
+		return err
+	}
+	return command
+}
+
 func newSnapshotExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export DATA_DIRECTORY FILE", Short: "Write a backup from a stopped member, after the quorum is lost", Args: requireArguments(2),
+		Use: "export DATA_DIRECTORY FILE", Short: "Write a backup in etcd's format from a stopped member", Args: requireArguments(2),
 		Long: "Write a backup from a stopped member's data directory, or from a quarantine in it, without changing it.\n\n" +
 			"Export every surviving member, and restore the file with the highest term and then the highest index.",
 	}
@@ -129,6 +147,8 @@ func newSnapshotExportCommand() *cobra.Command {
 		"Leave out the log entries whose commit the member had not recorded. They can hold acknowledged writes.")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.Directory, options.Path = arguments[0], arguments[1]
+		printProgress := newProgressPrinter(command.ErrOrStderr())
+		options.ReportProgress = func(fraction float64) { printProgress("writing", fraction) }
 		report, err := backup.Export(command.Context(), options)
 		for _, note := range report.Notes {
 			fmt.Fprintln(command.ErrOrStderr(), note)

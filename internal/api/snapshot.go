@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,12 +12,14 @@ import (
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
 const (
 	snapshotChunkBytes = 256 << 10
-	// snapshotMemoryBytes is the memory of one backup: its compressor, one step of values, and its chunks.
+	// snapshotMemoryBytes is the memory of one backup: its compressor or encoders, their values, and its chunks.
 	snapshotMemoryBytes = 20 << 20
 	// snapshotStallTimeout ends a backup whose client stopped reading, because
 	// the member frees no compacted history while a backup runs.
@@ -24,7 +27,7 @@ const (
 )
 
 // Snapshot streams a backup that includes every write acknowledged before the call.
-func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+func (s maintenanceService) Snapshot(request *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	if err := s.reader.WaitLinearizable(stream.Context()); err != nil {
 		return err
 	}
@@ -34,7 +37,12 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	}
 	memory := getCallMemory(stream.Context())
 	memory.response.Release() // of an attempt to forward the call
-	reserved, err := s.clients.Responses.ReserveForStream(stream.Context(), memory.account, snapshotMemoryBytes)
+	machine, isCompact := s.reader.Machine(), backup.IsCompactRequested(request)
+	memoryBytes := int64(snapshotMemoryBytes)
+	if !isCompact {
+		memoryBytes += machine.Store().Stats().Keys * mvcc.OrderBytesPerKey
+	}
+	reserved, err := s.clients.Responses.ReserveForStream(stream.Context(), memory.account, memoryBytes)
 	if err != nil {
 		return err
 	}
@@ -44,12 +52,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	go func() {
 		defer reserved.Release()
 		defer sender.processor.Release()
-		buffer := bufio.NewWriterSize(sender, snapshotChunkBytes)
-		err := backup.Write(buffer, s.reader.Machine())
-		if err == nil {
-			err = buffer.Flush()
-		}
-		done <- err
+		done <- sender.sendBackup(machine, isCompact)
 	}()
 	select {
 	case err := <-done:
@@ -68,16 +71,39 @@ type snapshotSender struct {
 	hasSent    bool
 }
 
-// Write sends chunk. RemainingBytes stays 0, because the compressed size is not known in advance.
-func (s *snapshotSender) Write(chunk []byte) (int, error) {
-	if err := s.stream.Context().Err(); err != nil {
-		return 0, context.Cause(s.stream.Context())
+func (s *snapshotSender) sendBackup(machine *state.Machine, isCompact bool) (err error) {
+	buffer := bufio.NewWriterSize(s, snapshotChunkBytes)
+	if isCompact {
+		err = backup.WriteCompact(buffer, machine)
+	} else {
+		err = backup.WriteEtcd(buffer, machine, backup.Progress{Pace: s.beginStep})
 	}
-	s.hasSent = true
-	s.processor.Release()
-	if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: version.EtcdCluster}); err != nil {
-		return 0, err
+	if err != nil {
+		return err
+	}
+	return buffer.Flush()
+}
+
+// beginStep records progress, and waits for a processor.
+func (s *snapshotSender) beginStep() error {
+	if s.stream.Context().Err() != nil {
+		return context.Cause(s.stream.Context())
 	}
 	s.stallTimer.Reset(snapshotStallTimeout)
-	return len(chunk), s.processor.Acquire(s.stream.Context(), s.account)
+	return s.processor.Acquire(s.stream.Context(), s.account)
+}
+
+// Write sends data in chunks. RemainingBytes stays 0, because the compact format's size is not known in advance.
+func (s *snapshotSender) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
+		s.hasSent = true
+		s.processor.Release()
+		if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: version.EtcdCluster}); err != nil {
+			return 0, err
+		}
+		if err := s.beginStep(); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }

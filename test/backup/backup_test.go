@@ -129,54 +129,69 @@ func newRootClient(t *testing.T, cluster *harness.Cluster) *clientv3.Client {
 	return client
 }
 
+// writeSourceState fills sourceCluster with history on both sides of a compaction, leases and enabled auth.
+func writeSourceState(t *testing.T, sourceCluster *harness.Cluster) (compactRevision, lastRevision int64) {
+	source, random, ctx := sourceCluster.NewClient(), rand.New(rand.NewPCG(1, 2)), harness.NewContext(t)
+	writeRandomHistory(t, source, random)
+	putKey(t, source, "deleted at the compact revision")
+	deleted, err := source.Delete(ctx, "deleted at the compact revision")
+	harness.RequireNoError(t, err)
+	writeRandomHistory(t, source, random)
+	compactRevision, lastRevision = deleted.Header.Revision, putKey(t, source, "last")
+	_, err = source.Compact(ctx, compactRevision, clientv3.WithCompactPhysical())
+	harness.RequireNoError(t, err)
+	for _, command := range []string{
+		"user add root:first", "user add agent:second", "user add certificate --no-password", "role add reader",
+		"role grant-permission reader read key1 last0", "user grant-role agent reader", "user grant-role root root", "auth enable",
+	} {
+		harness.RunCommand(t, sourceCluster.NewEtcdctl(strings.Fields(command)...))
+	}
+	return compactRevision, lastRevision
+}
+
+// compareClusters checks that cluster has what writeSourceState wrote to sourceCluster. It then writes one key to cluster.
+func compareClusters(t *testing.T, sourceCluster, cluster *harness.Cluster, compactRevision, lastRevision int64) {
+	ctx := harness.NewContext(t)
+	source, restored := newRootClient(t, sourceCluster), newRootClient(t, cluster)
+	compareRevisions(t, source, restored, compactRevision, lastRevision)
+	expected, actual := readEvents(t, source, compactRevision, lastRevision), readEvents(t, restored, compactRevision, lastRevision)
+	if cluster.IsEtcd() {
+		expected.Events[0].PrevKv = nil // etcd sends none at the compact revision.
+	}
+	if !proto.Equal(actual, expected) {
+		t.Errorf("the %d restored events differ from the source's %d", len(actual.Events), len(expected.Events))
+	}
+	if _, err := restored.Get(ctx, "last", clientv3.WithRev(compactRevision-1)); !errors.Is(err, rpctypes.ErrCompacted) {
+		t.Errorf("read below the compact revision: %v", err)
+	}
+	if expected, actual := describeLeases(t, source), describeLeases(t, restored); len(expected) == 0 || !slices.Equal(actual, expected) {
+		t.Errorf("leases %q, expected %q", actual, expected)
+	}
+	for _, command := range []string{"auth status --user=root:first", "user list --user=root:first", "role get reader --user=agent:second", "get last --user=agent:second"} {
+		expected := harness.RunCommand(t, sourceCluster.NewEtcdctl(strings.Fields(command)...))
+		if actual := harness.RunCommand(t, cluster.NewEtcdctl(strings.Fields(command)...)); actual != expected {
+			t.Errorf("etcdctl %s printed %q, expected %q", command, actual, expected)
+		}
+	}
+	if output, err := cluster.NewEtcdctl("get", "key0", "--user=agent:second").CombinedOutput(); !strings.Contains(string(output), "permission denied") {
+		t.Errorf("a read without permission printed %q with error %v", output, err)
+	}
+	if revision := putKey(t, restored, "new"); revision != lastRevision+1 {
+		t.Errorf("the first write has revision %d, expected %d", revision, lastRevision+1)
+	}
+}
+
 func TestRestoredClusterEqualsItsSourceAtEveryRevision(t *testing.T) {
 	t.Parallel()
 	for name, useEtcd := range map[string]bool{"etcd": true, "steadykv": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			sourceCluster := harness.StartCluster(t, harness.Options{UseEtcd: useEtcd, Arguments: []string{"--bcrypt-cost=4"}})
-			source, random, ctx := sourceCluster.NewClient(), rand.New(rand.NewPCG(1, 2)), harness.NewContext(t)
-			writeRandomHistory(t, source, random)
-			putKey(t, source, "deleted at the compact revision")
-			deleted, err := source.Delete(ctx, "deleted at the compact revision")
-			harness.RequireNoError(t, err)
-			writeRandomHistory(t, source, random)
-			compactRevision, lastRevision := deleted.Header.Revision, putKey(t, source, "last")
-			_, err = source.Compact(ctx, compactRevision, clientv3.WithCompactPhysical())
-			harness.RequireNoError(t, err)
-			for _, command := range []string{
-				"user add root:first", "user add agent:second", "user add certificate --no-password", "role add reader",
-				"role grant-permission reader read key1 last0", "user grant-role agent reader", "user grant-role root root", "auth enable",
-			} {
-				harness.RunCommand(t, sourceCluster.NewEtcdctl(strings.Fields(command)...))
-			}
-
+			compactRevision, lastRevision := writeSourceState(t, sourceCluster)
 			cluster := harness.NewCluster(t, harness.Options{MemberCount: 3})
 			restoreMembers(t, saveSnapshot(t, sourceCluster, "--user=root:first"), cluster.Members, "--bump-revision=0")
 			cluster.StartMembers(cluster.Members...)
-			source, restored := newRootClient(t, sourceCluster), newRootClient(t, cluster)
-			compareRevisions(t, source, restored, compactRevision, lastRevision)
-			if expected, actual := readEvents(t, source, compactRevision, lastRevision), readEvents(t, restored, compactRevision, lastRevision); !proto.Equal(actual, expected) {
-				t.Errorf("the %d restored events differ from the source's %d", len(actual.Events), len(expected.Events))
-			}
-			if _, err := restored.Get(ctx, "last", clientv3.WithRev(compactRevision-1)); !errors.Is(err, rpctypes.ErrCompacted) {
-				t.Errorf("read below the compact revision: %v", err)
-			}
-			if expected, actual := describeLeases(t, source), describeLeases(t, restored); len(expected) == 0 || !slices.Equal(actual, expected) {
-				t.Errorf("leases %q, expected %q", actual, expected)
-			}
-			for _, command := range []string{"auth status --user=root:first", "user list --user=root:first", "role get reader --user=agent:second", "get last --user=agent:second"} {
-				expected := harness.RunCommand(t, sourceCluster.NewEtcdctl(strings.Fields(command)...))
-				if actual := harness.RunCommand(t, cluster.NewEtcdctl(strings.Fields(command)...)); actual != expected {
-					t.Errorf("etcdctl %s printed %q, expected %q", command, actual, expected)
-				}
-			}
-			if output, err := cluster.NewEtcdctl("get", "key0", "--user=agent:second").CombinedOutput(); !strings.Contains(string(output), "permission denied") {
-				t.Errorf("a read without permission printed %q with error %v", output, err)
-			}
-			if revision := putKey(t, restored, "new"); revision != lastRevision+1 {
-				t.Errorf("the first write has revision %d, expected %d", revision, lastRevision+1)
-			}
+			compareClusters(t, sourceCluster, cluster, compactRevision, lastRevision)
 		})
 	}
 }

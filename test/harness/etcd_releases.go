@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -42,19 +43,48 @@ func BuildWithEtcd(t testing.TB, release EtcdRelease, mainPackage, name string) 
 // StartEtcd starts one etcd server of release. It does not sync its files.
 func StartEtcd(t testing.TB, release EtcdRelease, arguments ...string) *Cluster {
 	t.Helper()
+	return newEtcd(t, release, arguments).startEtcd()
+}
+
+// RestoreEtcd is StartEtcd on a directory that release's etcdutl has restored from the backup at path with restoreFlags.
+func RestoreEtcd(t testing.TB, release EtcdRelease, path string, restoreFlags ...string) *Cluster {
+	t.Helper()
+	cluster := newEtcd(t, release, []string{"--bcrypt-cost=4"})
+	member := cluster.Members[0]
+	RunEtcdutl(t, release, append([]string{"snapshot", "restore", path, "--data-dir", member.DataDirectory, "--name", member.Name,
+		"--initial-cluster", member.InitialCluster, "--initial-advertise-peer-urls", member.PeerURL}, restoreFlags...)...)
+	return cluster.startEtcd()
+}
+
+// RunEtcdutl returns the output of release's etcdutl, which exists from release 3.5 on.
+func RunEtcdutl(t testing.TB, release EtcdRelease, arguments ...string) string {
+	t.Helper()
+	return RunCommand(t, exec.Command(BuildWithEtcd(t, release, "go.etcd.io/etcd/etcdutl/v3", "etcdutl"), arguments...))
+}
+
+func newEtcd(t testing.TB, release EtcdRelease, arguments []string) *Cluster {
+	t.Helper()
 	var binary string
 	if release == Etcd34 {
 		binary = FindEtcd34Program(t, "etcd")
 	} else {
 		binary = BuildWithEtcd(t, release, "go.etcd.io/etcd/server/v3", "etcd")
 	}
-	cluster := NewCluster(t, Options{
+	return NewCluster(t, Options{
 		UseEtcd: true, Arguments: append([]string{"--unsafe-no-fsync"}, arguments...),
 		ConfigureMember: func(member *Member) { member.Binary = binary },
 	})
-	RequireNoError(t, cluster.Members[0].Start())
-	cluster.WaitForLeader() // Release 3.4 has no /readyz.
-	return cluster
+}
+
+func (c *Cluster) startEtcd() *Cluster {
+	c.t.Helper()
+	RequireNoError(c.t, c.Members[0].Start())
+	// Release 3.4 has no /readyz, and Status can need a login.
+	WaitUntil(c.t, "etcd is healthy", func() bool {
+		_, err := c.Members[0].Request(NewContext(c.t), http.MethodGet, "/health", nil)
+		return err == nil
+	})
+	return c
 }
 
 // ImportSnapshot starts one steadykv member from a snapshot of c, with the same revisions.
@@ -67,3 +97,6 @@ func (c *Cluster) ImportSnapshot(etcdctlFlags ...string) *Cluster {
 	imported.StartMembers(member)
 	return imported
 }
+
+// IsEtcd reports whether the members are etcd servers.
+func (c *Cluster) IsEtcd() bool { return c.isEtcd }

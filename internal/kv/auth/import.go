@@ -37,3 +37,22 @@ func ImportState(isEnabled bool, revision uint64, users []*authpb.User, roles []
 	}
 	return state
 }
+
+// ExportRecords returns the records of an etcd database, ordered by name. They alias s.
+func (s *State) ExportRecords() (users []*authpb.User, roles []*authpb.Role) {
+	for _, user := range s.users.Values() {
+		users = append(users, &authpb.User{
+			Name: []byte(user.Name), Password: user.PasswordHash, Roles: user.Roles,
+			Options: &authpb.UserAddOptions{NoPassword: user.NoPassword},
+		})
+	}
+	for _, role := range s.roles.Values() {
+		exported := &authpb.Role{Name: []byte(role.Name)}
+		for _, permission := range role.Permissions {
+			exported.KeyPermission = append(exported.KeyPermission,
+				&authpb.Permission{PermType: permission.Type, Key: permission.Range.Key, RangeEnd: permission.Range.End})
+		}
+		roles = append(roles, exported)
+	}
+	return users, roles
+}

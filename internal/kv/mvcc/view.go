@@ -18,6 +18,7 @@ type View struct {
 	compactRevision int64
 	hash, epoch     uint64
 	transfer        transferState
+	gaps            RevisionGaps
 	isClosed        atomic.Bool
 }
 
@@ -26,7 +27,7 @@ type View struct {
 func (s *Store) OpenView() *View {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), hash: s.publishedHash, epoch: s.epoch, transfer: s.transfer}
+	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), hash: s.publishedHash, epoch: s.epoch, transfer: s.transfer, gaps: s.RevisionGaps()}
 	s.retention.addPin(view.compactRevision)
 	s.retention.setRevocable(view, true)
 	return view

@@ -73,7 +73,7 @@ func newSourceMachine(t testing.TB, writeCount int) *state.Machine {
 
 func encodeBackup(t testing.TB, machine *state.Machine) []byte {
 	var buffer bytes.Buffer
-	requireNoError(t, Write(&buffer, machine))
+	requireNoError(t, WriteCompact(&buffer, machine))
 	return buffer.Bytes()
 }
 
@@ -118,6 +118,18 @@ func (w *interceptingWriter) Write(data []byte) (int, error) {
 }
 
 func TestBackupHoldsItsRevisionThroughWritesAndCompaction(t *testing.T) {
+	t.Run("compact", func(t *testing.T) { checkBackupHoldsItsRevision(t, WriteCompact) })
+	t.Run("etcd", func(t *testing.T) {
+		checkBackupHoldsItsRevision(t, func(destination io.Writer, machine *state.Machine) error {
+			return WriteEtcd(destination, machine, Progress{Pace: func() error {
+				_, err := destination.Write(nil)
+				return err
+			}})
+		})
+	})
+}
+
+func checkBackupHoldsItsRevision(t *testing.T, write func(io.Writer, *state.Machine) error) {
 	source := newSourceMachine(t, 300)
 	expected, expectedAuth := readHistory(t, source.Store()), source.Auth().WithoutTokenKey().Hash()
 	writer := &interceptingWriter{afterWrite: func() {
@@ -129,7 +141,7 @@ func TestBackupHoldsItsRevisionThroughWritesAndCompaction(t *testing.T) {
 			source.Store().TrimStep()
 		}
 	}}
-	requireNoError(t, Write(writer, source))
+	requireNoError(t, write(writer, source))
 
 	restored := restoreAndOpen(t, RestoreOptions{Source: writeSource(t, writer.buffer.Bytes())})
 	if !slices.EqualFunc(readHistory(t, restored.Store()), expected, proto.Equal) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"runtime/debug"
 	"time"
@@ -21,7 +22,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-// An etcd snapshot is a bbolt database and its SHA-256. These buckets are read:
+// An etcd snapshot is a bbolt database and its SHA-256. These buckets are read and written:
 //
 //	key        revision -> mvccpb.KeyValue
 //	meta       "scheduledCompactRev", "finishedCompactRev" -> revision
@@ -33,9 +34,9 @@ import (
 // A revision is: main 8 bytes, big-endian | '_' | sub 8 bytes | 't' for a tombstone.
 const etcdRevisionBytes = 17
 
-// readEtcdSnapshot reads the database at path, of fileBytes bytes, and calls
+// readEtcdSnapshot reads the database at path, whose content is file, and calls
 // visit for each version in revision order.
-func readEtcdSnapshot(path string, fileBytes int64, visit func(mvcc.Version) error, report func(fraction float64)) (capture *state.Capture, err error) {
+func readEtcdSnapshot(path string, file *io.SectionReader, visit func(mvcc.Version) error, report func(fraction float64)) (capture *state.Capture, err error) {
 	// bbolt maps the file and panics on an invalid page, which a file that has
 	// no checksum can contain.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -52,17 +53,20 @@ func readEtcdSnapshot(path string, fileBytes int64, visit func(mvcc.Version) err
 	}
 	defer database.Close()
 	err = database.View(func(transaction *bbolt.Tx) error {
-		if transaction.Size() > fileBytes {
-			return fmt.Errorf("truncated etcd database: %d bytes, expected %d", fileBytes, transaction.Size())
+		if transaction.Size() > file.Size() {
+			return fmt.Errorf("truncated etcd database: %d bytes, expected %d", file.Size(), transaction.Size())
 		}
 		if transaction.Bucket([]byte("key")) == nil || transaction.Bucket([]byte("meta")) == nil {
 			return errors.New(`not an etcd database: bucket "key" or "meta" is missing`)
 		}
-		if capture, err = readEtcdMetadata(transaction); err != nil {
+		if capture, err = readAppendix(file, transaction); err == nil && capture == nil {
+			capture, err = readEtcdMetadata(transaction)
+		}
+		if err != nil {
 			return err
 		}
 		lastRevision, err := scanEtcdVersions(transaction, visit, report)
-		capture.Revision = max(1, lastRevision, capture.CompactRevision)
+		capture.Revision = max(1, lastRevision, capture.Revision, capture.CompactRevision)
 		return err
 	})
 	return capture, err
@@ -124,7 +128,7 @@ func decodeEtcdRevision(encoded []byte) (mvcc.Version, error) {
 	if main > math.MaxInt64 {
 		return mvcc.Version{}, fmt.Errorf("revision %d is out of range", main)
 	}
-	return mvcc.Version{ModRevision: int64(main), IsTombstone: isTombstone}, nil
+	return mvcc.Version{ModRevision: int64(main), Sequence: uint32(binary.BigEndian.Uint64(encoded[9:])), IsTombstone: isTombstone}, nil
 }
 
 func readEtcdMetadata(transaction *bbolt.Tx) (*state.Capture, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -28,6 +29,8 @@ type ExportOptions struct {
 	// Path is the file to create.
 	Path             string
 	AllowsIncomplete bool
+	// ReportProgress is Progress.Report.
+	ReportProgress func(fraction float64)
 }
 
 // ExportReport describes an export. Losses and Notes are set after ErrIncomplete too.
@@ -55,14 +58,16 @@ func Export(ctx context.Context, options ExportOptions) (ExportReport, error) {
 	if len(report.Losses) > 0 && !options.AllowsIncomplete {
 		return report, ErrIncomplete
 	}
-	return report, writeFile(ctx, options.Path, opened.Machine)
+	return report, CreateFile(ctx, options.Path, func(destination io.Writer) error {
+		return WriteEtcd(destination, opened.Machine, Progress{Pace: ctx.Err, Report: options.ReportProgress})
+	})
 }
 
 func (r *ExportReport) addLoss(format string, arguments ...any) {
 	r.Losses = append(r.Losses, fmt.Sprintf(format, arguments...))
 }
 
-// discardUnreadable reduces machine to a state that Write accepts, and records the difference.
+// discardUnreadable reduces machine to a state that a backup can hold, and records the difference.
 func (r *ExportReport) discardUnreadable(ctx context.Context, machine *state.Machine) error {
 	store := machine.Store()
 	if store.IsImporting() {
@@ -97,7 +102,8 @@ func (r *ExportReport) discardUnreadable(ctx context.Context, machine *state.Mac
 	return nil
 }
 
-func writeFile(ctx context.Context, path string, machine *state.Machine) error {
+// CreateFile fills the new file path through write, and syncs it. After an error the file is removed.
+func CreateFile(ctx context.Context, path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
@@ -105,7 +111,7 @@ func writeFile(ctx context.Context, path string, machine *state.Machine) error {
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
 	buffer := bufio.NewWriterSize(file, fileBufferBytes)
-	if err := errors.Join(Write(buffer, machine), buffer.Flush(), file.Sync(), vfs.OS{}.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(write(buffer), buffer.Flush(), file.Sync(), vfs.OS{}.SyncDirectory(filepath.Dir(path))); err != nil {
 		return errors.Join(ctx.Err(), err, os.Remove(path))
 	}
 	return nil

@@ -21,7 +21,7 @@ const fileBufferBytes = 1 << 20
 type Source struct {
 	Path string
 	// SkipHashCheck accepts a database copied from an etcd data directory,
-	// which has no SHA-256 trailer. It does not apply to steadykv backups.
+	// which has no SHA-256 trailer. It does not apply to the compact format.
 	SkipHashCheck bool
 	// ReportProgress, if set, is called very often with the completed fraction of a phase.
 	ReportProgress func(phase string, fraction float64)
@@ -29,7 +29,7 @@ type Source struct {
 
 // Summary describes the content of a Source.
 type Summary struct {
-	// Format is "steadykv" or "etcd".
+	// Format is "etcd", or "steadykv" for the compact format.
 	Format string `json:"format"`
 	// SHA256 is the hexadecimal hash of the file without its trailer.
 	SHA256          string `json:"sha256"`
@@ -42,17 +42,17 @@ type Summary struct {
 	UserCount       int    `json:"totalUsers"`
 	IsAuthEnabled   bool   `json:"authEnabled"`
 
-	// configuration is the membership of the cluster that wrote the file, or nil for an etcd snapshot.
+	// configuration is the membership of the cluster that wrote the file, or nil if etcd wrote it.
 	configuration *raft.Configuration
 }
 
 // verifiedFile is an open Source whose checksum was accepted.
 type verifiedFile struct {
 	Source
-	file     *os.File
-	size     int64
-	digest   []byte
-	isBackup bool // otherwise it is an etcd snapshot
+	file      *os.File
+	size      int64
+	digest    []byte
+	isCompact bool
 }
 
 // openVerified reads the whole file of source once. The caller closes the result's file.
@@ -86,8 +86,8 @@ func (f *verifiedFile) verify(ctx context.Context) error {
 	if err := errors.Join(prefixErr, trailerErr); err != nil {
 		return err
 	}
-	f.isBackup = string(prefix) == magic
-	needsTrailer := f.isBackup || !f.SkipHashCheck
+	f.isCompact = string(prefix) == magic
+	needsTrailer := f.isCompact || !f.SkipHashCheck
 	if needsTrailer && f.size%alignment != sha256.Size {
 		return fmt.Errorf("a file of %d bytes has no SHA-256 trailer, so it is truncated or not a backup "+
 			"(a database copied from an etcd data directory needs --skip-hash-check)", f.size)
@@ -114,11 +114,11 @@ func (f *verifiedFile) read(ctx context.Context, phase string, visit func(mvcc.V
 	}
 	var capture *state.Capture
 	var err error
-	if f.isBackup {
+	if f.isCompact {
 		summary.Format = "steadykv"
 		capture, err = readBackup(f.newReader(ctx, phase), countAndVisit)
 	} else {
-		capture, err = readEtcdSnapshot(f.Path, f.size, countAndVisit, func(fraction float64) { f.ReportProgress(phase, fraction) })
+		capture, err = readEtcdSnapshot(f.Path, io.NewSectionReader(f.file, 0, f.size), countAndVisit, func(fraction float64) { f.ReportProgress(phase, fraction) })
 	}
 	if err != nil {
 		return nil, Summary{}, fmt.Errorf("read %q: %w", f.Path, err)

@@ -1,7 +1,7 @@
-// Package backup writes backup files, reads them and etcd's snapshot files, and
-// restores either kind into a new data directory.
+// Package backup writes and reads backups, and restores them into a new data directory.
 //
-// A backup file is:
+// A backup is in etcd's format (etcd.go, appendix.go), which etcd and its tools read too,
+// or in the compact format, which is:
 //
 //	magic "steadykv backup\n" | format version 4 bytes | zstd frame |
 //	zeros up to a multiple of 512 bytes | SHA-256 of everything before it
@@ -42,20 +42,16 @@ const (
 	windowBytes = 4 << 20
 )
 
-// Write writes a backup of the current state of machine, with its retained
+// WriteCompact writes a backup of the current state of machine, with its retained
 // history, to destination. Writes and compactions continue meanwhile, but the
-// history that the backup needs is not freed until Write returns. History that
+// history that the backup needs is not freed until it returns. History that
 // machine has not backfilled, or that needs an unavailable value, is marked as compacted.
-func Write(destination io.Writer, machine *state.Machine) (err error) {
-	capture, view := machine.OpenView()
-	defer view.Close()
-	capture.Auth = capture.Auth.WithoutTokenKey()
-	capture.DropRequestSessions()
-	if capture.CompactRevision, err = view.FindReadableHistoryStart(); err != nil {
+func WriteCompact(destination io.Writer, machine *state.Machine) error {
+	capture, view, err := openBackupView(machine)
+	if err != nil {
 		return err
 	}
-	capture.CompactRevision = capture.RevisionGaps.RoundUp(capture.CompactRevision)
-	capture.Revision = max(capture.Revision, capture.CompactRevision)
+	defer view.Close()
 
 	digest := sha256.New()
 	body := &countingWriter{Writer: io.MultiWriter(destination, digest)}
@@ -70,6 +66,21 @@ func Write(destination io.Writer, machine *state.Machine) (err error) {
 	}
 	_, err = destination.Write(digest.Sum(nil))
 	return err
+}
+
+// openBackupView returns the state that a backup holds. Unless it fails, the caller closes the view.
+func openBackupView(machine *state.Machine) (*state.Capture, *mvcc.View, error) {
+	capture, view := machine.OpenView()
+	historyStart, err := view.FindReadableHistoryStart()
+	if err != nil {
+		view.Close()
+		return nil, nil, err
+	}
+	capture.Auth = capture.Auth.WithoutTokenKey()
+	capture.DropRequestSessions()
+	capture.CompactRevision = capture.RevisionGaps.RoundUp(historyStart)
+	capture.Revision = max(capture.Revision, capture.CompactRevision)
+	return capture, view, nil
 }
 
 func writeRecords(destination io.Writer, capture *state.Capture, view *mvcc.View) error {
@@ -135,7 +146,7 @@ func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Captur
 		return nil, err
 	}
 	defer decoder.Close()
-	records := recordReader{source: bufio.NewReader(decoder)}
+	records := newRecordReader(decoder)
 	record, err := records.readRecord()
 	if err != nil {
 		return nil, err
@@ -164,6 +175,10 @@ func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Captur
 type recordReader struct {
 	source *bufio.Reader
 	buffer bytes.Buffer // grows with the bytes read, not with a declared length
+}
+
+func newRecordReader(source io.Reader) *recordReader {
+	return &recordReader{source: bufio.NewReader(source)}
 }
 
 // readRecord returns the next record, which is valid until the next call.

@@ -60,5 +60,5 @@ func TestBackupSucceedsWhileAValueIsLost(t *testing.T) {
 	requireNoError(t, err)
 	defer opened.CloseWithoutFlush()
 	opened.Machine().Store().SetPeers(mvcc.NoPeers{})
-	requireNoError(t, Write(io.Discard, opened.Machine()))
+	requireNoError(t, WriteCompact(io.Discard, opened.Machine()))
 }

@@ -152,7 +152,7 @@ func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, p
 		// The new cluster may stay in version 3. A later revision is near the clock, and a constant would take it past that.
 		return state.RestoreBump, state.JumpNone, nil
 	case options.Jump == state.JumpKeepingHistory && capture.CompactRevision == capture.Revision:
-		// Write raises the revision of a backup without history by one, so a client can have seen a write at it.
+		// openBackupView raises the revision of a backup without history by one, so a client can have seen a write at it.
 		return 0, state.JumpCompactingHistory, nil
 	}
 	return 0, options.Jump, nil

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"steadykv.example/steadykv/internal/storage/backup"
+)
+
+func newSnapshotSaveCommand() *cobra.Command {
+	var flags clientFlags
+	command := &cobra.Command{
+		Use: "save FILE", Short: "Save a compact backup of a running cluster", Args: requireArguments(1),
+		Long: "Save a compact backup of a running cluster in a new file.\n\n" +
+			"It is compressed, and only steadykv reads it. etcdctl snapshot save writes a larger file, which etcd's tools read too.",
+	}
+	flags.register(command)
+	flags.registerCredentials(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		client, err := flags.newEtcdClient(command.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		progress := rate.Sometimes{Interval: time.Second}
+		progress.Do(func() {}) // The first line follows after the interval.
+		err = backup.CreateFile(command.Context(), arguments[0], func(file io.Writer) error {
+			return backup.Download(command.Context(), client.ActiveConnection(), file, func(byteCount int64) {
+				progress.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "saving: %d MB\n", byteCount/1e6) })
+			})
+		})
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "Saved %q.\n", arguments[0])
+		}
+		return err
+	}
+	return command
+}

@@ -1,0 +1,268 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	// taskBytes is the output of one step of an encoder, unless one leaf is larger.
+	taskBytes = 512 << 10
+	// maxEncoderCount, and a third of the processors, limit what a backup takes from the member that serves it.
+	maxEncoderCount = 4
+)
+
+// Progress lets the caller of WriteEtcd follow it.
+type Progress struct {
+	// Pace is called between the steps that precede the first write. It may block, and its error ends the backup.
+	Pace func() error
+	// Report, if set, is called with the written fraction of the file.
+	Report func(fraction float64)
+}
+
+// WriteEtcd is WriteCompact in etcd's format. It needs mvcc.OrderBytesPerKey of memory.
+func WriteEtcd(destination io.Writer, machine *state.Machine, progress Progress) error {
+	capture, view, err := openBackupView(machine)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	order, err := view.OrderByRevision(capture.CompactRevision, progress.Pace)
+	if err != nil {
+		return err
+	}
+	keys := &keyBucket{order: order, report: progress.Report}
+	if err := keys.plan(capture.Revision, progress.Pace); err != nil {
+		return err
+	}
+	buckets, err := encodeEtcdMetadata(capture)
+	if err != nil {
+		return err
+	}
+
+	pageCount := keys.assignPages(boltFirstPage)
+	names := []boltPair{{[]byte("key"), keys.encodeBucket()}}
+	writers := []func(io.Writer) error{keys.write}
+	for _, named := range buckets {
+		bucket := newSmallBucket(0, named.pairs)
+		pageCount = bucket.assignPages(pageCount)
+		names = append(names, boltPair{[]byte(named.name), bucket.encodeBucket()})
+		writers = append(writers, bucket.write)
+	}
+	root := newSmallBucket(boltFlagBucket, names)
+	pageCount = root.assignPages(pageCount)
+
+	digest := sha256.New()
+	body := io.MultiWriter(destination, digest)
+	if _, err := body.Write(encodeBoltStart(&root.boltTree, pageCount)); err != nil {
+		return err
+	}
+	for _, write := range append(writers, root.write) {
+		if err := write(body); err != nil {
+			return err
+		}
+	}
+	if _, err := body.Write(encodeAppendix(capture)); err != nil {
+		return err
+	}
+	_, err = destination.Write(digest.Sum(nil))
+	return err
+}
+
+// keyBucket is etcd's bucket of versions.
+type keyBucket struct {
+	boltTree
+	order  *mvcc.RevisionOrder
+	report func(fraction float64)
+	// markerRevision, unless it is 0, is that of a last pair that has no key. etcdutl takes the
+	// revision from the last pair, and would otherwise bump a lower one.
+	markerRevision int64
+}
+
+func (b *keyBucket) plan(revision int64, pace func() error) error {
+	const paceVersions = 1024
+	var key, fields []byte
+	versionCount, lastRevision := 0, int64(1)
+	err := b.order.ScanLengths(func(version *mvcc.Version, valueLength int) error {
+		key, fields = appendEtcdRevision(key[:0], version), appendKeyValueStart(fields[:0], version, valueLength)
+		b.addPair(key, len(fields)+valueLength)
+		versionCount, lastRevision = versionCount+1, version.ModRevision
+		if versionCount%paceVersions != 0 {
+			return nil
+		}
+		return pace()
+	})
+	if lastRevision < revision {
+		b.markerRevision = revision
+		b.addPair(b.encodeMarker(), 0)
+	}
+	return err
+}
+
+func (b *keyBucket) encodeMarker() []byte {
+	return appendEtcdRevision(nil, &mvcc.Version{ModRevision: b.markerRevision, IsTombstone: true})
+}
+
+// encodeTask is consecutive leaves. result receives one value, after which pages belongs to the receiver.
+type encodeTask struct {
+	leaves []boltNode
+	pages  []byte
+	result chan error
+}
+
+// write encodes the leaves on several goroutines, which end before it returns.
+func (b *keyBucket) write(destination io.Writer) error {
+	var encoders sync.WaitGroup
+	defer encoders.Wait()
+	tasks := make([]encodeTask, min(max(runtime.GOMAXPROCS(0)/3, 1), maxEncoderCount))
+	remaining := b.leaves
+	startTask := func(task *encodeTask) {
+		count := 0
+		for size := 0; count < len(remaining) && size < taskBytes; count++ {
+			size += remaining[count].usedBytes
+		}
+		task.leaves, task.result, remaining = remaining[:count], make(chan error, 1), remaining[count:]
+		if isLast := len(remaining) == 0; count > 0 {
+			encoders.Go(func() { task.result <- b.encodeLeaves(task, isLast) })
+		}
+	}
+	for i := range tasks {
+		startTask(&tasks[i])
+	}
+	var pages []byte
+	for i := 0; len(tasks[i].leaves) > 0; i = (i + 1) % len(tasks) {
+		if err := <-tasks[i].result; err != nil {
+			return err
+		}
+		pages, tasks[i].pages = tasks[i].pages, pages
+		startTask(&tasks[i])
+		if _, err := destination.Write(pages); err != nil {
+			return err
+		}
+		if b.report != nil {
+			b.report(1 - float64(len(remaining))/float64(len(b.leaves)))
+		}
+	}
+	return b.writeBranches(destination)
+}
+
+func (b *keyBucket) encodeLeaves(task *encodeTask, isLast bool) (err error) {
+	encoder := leafEncoder{pages: task.pages[:0], leaves: task.leaves}
+	hasMarker := isLast && b.markerRevision != 0
+	versionCount := 0
+	for _, leaf := range task.leaves {
+		versionCount += leaf.elementCount
+	}
+	if hasMarker {
+		versionCount--
+	}
+	if versionCount > 0 {
+		err = b.encodeVersions(&encoder, versionCount)
+	}
+	if err == nil && hasMarker {
+		_, err = encoder.addPair(0, b.encodeMarker(), 0)
+	}
+	task.pages = encoder.getPages()
+	return err
+}
+
+func (b *keyBucket) encodeVersions(encoder *leafEncoder, versionCount int) error {
+	first, err := decodeEtcdRevision(encoder.leaves[0].firstKey)
+	if err != nil {
+		return err
+	}
+	var key, fields []byte
+	return b.order.Scan(first.ModRevision, first.Sequence, versionCount, func(version *mvcc.Version) error {
+		key, fields = appendEtcdRevision(key[:0], version), appendKeyValueStart(fields[:0], version, len(version.Value))
+		value, err := encoder.addPair(0, key, len(fields)+len(version.Value))
+		if err != nil {
+			return fmt.Errorf("key %q: %w", version.Key, err)
+		}
+		copy(value[copy(value, fields):], version.Value)
+		return nil
+	})
+}
+
+func appendEtcdRevision(destination []byte, version *mvcc.Version) []byte {
+	destination = append(binary.BigEndian.AppendUint64(destination, uint64(version.ModRevision)), '_')
+	destination = binary.BigEndian.AppendUint64(destination, uint64(version.Sequence))
+	if version.IsTombstone {
+		return append(destination, 't')
+	}
+	return destination
+}
+
+// appendKeyValueStart appends an mvccpb.KeyValue up to the bytes of its value, which come last.
+func appendKeyValueStart(destination []byte, version *mvcc.Version, valueLength int) []byte {
+	destination = protowire.AppendBytes(protowire.AppendTag(destination, 1, protowire.BytesType), version.Key)
+	if version.IsTombstone {
+		return destination
+	}
+	destination = appendVarintField(destination, 2, version.CreateRevision)
+	destination = appendVarintField(destination, 3, version.ModRevision)
+	destination = appendVarintField(destination, 4, version.Version)
+	destination = appendVarintField(destination, 6, version.Lease)
+	if valueLength == 0 {
+		return destination
+	}
+	return protowire.AppendVarint(protowire.AppendTag(destination, 5, protowire.BytesType), uint64(valueLength))
+}
+
+func appendVarintField(destination []byte, number protowire.Number, value int64) []byte {
+	if value == 0 {
+		return destination
+	}
+	return protowire.AppendVarint(protowire.AppendTag(destination, number, protowire.VarintType), uint64(value))
+}
+
+type namedBucket struct {
+	name  string
+	pairs []boltPair
+}
+
+// encodeEtcdMetadata returns the buckets other than "key". It names no storage version, so etcd 3.5 to 3.7 accept them.
+func encodeEtcdMetadata(capture *state.Capture) ([]namedBucket, error) {
+	var meta, leases, users, roles []boltPair
+	// etcd has no revision gaps. Only a compaction ends the watches that hold a skipped revision.
+	if compactRevision := max(capture.CompactRevision, capture.RevisionGaps.GetLatestEnd()); compactRevision > 0 {
+		encoded := appendEtcdRevision(nil, &mvcc.Version{ModRevision: compactRevision})
+		meta = []boltPair{{[]byte("scheduledCompactRev"), encoded}, {[]byte("finishedCompactRev"), encoded}}
+	}
+	for _, granted := range capture.Leases.List() {
+		encoded := appendVarintField(appendVarintField(nil, 1, granted.ID), 2, granted.TTL)
+		leases = append(leases, boltPair{binary.BigEndian.AppendUint64(nil, uint64(granted.ID)), encoded})
+	}
+	var marshalErr error
+	marshalPair := func(name []byte, record proto.Message) boltPair {
+		encoded, err := proto.Marshal(record)
+		marshalErr = errors.Join(marshalErr, err)
+		return boltPair{name, encoded}
+	}
+	userRecords, roleRecords := capture.Auth.ExportRecords()
+	for _, user := range userRecords {
+		users = append(users, marshalPair(user.Name, user))
+	}
+	for _, role := range roleRecords {
+		roles = append(roles, marshalPair(role.Name, role))
+	}
+	settings := []boltPair{
+		{[]byte("authEnabled"), wire.AppendBool(nil, capture.Auth.IsEnabled())},
+		{[]byte("authRevision"), binary.BigEndian.AppendUint64(nil, capture.Auth.Revision())},
+	}
+	return []namedBucket{
+		{"meta", meta}, {"lease", leases}, {"auth", settings}, {"authUsers", users}, {"authRoles", roles},
+		{"alarm", nil}, {"cluster", nil}, {"members", nil}, {"members_removed", nil},
+	}, marshalErr
+}
