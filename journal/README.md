@@ -44,6 +44,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Bounding an import that never overtakes the writes](catch-up-rewind.md)
 - [Readiness includes the history](readiness-and-history.md)
 - [Backup format and restore](backup-format.md)
+- [Backups in etcd's format](etcd-format.md)
 - [Exporting the last copy](read-only-export.md)
 
 ## Peers and health
