@@ -33,5 +33,6 @@ Three members on one busy machine, with 10 ms of delay towards the follower that
 ## Cost
 
 Without auth, each member makes seven reads a second. One that has had no answer for 450 ms or more creates resumed watches only after a read index.
-The reads do not overlap, so a constant round trip of over 300 ms has that effect too: at 400 ms, 40 resumed watches of one stream took 6.6 s instead of 0.1 s.
+At first the reads did not overlap, so a constant round trip of over 300 ms had that effect too. Now up to four do. At 400 ms, 40 resumed watches of one stream took 5.98 s before and 0.03 s after
+(`BenchmarkResumeWatchesFarFromLeader`, means of 5 and 6 on a busy machine). With auth, the first 16 still wait in turn: clientv3 sends each request only after the previous answer, so they cannot overlap.
 A member that reaches the leader only by datagram renews no lease once it has missed any revocation. A frozen virtual machine whose clock stops can rely on a confirmation for too long.

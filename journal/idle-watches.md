@@ -35,14 +35,15 @@ The third deletes the most code, but steadykv moves streams where etcd does not,
 ## Idle records
 
 After a compaction, each member records for every watch of clientv3 whose resumption would be compacted: "no change matches this user's range and filters from revision A through B".
-Members copy each other's records. A watch that starts in such an interval is served from the revision after it. That is a fact about history, so it does not matter
+Members share their records. A watch that starts in such an interval is served from the revision after it. That is a fact about history, so it does not matter
 whether the watch is resumed or new, which no server can tell. A missing record gives etcd's answer. `watch/resume/records.go` has the invariants.
 
 - A relay tells each member since when its watch has been idle. The records thus outlast moves, and a kill of the proxy, which still stores nothing.
   A member cannot verify that start, so the key of a record includes the user.
-- Members fetch twice a second, when a peer announces records, and once for each stream that lacks one. A stopping member announces and waits, for at most 500 ms.
-  A restarted member gets its own records back, for clients that have no other endpoint.
-- A graceful stop also saves the records in a file, which the next start reads and removes. Without it, a sole member's restart ended idle watches as compacted, which 0.4.0 did not.
+- Up to five voters, the holders, keep all records. They fetch twice a second, when a peer announces records, and when they lack one. A stopping member announces and waits, for at most 500 ms.
+  A member that lacks a record asks the holders, and gets the 256 around it too. Those are mostly of the same stream, whose watches clientv3 resumes one by one.
+- Each member saves its records after they change, at a mean of at most 2 MiB/s, and at a graceful stop. It saves imported ones too, because a watch can resume before its former member has started.
+  A load no longer omits records beyond the store's revision: after a crash the store is behind until its first commit, and revisions that a recovery gives up are skipped.
 - A record ends at an applied revision. At first it ended before the watch's start, so a relayed watch from a future revision left a false record that never expired.
 - Records are not in the log: a compaction would then cost megabytes of consensus traffic, and they need no agreement.
 
@@ -50,12 +51,14 @@ The costs:
 
 - A new watch of clientv3 from a compacted revision is served if the same user had an idle watch of that range across it. It gets the right events, where etcd fails.
 - Recording 300,000 watches of distinct keys took 0.51 s (`BenchmarkRecordIdleWatches`, one run on a busy machine). A pause of 20 times that duration, at most 5 s, follows.
-  A record is about 26 bytes on the wire, and the records take at most an eighth of the watches' memory budget in addition.
+  A record is about 17 bytes on the wire, and the records take at most an eighth of the watches' memory budget in addition.
 - A moved idle watch replays from its last event or the compaction, as after a kill, instead of starting at the current revision. That was not measured.
 - Release 0.4.0 has no records. A rolling return to it ended 12 of 12 direct idle watches as compacted, and a restart of a new proxy in front of it 6 of 6. The upgrade ended none of 18.
   Only the unrequested progress could prevent that.
 
-A model tester measured three members with 300,000 watches, 1,000 writes/s and a compaction every 2 s, in alternating runs of 15 s on a busy machine:
+## Size
+
+In the first design every member fetched from every other, into a table and a log of its changes. A model tester measured three members with 300,000 watches, 1,000 writes/s and a compaction every 2 s, in alternating runs of 15 s on a busy machine:
 
 | Server | Write p99, ms | Watch p99, ms | Peak RSS, MB |
 |---|---|---|---|
@@ -64,7 +67,24 @@ A model tester measured three members with 300,000 watches, 1,000 writes/s and a
 | The same without `RecordIdleWatches` | 5.8, 7.5, 8.0 | 5.8, 7.4, 7.9 | 563, 574, 578 |
 
 An earlier series beside other tests had a write p99 of 10.6, 18.9 and 20.2 ms for 0.4.0, and of 13.7, 39.9 and 34.3 ms with records. So the noise exceeds any delay, but the memory is real.
-The log keeps superseded records for 20 to 40 s, which at this rate of compactions is its limit. Dropping them sooner needs care: two members whose records supersede each other would both stop offering theirs.
+The log kept superseded records for 20 to 40 s. Now a key has one entry of 32 bytes, which changes in place and carries the epoch of its last change, and a key has 96 bits instead of 128.
+
+Five members served 1.5 million watches of distinct ranges and 1,000 writes/s, with a compaction every 10 s, in one run each on a busy machine. The figures are for the compaction at which all watches needed a record:
+
+| Server | Largest RSS before and after, MB | Additional CPU of all members, s |
+|---|---|---|
+| First design | 992, 1,490 | 8.5 |
+| Entries in place, with Go's map as the index | 987, 1,260 | 6.5 |
+| Without `RecordIdleWatches` | 987, 1,000 | |
+
+A holder received 20 MB for that compaction in `BenchmarkExchangeAfterCompaction`, which is 0.34 MB/s at one each minute.
+
+| Option for members that are no holders | Result |
+|---|---|
+| Copy all records | Traffic and memory grow with members times watches. |
+| Copy all records at the first miss | The same after each failure, and too slow for a lookup's 500 ms. |
+| Look up one record | A round trip for each watch of a stream, in turn. |
+| **Look up a record and its neighbors** | About 4 KB for each miss. |
 
 ## What no server can fix
 
@@ -83,5 +103,5 @@ To keep this exception narrow, a new watch examines up to 256 changes of R. It i
 Through the proxy, the client resumes only if the proxy ends the stream.
 
 **Compacted although idle (bug 130).** If no running member has the record, a history with a compacted creation and deletion of the key leaves the same store as one without.
-That remains after a crash of all members at once, for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member.
-The first of these could be narrowed by saving the records after each compaction, which was not built.
+That remains for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member or reached its file.
+The file is not synced, so a power loss of all machines also loses what the kernel has not written back. A compaction could wait for every member's records, but one slow member would then block it, and `compacted` is etcd's answer in all these cases.

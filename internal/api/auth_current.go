@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -73,14 +74,32 @@ func (c *call) needsCurrentAuthState() bool {
 }
 
 // confirmDisabledAuth refreshes authConfirmedAt while auth is disabled, until ctx ends.
+// The reads overlap, so that a confirmation is at most one interval older than a round trip.
 func (s *Server) confirmDisabledAuth(ctx context.Context) {
-	for ctx.Err() == nil {
+	ticker := time.NewTicker(disabledAuthRefreshInterval)
+	defer ticker.Stop()
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	// A later read that has finished first is replaced by an earlier time, which is safe.
+	confirm := func() {
 		startTime := time.Now()
 		decision, _ := s.member.GetDecision()
 		if canServeLocally(decision.Mode) && !s.isAuthEnabled() && s.reader.WaitForAuthChanges(ctx) == nil {
 			s.authorizer.authConfirmedAt.Store(&startTime)
 		}
-		_ = wait.Sleep(ctx, disabledAuthRefreshInterval-time.Since(startTime)) // The loop checks ctx.
+	}
+	readers.Go(confirm)
+	for range disabledAuthLifetime / disabledAuthRefreshInterval {
+		readers.Go(func() {
+			for {
+				select {
+				case <-ticker.C:
+					confirm()
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
 	}
 }
 

@@ -4,28 +4,57 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/kv/watch/resume"
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// A graceful stop saves the idle records, for a start after which no peer has them. That start removes
-// the file, so that it cannot outlive the history that it describes. A lost file only ends watches as compacted.
+// A member saves its idle records after they have changed, for a start after which no peer has them. A lost file only ends
+// watches as compacted. The file may describe writes that a recovery gives up, but their revisions are then skipped.
+const (
+	// idleSaveTimeout bounds the time for which a hung disk delays a stop.
+	idleSaveTimeout = time.Second
+	// A save follows once the records have not changed for idleSettleDuration, or maxIdleSaveDelay after a change.
+	idleSettleDuration = 100 * time.Millisecond
+	maxIdleSaveDelay   = 2 * time.Second
+	// idleSaveBytesPerSecond limits the mean rate of saves.
+	idleSaveBytesPerSecond = 2 << 20
+)
 
-// idleSaveTimeout bounds the time for which a hung disk delays a stop.
-const idleSaveTimeout = time.Second
+// maintainIdleFile loads the file, and keeps it current until ctx ends. It may block on the disk, so no stop waits for it.
+func (s *Server) maintainIdleFile(ctx context.Context) {
+	s.loadIdleRecords()
+	records, failureLog := s.idleExchange.getRecords(), rate.Sometimes{Interval: time.Minute}
+	var savedCounts, previousCounts resume.ChangeCounts
+	for currentAt := time.Now(); wait.Sleep(ctx, idleSettleDuration) == nil; {
+		counts := records.GetChangeCounts()
+		isSettled := counts == previousCounts || time.Since(currentAt) >= maxIdleSaveDelay
+		previousCounts = counts
+		if counts != savedCounts && isSettled {
+			fileBytes, err := s.saveIdleRecords()
+			if err != nil {
+				failureLog.Do(func() { s.logger.Warn("cannot save the idle records of watches", "error", err) })
+			}
+			savedCounts = counts
+			_ = wait.Sleep(ctx, time.Duration(fileBytes)*time.Second/idleSaveBytesPerSecond) // The loop checks ctx.
+		}
+		if counts == savedCounts {
+			currentAt = time.Now()
+		}
+	}
+}
 
-// loadIdleRecords may block on the disk, so no stop waits for it.
 func (s *Server) loadIdleRecords() {
 	defer close(s.idleExchange.fileLoaded)
-	records := s.reader.Watches().GetIdleRecords()
+	records := s.idleExchange.getRecords()
 	err := s.member.AccessStateFile(storage.IdleRecordsName, func(path string) error {
 		saved, err := readOptionalFile(path, records.GetMaxFileBytes())
 		if saved == nil || err != nil {
 			return err
 		}
-		if err := writeOptionalFile(path, nil); err != nil {
-			return err
-		}
-		return records.ImportFile(saved, s.reader.Machine().Store().Revision())
+		return records.ImportFile(saved)
 	})
 	if err != nil {
 		s.logger.Warn("cannot load the idle records of watches", "error", err)
@@ -34,7 +63,7 @@ func (s *Server) loadIdleRecords() {
 
 // handOverIdleRecords passes the records to the peers and to the next start.
 func (s *Server) handOverIdleRecords(ctx context.Context) {
-	if s.idleExchange.callPeer.Load() == nil {
+	if s.idleExchange.peerCall.Load() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, idleSaveTimeout)
@@ -42,22 +71,25 @@ func (s *Server) handOverIdleRecords(ctx context.Context) {
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
-		s.saveIdleRecords()
+		if _, err := s.saveIdleRecords(); err != nil {
+			s.logger.Warn("cannot save the idle records of watches", "error", err)
+		}
 	}()
 	s.idleExchange.announceRecords(ctx)
 	waitForClose(ctx, saved)
 }
 
-func (s *Server) saveIdleRecords() {
-	<-s.idleExchange.fileLoaded
-	data := s.reader.Watches().GetIdleRecords().EncodeFile()
+func (s *Server) saveIdleRecords() (fileBytes int, err error) {
+	x := &s.idleExchange
+	<-x.fileLoaded
+	x.saveMutex.Lock()
+	defer x.saveMutex.Unlock()
+	data := x.getRecords().EncodeFile()
 	// The state of a member that has failed may be wrong.
 	if data == nil || s.member.Err() != nil {
-		return
+		return 0, nil
 	}
-	if err := s.member.AccessStateFile(storage.IdleRecordsName, func(path string) error { return writeOptionalFile(path, data) }); err != nil {
-		s.logger.Warn("cannot save the idle records of watches", "error", err)
-	}
+	return len(data), s.member.AccessStateFile(storage.IdleRecordsName, func(path string) error { return writeOptionalFile(path, data) })
 }
 
 // waitForClose returns once channel is closed or ctx ends.

@@ -4,12 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/peer/transport"
@@ -22,24 +25,36 @@ const (
 	idleExpiryInterval = 20 * time.Second
 	// recordingPauseFactor limits the recording of idle watches to about 5% of a processor.
 	recordingPauseFactor = 20
+	// maxHolderCount is the number of voters that keep the records of other members.
+	maxHolderCount = 5
 )
 
-// idleExchange keeps a copy of every member's resume.Records on this member. It fetches from a peer periodically, when
-// that peer announces new records, and when a watch lacks one. A request of transport.ServiceIdleWatches is:
-//
-//	0 (8) | request of resume.Cursor    to get a page
-//	member ID (8)                       to announce records, which the peer fetches before it answers
+// idleExchange shares resume.Records. At most maxHolderCount voters, the holders, keep those of all members, so traffic
+// and memory are linear in the members. A holder fetches from a peer periodically, when that peer announces new records,
+// and when it lacks one. Any member asks the holders for a record that a watch lacks.
 type idleExchange struct {
 	reader Reader
 	// listPeers returns the peers that this member hears.
 	listPeers func() []uint64
-	// callPeer is nil until the member belongs to a cluster.
-	callPeer atomic.Pointer[member.PeerCall]
+	// peerCall is nil until the member belongs to a cluster.
+	peerCall atomic.Pointer[member.PeerCall]
 	// peers maps a member ID to its *idlePeer.
 	peers sync.Map
 	// fileLoaded is closed after loadIdleRecords.
 	fileLoaded chan struct{}
+	// saveMutex is held while the file is encoded and written.
+	saveMutex sync.Mutex
 }
+
+// A request of transport.ServiceIdleWatches is one of these bytes, and its argument.
+const (
+	// idleRequestPage has a resume.Cursor.
+	idleRequestPage = iota
+	// idleRequestAnnouncement has the ID (8) of a member from which the holder fetches before it answers.
+	idleRequestAnnouncement
+	// idleRequestLookup has a resume.Lookup.
+	idleRequestLookup
+)
 
 type idlePeer struct {
 	// lock has one element during a fetch, and guards the other fields.
@@ -56,10 +71,42 @@ func (s *Server) shareIdleWatches(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	x.callPeer.Store(&callPeer)
-	go s.loadIdleRecords()
+	x.peerCall.Store(&callPeer)
+	go s.maintainIdleFile(ctx)
 	s.supervisor.Go(func() { x.publishRecords(ctx) })
-	s.pollPeers(ctx, s.member.ListHeardPeers, nil, func() bool { return x.getCompactRevision() > 0 }, func(id uint64) error { return x.fetchRecords(ctx, id) })
+	shouldFetch := func() bool {
+		return x.getCompactRevision() > 0 && slices.Contains(x.listHolders(), x.reader.GetView().ID)
+	}
+	s.pollPeers(ctx, x.listPeers, nil, shouldFetch, func(id uint64) error { return x.fetchRecords(ctx, id) })
+}
+
+func (x *idleExchange) getRecords() *resume.Records { return x.reader.Watches().GetIdleRecords() }
+
+// listHolders omits the holders that this member does not hear. The result may include this member.
+func (x *idleExchange) listHolders() []uint64 {
+	runningIDs := append(x.listPeers(), x.reader.GetView().ID)
+	return slices.DeleteFunc(selectHolders(x.reader.GetConfiguration()), func(id uint64) bool { return !slices.Contains(runningIDs, id) })
+}
+
+// selectHolders returns the voters with the lowest IDs. configuration may be nil.
+func selectHolders(configuration *raft.Configuration) (ids []uint64) {
+	if configuration == nil {
+		return nil
+	}
+	for _, candidate := range configuration.Members {
+		if !candidate.IsLearner && len(ids) < maxHolderCount {
+			ids = append(ids, candidate.ID)
+		}
+	}
+	return ids
+}
+
+func (x *idleExchange) callPeer(ctx context.Context, id uint64, request []byte) ([]byte, error) {
+	peerCall := x.peerCall.Load()
+	if peerCall == nil {
+		return nil, errors.New("the exchange of idle records has not started")
+	}
+	return (*peerCall)(ctx, id, request)
 }
 
 func (x *idleExchange) getCompactRevision() int64 {
@@ -74,10 +121,10 @@ func (x *idleExchange) publishRecords(ctx context.Context) {
 	hub := x.reader.Watches()
 	records, expiryTime, expiringRevision := hub.GetIdleRecords(), time.Now(), int64(0)
 	for pause := time.Duration(0); wait.Sleep(ctx, compactionPollInterval+pause) == nil; {
-		startTime, logEnd := time.Now(), records.GetLogEnd()
+		startTime, changeCount := time.Now(), records.GetChangeCounts().Own
 		hub.RecordIdleWatches()
 		pause = min(recordingPauseFactor*time.Since(startTime), idleExpiryInterval/4)
-		if records.GetLogEnd() != logEnd {
+		if records.GetChangeCounts().Own != changeCount {
 			x.announceRecords(ctx)
 		}
 		if time.Since(expiryTime) >= idleExpiryInterval {
@@ -87,43 +134,47 @@ func (x *idleExchange) publishRecords(ctx context.Context) {
 	}
 }
 
-// announceRecords waits until the peers have this member's records, for at most idleExchangeTimeout.
+// announceRecords waits until the holders have this member's records, for at most idleExchangeTimeout.
 func (x *idleExchange) announceRecords(ctx context.Context) {
-	if x.callPeer.Load() == nil || x.reader.Watches().GetIdleRecords().GetLogEnd() == 0 {
+	if x.getRecords().GetChangeCounts().Own == 0 {
 		return
 	}
-	request := binary.LittleEndian.AppendUint64(nil, x.reader.GetView().ID)
-	x.visitPeers(ctx, func(ctx context.Context, id uint64) error {
-		_, err := (*x.callPeer.Load())(ctx, id, request)
-		return err
+	ownID := x.reader.GetView().ID
+	request := binary.LittleEndian.AppendUint64([]byte{idleRequestAnnouncement}, ownID)
+	visitMembers(ctx, x.listHolders(), func(ctx context.Context, id uint64) bool {
+		if id != ownID {
+			_, _ = x.callPeer(ctx, id, request) // The periodic fetch repeats the work.
+		}
+		return false
 	})
 }
 
-// collectRecords waits until this member has the records of its peers and of its file, for at most idleExchangeTimeout.
-func (x *idleExchange) collectRecords(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, idleExchangeTimeout)
-	defer cancel()
-	x.visitPeers(ctx, x.fetchRecords)
-	waitForClose(ctx, x.fileLoaded)
-}
-
-// visitPeers ignores failures: the periodic fetch repeats the work, and a missing record gives no wrong answer.
-func (x *idleExchange) visitPeers(ctx context.Context, visit func(ctx context.Context, id uint64) error) {
-	ctx, cancel := context.WithTimeout(ctx, idleExchangeTimeout)
-	defer cancel()
-	var visits sync.WaitGroup
-	for _, id := range x.listPeers() {
-		visits.Go(func() { _ = visit(ctx, id) })
+// visitMembers calls visit for all ids at once. It returns when all calls have, when one returns true, or after idleExchangeTimeout.
+// The other calls then continue until that timeout, because a cancellation would close their connections.
+func visitMembers(ctx context.Context, ids []uint64, visit func(ctx context.Context, id uint64) (isDecisive bool)) {
+	results := make(chan bool, len(ids))
+	for _, id := range ids {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), idleExchangeTimeout)
+			defer cancel()
+			results <- visit(ctx, id)
+		}()
 	}
-	visits.Wait()
+	for range ids {
+		select {
+		case isDecisive := <-results:
+			if isDecisive {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // fetchRecords imports the records that the member id had at the time of the call. Concurrent calls share a fetch.
 func (x *idleExchange) fetchRecords(ctx context.Context, id uint64) error {
-	callPeer, requestTime := x.callPeer.Load(), time.Now()
-	if callPeer == nil {
-		return errors.New("the exchange of idle records has not started")
-	}
+	requestTime := time.Now()
 	value, _ := x.peers.LoadOrStore(id, &idlePeer{lock: make(chan struct{}, 1)})
 	peer := value.(*idlePeer)
 	select {
@@ -134,9 +185,9 @@ func (x *idleExchange) fetchRecords(ctx context.Context, id uint64) error {
 	}
 	startTime := time.Now()
 	for isComplete := peer.fetchTime.After(requestTime); !isComplete; {
-		page, err := (*callPeer)(ctx, id, peer.cursor.AppendRequest(binary.LittleEndian.AppendUint64(nil, 0)))
+		page, err := x.callPeer(ctx, id, peer.cursor.AppendRequest([]byte{idleRequestPage}))
 		if err == nil {
-			isComplete, err = x.reader.Watches().GetIdleRecords().ImportPage(page, &peer.cursor)
+			isComplete, err = x.getRecords().ImportPage(page, &peer.cursor)
 		}
 		if err != nil {
 			return err
@@ -150,14 +201,24 @@ func (x *idleExchange) fetchRecords(ctx context.Context, id uint64) error {
 
 func (x *idleExchange) answerRequest(request []byte) ([]byte, error) {
 	reader := wire.NewReader(request)
-	announcerID := reader.Uint64()
-	if announcerID == 0 {
-		return x.reader.Watches().GetIdleRecords().EncodePage(request[reader.Offset():])
+	switch kind := reader.Byte(); kind {
+	case idleRequestPage:
+		return x.getRecords().EncodePage(request[reader.Offset():])
+	case idleRequestLookup:
+		return x.answerLookup(request[reader.Offset():])
+	case idleRequestAnnouncement:
+		return nil, x.answerAnnouncement(reader)
+	default:
+		return nil, fmt.Errorf("unknown request %d for idle records", kind)
 	}
+}
+
+func (x *idleExchange) answerAnnouncement(reader *wire.Reader) error {
+	announcerID := reader.Uint64()
 	if err := reader.Finish(); err != nil {
-		return nil, err
+		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), idleExchangeTimeout)
 	defer cancel()
-	return nil, x.fetchRecords(ctx, announcerID)
+	return x.fetchRecords(ctx, announcerID)
 }

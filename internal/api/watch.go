@@ -75,9 +75,10 @@ type watchSession struct {
 	// response belongs to SendResponses.
 	response borrowedMessage
 
-	requestCount          int
-	confirmations         authConfirmations
-	hasFetchedIdleRecords bool
+	requestCount  int
+	confirmations authConfirmations
+	// failedLookupDuration is the time that the stream has waited for idle records that it did not get.
+	failedLookupDuration time.Duration
 	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
 	hasSent      sync.Cond
 	backlogMutex sync.Mutex
@@ -314,11 +315,7 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool)
 		w.needsIdleTimer.Store(true)
 	}
 	w.stream.SetUser(w.authorizer.getUserName())
-	// The client has ended its previous stream before this one, so one fetch finds all records of that stream.
-	if c, isMemberCall := w.call.(*call); isMemberCall && !w.hasFetchedIdleRecords && w.stream.LacksIdleRecord(request) {
-		w.hasFetchedIdleRecords = true
-		c.server.idleExchange.collectRecords(c.ctx)
-	}
+	w.lookUpIdleRecord(request)
 	if mayWait {
 		return w.stream.TryCreate(request)
 	}

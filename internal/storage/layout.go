@@ -37,7 +37,7 @@ const (
 	PreviousClusterName = "previous-cluster"
 	// TokenUsesName has the extensions of simple tokens.
 	TokenUsesName = "token-uses"
-	// IdleRecordsName has the idle records of watches, from a graceful stop until the next start.
+	// IdleRecordsName has the idle records of watches, for the next start.
 	IdleRecordsName = "idle-records"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -77,6 +77,23 @@ func TestIdleWatchesResumeSilentlyAfterACompaction(t *testing.T) {
 }
 
 func TestIdleWatchesResumeAfterAGracefulStopOfAllMembers(t *testing.T) {
+	checkResumptionAfterOutage(t, func(t *testing.T, cluster *harness.Cluster) {
+		for _, member := range cluster.Members {
+			harness.RequireNoError(t, member.Terminate(harness.Timeout))
+		}
+	})
+}
+
+func TestIdleWatchesResumeAfterAKillOfAllMembers(t *testing.T) {
+	checkResumptionAfterOutage(t, func(_ *testing.T, cluster *harness.Cluster) {
+		// The members exchange their records, and then save them.
+		time.Sleep(2 * recordingDelay)
+		cluster.Kill()
+	})
+}
+
+// After stopMembers, no process knows the watches, and the store is the same as after a compacted creation and deletion of their keys.
+func checkResumptionAfterOutage(t *testing.T, stopMembers func(*testing.T, *harness.Cluster)) {
 	t.Parallel()
 	for name, memberCount := range map[string]int{"sole member": 1, "three members": 3} {
 		t.Run(name, func(t *testing.T) {
@@ -85,9 +102,7 @@ func TestIdleWatchesResumeAfterAGracefulStopOfAllMembers(t *testing.T) {
 			f := startResumeFixture(t, cluster.NewClient(), cluster.Endpoints()...)
 			for range 2 {
 				f.compactAtEvent()
-				for _, member := range cluster.Members {
-					harness.RequireNoError(t, member.Terminate(harness.Timeout))
-				}
+				stopMembers(t, cluster)
 				cluster.StartMembers(cluster.Members...)
 				f.deliverEvent("busy")
 			}
@@ -96,20 +111,28 @@ func TestIdleWatchesResumeAfterAGracefulStopOfAllMembers(t *testing.T) {
 	}
 }
 
-// No member is left that knows the watch, and the store is the same as after a compacted creation and deletion of its key.
-func TestIdleWatchResumesAfterAKillOfAllMembers(t *testing.T) {
+// A learner holds no records of other members, so it must ask the voter for those of the killed learner.
+func TestIdleWatchesMoveBetweenLearners(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 130, "missed nothing")
-	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(1)), harness.NewContext(t)
-	f := &resumeFixture{t: t, writer: cluster.NewClient(), values: map[string][]string{}}
-	responses := f.writer.Watch(ctx, "idle")
-	f.putKey("unwatched")
-	f.compactAtEvent()
-	killAndRestart(cluster, cluster.Members[0])
-	f.putKey("idle")
-	if response := <-responses; response.CompactRevision != 0 {
-		t.Error("a watch that missed nothing ended as compacted")
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+	client := cluster.NewClient()
+	for range 2 {
+		learner, err := cluster.NewMember()
+		harness.RequireNoError(t, err)
+		_, err = client.MemberAddAsLearner(harness.NewContext(t), []string{learner.PeerURL})
+		harness.RequireNoError(t, err)
+		learner.InitialCluster, learner.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+		cluster.StartMembers(learner)
 	}
+	learners := cluster.Members[1:]
+	learners[1].Kill()
+	f := startResumeFixture(t, client, harness.ListEndpoints(learners)...)
+	cluster.StartMembers(learners[1])
+	f.compactAtEvent()
+	time.Sleep(recordingDelay)
+	learners[0].Kill()
+	f.deliverEvent("busy")
+	f.deliverEvent("idle")
 }
 
 // The proxy keeps the position of each watch, so a client that would resume at a progress revision never resumes.

@@ -47,11 +47,11 @@ func (s *Stream) SetUser(name string) {
 }
 
 // findFirstRevision returns the revision from which to serve request. That is its start revision, unless an idle record
-// covers a compacted one. isCompacted means that the watch must end, and acceptsRecord that another record could prevent it.
-func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted, acceptsRecord bool) {
+// covers a compacted one. isCompacted means that the watch must end, and lookup, unless zero, is the record that would prevent it.
+func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted bool, lookup resume.Lookup) {
 	revision, compactRevision := request.StartRevision, s.hub.config.Source.CompactRevision()
 	if revision <= 0 || revision >= compactRevision {
-		return revision, false, false
+		return revision, false, lookup
 	}
 	// A watch that continues an earlier one may read compacted history, as that one could.
 	isResumed := resume.IsMarked(request)
@@ -61,19 +61,20 @@ func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int
 	s.mutex.Unlock()
 	if acceptsRecord {
 		filter := newEventFilter(request)
-		key := resume.ComputeKey(user, GetRange(request), filter.skipsPuts, filter.skipsDeletes)
+		lookup.Key = resume.ComputeKey(user, GetRange(request), filter.skipsPuts, filter.skipsDeletes)
 		// A relay resumes one revision early, which may be that of the last event.
-		if throughRevision, isFound := s.hub.idleRecords.Find(key, max(revision, idleRevision)); isFound {
+		lookup.Interval = resume.Interval{From: max(revision, idleRevision), Through: compactRevision - 1}
+		if throughRevision, isFound := s.hub.idleRecords.Find(lookup.Key, lookup.Interval.From); isFound {
 			revision, isResumed = min(throughRevision, compactRevision-1)+1, true
 		}
 	}
-	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), acceptsRecord
+	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), lookup
 }
 
-// LacksIdleRecord reports whether the watch of request would end as compacted, which the records of a peer might prevent.
-func (s *Stream) LacksIdleRecord(request *pb.WatchCreateRequest) bool {
-	_, isCompacted, acceptsRecord := s.findFirstRevision(request)
-	return isCompacted && acceptsRecord
+// FindMissingIdleRecord returns the record of a peer without which the watch of request would end as compacted.
+func (s *Stream) FindMissingIdleRecord(request *pb.WatchCreateRequest) (lookup resume.Lookup, isMissing bool) {
+	_, isCompacted, lookup := s.findFirstRevision(request)
+	return lookup, isCompacted && lookup != resume.Lookup{}
 }
 
 // beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision.

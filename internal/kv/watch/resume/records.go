@@ -2,8 +2,6 @@ package resume
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
-	"maps"
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
@@ -20,24 +18,18 @@ import (
 //   - A relay supplies the start of a record, which the member cannot verify. The Key includes
 //     the user, so a false start affects only watches of the user who sent it.
 //   - A record ends at a revision that the member has applied, so a later compaction expires it.
-//
-// A member reads the log of each peer in pages:
-//
-//	request: version (1) | log ID (8) | offset (uvarint) | whether to omit imported records (1)
-//	page:    version (1) | log ID (8) | next offset (uvarint) | whether the log ends there (1) |
-//	         count (uvarint) | count times: key (16) | from (uvarint) | through (uvarint)
+//   - A key has one entry, which changes in place. So memory does not depend on the rate of compactions.
 const (
-	recordsVersion = 1
-	// maxPageRecords keeps a page below 300 KiB.
-	maxPageRecords = 8192
-	// RecordBytes estimates the memory of a record in the table and the log.
-	RecordBytes = 128
+	// RecordBytes estimates the memory of a record and its index.
+	RecordBytes = 64
+	// chunkLength bounds the entries that are visited under one hold of the mutex.
+	chunkLength = 1024
 )
 
 // Key identifies the watches of one user that get the same events.
-type Key [16]byte
+type Key [12]byte
 
-// ComputeKey returns the first half of a SHA-256 digest of its arguments.
+// ComputeKey returns the start of a SHA-256 digest of its arguments.
 func ComputeKey(user string, keys keyrange.Range, skipsPuts, skipsDeletes bool) Key {
 	data := wire.AppendString(make([]byte, 0, 256), user)
 	data = wire.AppendBytes(wire.AppendBytes(data, keys.Key), keys.End)
@@ -48,161 +40,146 @@ func ComputeKey(user string, keys keyrange.Range, skipsPuts, skipsDeletes bool) 
 // Interval is a range of revisions, both inclusive, without a matching change.
 type Interval struct{ From, Through int64 }
 
-type logEntry struct {
-	key        Key
-	interval   Interval
-	isImported bool
+// entry is free if its interval is zero.
+type entry struct {
+	key Key
+	// epoch is Records.epoch at this member's last change of the entry, or 0 if it was only imported.
+	epoch    uint32
+	interval Interval
 }
 
-// Records holds the idle records of a member and of its peers. It is safe for concurrent use.
+func (e *entry) isFree() bool { return e.interval.From == 0 }
+
+type chunk struct {
+	entries [chunkLength]entry
+	// maxEpoch is the highest epoch that one of entries has had.
+	maxEpoch uint32
+}
+
+// Records holds the idle records of a member, and those that it has imported. It is safe for concurrent use.
 type Records struct {
-	logID    uint64
-	maxCount int
+	processID uint64
+	maxCount  int
 
 	mutex sync.Mutex
-	table map[Key]Interval
-	// log has the changes of table from logOffset on.
-	log       []logEntry
-	logOffset uint64
+	// slots has the position of each key in chunks. Keys that are added together get adjacent slots.
+	slots     map[Key]uint32
+	chunks    []*chunk
+	freeSlots []uint32
+	// epoch ends when a peer begins to fetch its changes.
+	epoch           uint32
+	hasEpochChanges bool
+	changeCounts    ChangeCounts
 }
 
-// NewRecords returns Records that hold at most maxCount keys. logID must differ in each process.
-func NewRecords(logID uint64, maxCount int) *Records {
-	return &Records{logID: logID, maxCount: maxCount, table: map[Key]Interval{}}
+// ChangeCounts counts the changes of Records.
+type ChangeCounts struct{ Own, Imported uint64 }
+
+// NewRecords returns Records that hold at most maxCount keys. processID must differ in each process.
+func NewRecords(processID uint64, maxCount int) *Records {
+	return &Records{processID: processID, maxCount: maxCount, slots: map[Key]uint32{}, epoch: 1}
+}
+
+// GetChangeCounts returns the counts since NewRecords.
+func (r *Records) GetChangeCounts() ChangeCounts {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.changeCounts
+}
+
+func (r *Records) getEntry(slot uint32) *entry {
+	return &r.chunks[slot/chunkLength].entries[slot%chunkLength]
 }
 
 // Find returns the last revision of the recorded interval of key, if that contains revision.
 func (r *Records) Find(key Key, revision int64) (throughRevision int64, isFound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	interval, isKnown := r.table[key]
-	return interval.Through, isKnown && interval.From <= revision && revision <= interval.Through
+	slot, isKnown := r.slots[key]
+	if !isKnown {
+		return 0, false
+	}
+	interval := r.getEntry(slot).interval
+	return interval.Through, interval.From <= revision && revision <= interval.Through
 }
 
 // Add records that interval has no change that matches key.
-func (r *Records) Add(key Key, interval Interval) { r.addEntry(logEntry{key: key, interval: interval}) }
+func (r *Records) Add(key Key, interval Interval) { r.addRecord(key, interval, false) }
 
-// addEntry joins adjacent or overlapping intervals. Of two others, it keeps the later one.
-func (r *Records) addEntry(entry logEntry) {
+// addRecord joins adjacent or overlapping intervals. Of two others, it keeps the later one.
+func (r *Records) addRecord(key Key, added Interval, isImported bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	known, isKnown := r.table[entry.key]
-	switch added := entry.interval; {
-	case added.From > added.Through, !isKnown && len(r.table) >= r.maxCount, isKnown && added.Through < known.From-1:
-		return
-	case isKnown && added.From-1 <= known.Through:
-		entry.interval = Interval{min(known.From, added.From), max(known.Through, added.Through)}
-	}
-	if entry.interval == known {
+	slot, isKnown := r.slots[key]
+	if added.From < 1 || added.From > added.Through || !isKnown && len(r.slots) >= r.maxCount {
 		return
 	}
-	r.table[entry.key] = entry.interval
-	r.log = append(r.log, entry)
-	r.trimLog(len(r.log) - r.maxCount)
+	if !isKnown {
+		slot = r.allocateSlot(key)
+	}
+	target := r.getEntry(slot)
+	known := target.interval
+	if added.Through < known.From-1 {
+		return
+	}
+	if isKnown && added.From-1 <= known.Through {
+		added = Interval{min(known.From, added.From), max(known.Through, added.Through)}
+	}
+	target.interval = added
+	switch {
+	case added == known:
+	case isImported:
+		r.changeCounts.Imported++
+	default:
+		r.changeCounts.Own++
+		target.epoch, r.chunks[slot/chunkLength].maxEpoch, r.hasEpochChanges = r.epoch, r.epoch, true
+	}
 }
 
-func (r *Records) trimLog(entryCount int) {
-	if entryCount > 0 {
-		r.log, r.logOffset = r.log[entryCount:], r.logOffset+uint64(entryCount)
+func (r *Records) allocateSlot(key Key) (slot uint32) {
+	if len(r.freeSlots) == 0 {
+		for offset := range chunkLength {
+			r.freeSlots = append(r.freeSlots, uint32((len(r.chunks)+1)*chunkLength-1-offset))
+		}
+		r.chunks = append(r.chunks, new(chunk))
 	}
+	slot, r.freeSlots = r.freeSlots[len(r.freeSlots)-1], r.freeSlots[:len(r.freeSlots)-1]
+	r.slots[key], r.getEntry(slot).key = slot, key
+	return slot
+}
+
+// visitChunk calls visit for the records of a chunk, if it has had minEpoch. It returns false after the last chunk.
+func (r *Records) visitChunk(chunkIndex uint64, minEpoch uint32, visit func(*entry)) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if chunkIndex >= uint64(len(r.chunks)) {
+		return false
+	}
+	if visited := r.chunks[chunkIndex]; visited.maxEpoch >= minEpoch {
+		for index := range visited.entries {
+			if e := &visited.entries[index]; !e.isFree() && e.epoch >= minEpoch {
+				visit(e)
+			}
+		}
+	}
+	return true
 }
 
 // DropBelow removes the records after which a watch would need a revision below trimmedRevision.
 func (r *Records) DropBelow(trimmedRevision int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.table, func(_ Key, interval Interval) bool { return interval.Through < trimmedRevision-1 })
-	for len(r.log) > 0 && r.log[0].interval.Through < trimmedRevision-1 {
-		r.trimLog(1)
-	}
-	if len(r.table) == 0 {
-		r.table, r.log = map[Key]Interval{}, nil
-	}
-}
-
-// GetLogEnd returns a number that grows with each change of the records.
-func (r *Records) GetLogEnd() uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.logOffset + uint64(len(r.log))
-}
-
-// Cursor is a position in the log of a peer. The zero value precedes every log.
-type Cursor struct {
-	logID, offset uint64
-	// hasReachedEnd omits the records that the peer has imported, which come from their origins afterwards.
-	// A restarted member needs them once, because it is their origin.
-	hasReachedEnd bool
-}
-
-// AppendRequest appends the argument of the peer's EncodePage.
-func (c *Cursor) AppendRequest(data []byte) []byte {
-	data = binary.LittleEndian.AppendUint64(append(data, recordsVersion), c.logID)
-	return wire.AppendBool(binary.AppendUvarint(data, c.offset), c.hasReachedEnd)
-}
-
-func readCursor(reader *wire.Reader) Cursor {
-	reader.Version("idle records", recordsVersion)
-	return Cursor{reader.Uint64(), reader.Uvarint(), reader.Bool()}
-}
-
-// EncodePage returns the records that follow the cursor in request.
-func (r *Records) EncodePage(request []byte) ([]byte, error) {
-	reader := wire.NewReader(request)
-	cursor := readCursor(reader)
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if cursor.logID != r.logID {
-		cursor.offset = 0
-	}
-	startIndex := min(max(cursor.offset, r.logOffset)-r.logOffset, uint64(len(r.log)))
-	endIndex := min(startIndex+maxPageRecords, uint64(len(r.log)))
-	var body []byte
-	var count uint64
-	for _, entry := range r.log[startIndex:endIndex] {
-		if !entry.isImported || !cursor.hasReachedEnd {
-			body = appendRecord(body, entry.key, entry.interval)
-			count++
+	dropIfOutdated := func(e *entry) {
+		if e.interval.Through < trimmedRevision-1 {
+			r.freeSlots = append(r.freeSlots, r.slots[e.key])
+			delete(r.slots, e.key)
+			*e = entry{}
 		}
 	}
-	next := Cursor{r.logID, r.logOffset + endIndex, endIndex == uint64(len(r.log))}
-	return append(binary.AppendUvarint(next.AppendRequest(nil), count), body...), nil
-}
-
-func appendRecord(data []byte, key Key, interval Interval) []byte {
-	data = binary.AppendUvarint(append(data, key[:]...), uint64(interval.From))
-	return binary.AppendUvarint(data, uint64(interval.Through))
-}
-
-// readRecords reads a count and that many records, which must end the data of reader.
-func readRecords(reader *wire.Reader) (entries []logEntry, err error) {
-	for count := reader.Count(); count > 0 && reader.Err() == nil; count-- {
-		var entry logEntry
-		copy(entry.key[:], reader.Raw(len(entry.key)))
-		entry.interval = Interval{int64(reader.Uvarint()), int64(reader.Uvarint())}
-		if entry.interval.From < 1 || entry.interval.Through < entry.interval.From {
-			reader.Fail("invalid interval of revisions")
-		}
-		entries = append(entries, entry)
+	for chunkIndex := uint64(0); r.visitChunk(chunkIndex, 0, dropIfOutdated); {
+		chunkIndex++
 	}
-	return entries, reader.Finish()
-}
-
-// ImportPage adds the records of a peer's EncodePage, advances cursor, and reports whether the page was the last.
-func (r *Records) ImportPage(page []byte, cursor *Cursor) (isLast bool, err error) {
-	reader := wire.NewReader(page)
-	next := readCursor(reader)
-	entries, err := readRecords(reader)
-	if err != nil {
-		return false, err
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.slots) == 0 {
+		r.slots, r.chunks, r.freeSlots = map[Key]uint32{}, nil, nil
 	}
-	for _, entry := range entries {
-		entry.isImported = true
-		r.addEntry(entry)
-	}
-	*cursor = Cursor{next.logID, next.offset, next.hasReachedEnd || cursor.hasReachedEnd}
-	return next.hasReachedEnd, nil
 }

@@ -13,7 +13,15 @@ func newTestKey(index int) (key Key) {
 	return key
 }
 
-func importRecords(t testing.TB, target, source *Records, cursor *Cursor) {
+func listRecords(records *Records) map[Key]Interval {
+	intervals := map[Key]Interval{}
+	for key, slot := range records.slots {
+		intervals[key] = records.getEntry(slot).interval
+	}
+	return intervals
+}
+
+func importRecords(t testing.TB, target, source *Records, cursor *Cursor) (pageBytes int) {
 	t.Helper()
 	for isLast := false; !isLast; {
 		page, err := source.EncodePage(cursor.AppendRequest(nil))
@@ -23,7 +31,9 @@ func importRecords(t testing.TB, target, source *Records, cursor *Cursor) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		pageBytes += len(page)
 	}
+	return pageBytes
 }
 
 func TestIntervalsJoinOnlyWithoutAGap(t *testing.T) {
@@ -33,7 +43,7 @@ func TestIntervalsJoinOnlyWithoutAGap(t *testing.T) {
 		records := NewRecords(1, 10)
 		records.Add(Key{}, Interval{5, 8})
 		records.Add(Key{}, added)
-		if actual := records.table[Key{}]; actual != expected {
+		if actual := listRecords(records)[Key{}]; actual != expected {
 			t.Errorf("adding %v to {5 8} gave %v, expected %v", added, actual, expected)
 		}
 	}
@@ -46,46 +56,78 @@ func TestRecordsAreBoundedAndExpire(t *testing.T) {
 			records.Add(newTestKey(index), Interval{1, revision + 1 + int64(index)})
 		}
 	}
-	if len(records.table) != 2 || len(records.log) != 2 {
-		t.Errorf("table has %d records and log %d, expected 2 each", len(records.table), len(records.log))
+	if len(records.slots) != 2 || len(records.chunks) != 1 {
+		t.Errorf("found %d records in %d chunks, expected 2 in 1", len(records.slots), len(records.chunks))
 	}
 	records.DropBelow(12)
-	if expected := map[Key]Interval{newTestKey(1): {1, 11}}; !maps.Equal(records.table, expected) || len(records.log) != 1 {
-		t.Errorf("table=%v and log=%v, expected only %v", records.table, records.log, expected)
+	records.Add(newTestKey(2), Interval{3, 12})
+	if expected := map[Key]Interval{newTestKey(1): {1, 11}, newTestKey(2): {3, 12}}; !maps.Equal(listRecords(records), expected) {
+		t.Errorf("records=%v, expected %v", listRecords(records), expected)
 	}
 }
 
-func TestRestartedMemberGetsItsRecordsBackFromAPeer(t *testing.T) {
-	const recordCount = 2*maxPageRecords + 1
-	origin, peer, peerCursor := NewRecords(1, recordCount+1), NewRecords(2, recordCount+1), &Cursor{}
+// multiplePageCount records need three pages.
+const multiplePageCount = 40_000
+
+func newFilledRecords(processID uint64, recordCount int) *Records {
+	records := NewRecords(processID, recordCount)
 	for index := range recordCount {
-		origin.Add(newTestKey(index), Interval{1, 5})
+		records.Add(newTestKey(index), Interval{1, 5})
 	}
-	importRecords(t, peer, origin, peerCursor)
-	restarted := NewRecords(3, recordCount+1)
-	restarted.Add(newTestKey(recordCount), Interval{1, 5})
-	importRecords(t, restarted, peer, &Cursor{})
-	importRecords(t, peer, restarted, peerCursor)
-	if len(restarted.table) != recordCount+1 || !maps.Equal(restarted.table, peer.table) {
-		t.Errorf("the members have %d and %d records, expected the same %d", len(restarted.table), len(peer.table), recordCount+1)
+	return records
+}
+
+func TestFetchGetsEachOwnChangeOnce(t *testing.T) {
+	origin, holder, cursor := newFilledRecords(1, multiplePageCount), NewRecords(2, multiplePageCount), &Cursor{}
+	page, _ := origin.EncodePage(cursor.AppendRequest(nil))
+	if isLast, err := holder.ImportPage(page, cursor); isLast || err != nil {
+		t.Fatalf("the first page gave isLast=%t and the error %v", isLast, err)
+	}
+	// The fetch in progress has passed this record.
+	origin.Add(newTestKey(0), Interval{6, 9})
+	importRecords(t, holder, origin, cursor)
+	if pageBytes := importRecords(t, holder, origin, cursor); pageBytes > 50 || !maps.Equal(listRecords(holder), listRecords(origin)) {
+		t.Errorf("the second fetch took %d bytes, expected one record, or the members' records differ", pageBytes)
+	}
+	if pageBytes := importRecords(t, origin, holder, &Cursor{}); pageBytes > 50 {
+		t.Errorf("a fetch from a member with only imported records took %d bytes", pageBytes)
+	}
+	restarted := NewRecords(3, 1)
+	restarted.Add(newTestKey(1), Interval{6, 7})
+	importRecords(t, holder, restarted, cursor)
+	if !holder.Has(Lookup{newTestKey(1), Interval{1, 7}}) {
+		t.Error("the cursor of the earlier process skipped a record of the restarted member")
 	}
 }
 
-func TestFileKeepsOnlyUndamagedRecordsOfTheStoredHistory(t *testing.T) {
+func TestLookupGetsImportedRecordAndItsNeighbors(t *testing.T) {
+	holder, asker := NewRecords(2, multiplePageCount), NewRecords(3, multiplePageCount)
+	importRecords(t, holder, newFilledRecords(1, multiplePageCount), &Cursor{})
+	if err := asker.ImportRecords(holder.EncodeNeighbors(newTestKey(chunkLength))); err != nil {
+		t.Fatal(err)
+	}
+	for index := range multiplePageCount {
+		expected := chunkLength-neighborCount <= index && index <= chunkLength+neighborCount
+		if asker.Has(Lookup{newTestKey(index), Interval{1, 5}}) != expected {
+			t.Fatalf("Has for record %d is %t after a lookup of record %d", index, !expected, chunkLength)
+		}
+	}
+}
+
+func TestFileKeepsOnlyUndamagedRecords(t *testing.T) {
 	saved := NewRecords(1, 2)
-	saved.Add(newTestKey(0), Interval{2, 7})
-	saved.Add(newTestKey(1), Interval{2, 8})
+	saved.Add(newTestKey(0), Interval{2, 8})
+	saved.Add(newTestKey(1), Interval{3, 7})
 	data, loaded := saved.EncodeFile(), NewRecords(2, 2)
 	for index := range data {
 		damaged := slices.Clone(data)
 		damaged[index]++
-		if loaded.ImportFile(damaged, 8) == nil || loaded.ImportFile(data[:index], 8) == nil {
+		if loaded.ImportFile(damaged) == nil || loaded.ImportFile(data[:index]) == nil {
 			t.Errorf("ImportFile accepted a file that is damaged or truncated at byte %d", index)
 		}
 	}
-	err := loaded.ImportFile(data, 7)
-	if expected := map[Key]Interval{newTestKey(0): {2, 7}}; err != nil || !maps.Equal(loaded.table, expected) {
-		t.Errorf("ImportFile gave %v and the error %v, expected %v", loaded.table, err, expected)
+	if err := loaded.ImportFile(data); err != nil || !maps.Equal(listRecords(loaded), listRecords(saved)) {
+		t.Errorf("ImportFile gave %v and the error %v, expected %v", listRecords(loaded), err, listRecords(saved))
 	}
 }
 
@@ -106,7 +148,10 @@ func FuzzRecordMessages(f *testing.F) {
 			}
 		}
 		_, _ = target.ImportPage(data, &Cursor{}) // Most inputs are invalid.
-		_ = target.ImportFile(binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data)), 100)
+		_ = target.ImportFile(binary.LittleEndian.AppendUint32(slices.Clip(data), crc32.ChecksumIEEE(data)))
+		if lookup, err := DecodeLookup(data); err == nil {
+			_ = target.ImportRecords(source.EncodeNeighbors(lookup.Key))
+		}
 		copied := NewRecords(3, 10)
 		importRecords(t, copied, target, &Cursor{})
 	})
