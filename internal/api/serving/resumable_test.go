@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -30,7 +31,7 @@ func TestLoginBeyondTheMemoryShareIsRepeatedByClientV3(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer pipe.Close()
-	for key, expected := range map[string]error{rpctypes.MetadataClientAPIVersionKey: errRepeatLogin, "other-client": rpctypes.ErrGRPCRequestTooManyRequests} {
+	for key, expected := range map[string]error{rpctypes.MetadataClientAPIVersionKey: apierror.ErrRedirect, "other-client": rpctypes.ErrGRPCRequestTooManyRequests} {
 		if _, err := pb.NewAuthClient(pipe.Client).Authenticate(metadata.AppendToOutgoingContext(t.Context(), key, "3.7"), &pb.AuthenticateRequest{}); !errors.Is(err, expected) {
 			t.Errorf("with the header %s, error = %v, expected %v", key, err, expected)
 		}

@@ -13,18 +13,11 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/pool"
-	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
-// The numbers of the fields that are read without decoding.
-const (
-	headerField   = 1 // of every unary response
-	revisionField = 3 // of ResponseHeader
-)
-
-// call is one gRPC call of a client.
+// call is one gRPC call of a client. It is a streams.Client.
 type call struct {
 	*grpcserver.Call
 	caller
@@ -65,7 +58,7 @@ func (c *call) Context() context.Context { return c.ctx }
 
 // finish counts the end of the call, and returns the error for the client.
 func (c *call) finish(err error) error {
-	c.releaseResponse()
+	c.ReleaseResponse()
 	code := codes.OK
 	if err != nil {
 		code, err = serving.ConvertError(c.Call, c.hasSocket, err)
@@ -76,8 +69,8 @@ func (c *call) finish(err error) error {
 	return err
 }
 
-// getMetadata returns all that a member learns about the caller.
-func (c *call) getMetadata() upstream.Metadata {
+// GetMetadata returns all that a member learns about the caller.
+func (c *call) GetMetadata() upstream.Metadata {
 	return upstream.Metadata{
 		Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context()),
 		AcceptsProof: (c.method.fullName == pb.Auth_Authenticate_FullMethodName || c.method.fullName == pb.Watch_Watch_FullMethodName) && serving.IsClientV3(c.Context()),
@@ -109,7 +102,7 @@ func (c *call) serveUnary() error {
 		}
 	}
 	// After an error, net/http may still read the buffer.
-	if err = c.sendResponse(response.Data, nil); err == nil {
+	if err = c.SendResponse(response.Data, nil); err == nil {
 		response.Release()
 	}
 	return err
@@ -117,19 +110,10 @@ func (c *call) serveUnary() error {
 
 // callCluster makes a unary call with the caller's credentials.
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
-	previous := c.service.seenRevision.Load()
-	response, err := c.cluster.CallWithLeaderSearch(c.Context(), upstream.Request{
-		Method: fullMethodName, Metadata: c.getMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.reserveResponse,
+	return c.cluster.CallForClient(c.Context(), upstream.Request{
+		Method: fullMethodName, Metadata: c.GetMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.ReserveResponse,
 		OnAbandon: func(abandon func()) { grpcserver.CallOnEnd(c.callerCtx, abandon) },
 	})
-	if name := c.method.serviceName; err == nil && (name == pb.KV_ServiceDesc.ServiceName || name == pb.Lease_ServiceDesc.ServiceName) {
-		c.service.recordRevision(previous, readRevision(response.Data))
-	}
-	return response, err
-}
-
-func readRevision(response []byte) int64 {
-	return int64(wire.FindField(response, headerField, revisionField).Varint)
 }
 
 func replaceClientURLs(encoded []byte, urls []string) ([]byte, error) {
@@ -146,8 +130,8 @@ func replaceClientURLs(encoded []byte, urls []string) ([]byte, error) {
 	return proto.Marshal(&response)
 }
 
-// sendResponse sends the concatenation of head and tail. An error ends the call.
-func (c *call) sendResponse(head, tail []byte) error {
+// SendResponse sends the concatenation of head and tail. An error ends the call.
+func (c *call) SendResponse(head, tail []byte) error {
 	c.method.counters.SentMessages.Add(1)
 	c.parts, c.buffers = [2]mem.SliceBuffer{head, tail}, [2]mem.Buffer{&c.parts[0], &c.parts[1]}
 	err := c.sendCounted(c.buffers[:])

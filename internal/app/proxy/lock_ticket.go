@@ -9,12 +9,12 @@ import (
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/client/upstream"
-	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/auth/claims"
 )
 
 // NeedsTicket implements lockservice.TicketClient.
 func (s *Server) NeedsTicket(ctx context.Context) bool {
-	return auth.IsExpiringJWT(serving.GetToken(ctx))
+	return claims.IsExpiringJWT(serving.GetToken(ctx))
 }
 
 // CallMember implements lockservice.TicketClient. The start of a stop ends the call. One that

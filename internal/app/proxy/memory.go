@@ -18,7 +18,7 @@ type responseMemory struct {
 	reserved admission.Reservation
 }
 
-func (c *call) releaseResponse() {
+func (c *call) ReleaseResponse() {
 	if c.reserved.Release(); c.gatewayRequest != nil {
 		c.gatewayRequest.ReleaseUnsentMessage()
 	}
@@ -35,8 +35,8 @@ func (c *call) countMemory(byteCount int) int64 {
 	return int64(byteCount)
 }
 
-// reserveResponse waits until a response of byteCount bytes may be buffered.
-func (c *call) reserveResponse(byteCount int) (err error) {
+// ReserveResponse waits until a response of byteCount bytes may be buffered.
+func (c *call) ReserveResponse(byteCount int) (err error) {
 	clients, heldBytes := c.service.clients, c.reserved.GetByteCount()
 	memoryBytes := c.countMemory(byteCount)
 	isConverted := c.gatewayRequest != nil && c.method.stream.ServerStreams
@@ -78,7 +78,7 @@ func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
 		return response, nil
 	}
 	response.Release()
-	if err := c.reserveResponse(byteCount); err != nil {
+	if err := c.ReserveResponse(byteCount); err != nil {
 		return nil, err
 	}
 	return c.callCluster(c.method.fullName, request)

@@ -35,7 +35,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"steadykv_proxy_sessions_opened_total", "Sessions opened for request IDs.", prometheus.CounterValue, statistics.SessionsOpened},
 		{"steadykv_proxy_dials_total", "Attempts to connect to a member.", prometheus.CounterValue, statistics.Dials},
 		{"steadykv_proxy_switches_total", "Changes of the member that gets the calls.", prometheus.CounterValue, statistics.Switches},
-		{"steadykv_proxy_stream_moves_total", "Streams that left a member.", prometheus.CounterValue, s.moveCount.Load()},
+		{"steadykv_proxy_stream_moves_total", "Streams that left a member.", prometheus.CounterValue, statistics.StreamMoves},
 		{"steadykv_proxy_shed_total", "Calls refused for lack of memory.", prometheus.CounterValue, s.clients.GetRefusedCount()},
 		{"steadykv_proxy_connections", "Open gRPC connections of clients.", prometheus.GaugeValue, uint64(s.frontend.CountConnections())},
 		{"steadykv_proxy_request_bytes", "Memory of connections, open calls and their requests.", prometheus.GaugeValue, uint64(s.clients.GetConnectionBytes() + s.clients.Bodies.GetUsedBytes())},

@@ -3,7 +3,6 @@ package proxy
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -35,9 +34,6 @@ type service struct {
 	pipe       serving.Pipe
 	gateway    *gateway.Gateway
 	pipeCaller *caller
-	// seenRevision is the highest revision in a response of the KV or Lease service.
-	seenRevision atomic.Int64
-	moveCount    atomic.Uint64
 	// stopping is the parent of the contexts of watch streams.
 	stopping  context.Context
 	beginStop context.CancelCauseFunc
@@ -134,14 +130,4 @@ func (s *service) getCallAccount(ctx context.Context, fullMethodName string) (*a
 // delegateToken returns a context in which calls on the pipe have the token of the caller in ctx.
 func delegateToken(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, serving.GetToken(ctx)))
-}
-
-// recordRevision takes the revision of a linearizable response to a call that began when seenRevision
-// was previous. A lower one means that the cluster was restored from a backup.
-func (s *service) recordRevision(previous, revision int64) {
-	for current := previous; revision != 0 && (current == previous || current < revision) && current != revision; current = s.seenRevision.Load() {
-		if s.seenRevision.CompareAndSwap(current, revision) {
-			return
-		}
-	}
 }

@@ -92,6 +92,8 @@ type Statistics struct {
 	SessionsOpened  uint64
 	// Dials counts connection attempts, and Switches the changes of the member that gets the calls.
 	Dials, Switches uint64
+	// StreamMoves counts the streams that left a member.
+	StreamMoves uint64
 	// HasRequestIDs is false while the cluster is known to lack request IDs.
 	HasRequestIDs bool
 	// Endpoints are those of the established connections, starting with the one that gets the calls.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"steadykv.example/steadykv/internal/client/hedging"
@@ -31,7 +32,9 @@ type Cluster struct {
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 
-	fence hedging.Fence
+	fence           hedging.Fence
+	seenRevision    atomic.Int64
+	streamMoveCount atomic.Uint64
 
 	// mutex guards the fields below. It is released by unlock.
 	mutex  sync.Mutex
@@ -150,6 +153,9 @@ func (c *Cluster) CheckReady() error {
 	return errors.New("no member is connected yet")
 }
 
+// CountStreamMove raises Statistics.StreamMoves.
+func (c *Cluster) CountStreamMove() { c.streamMoveCount.Add(1) }
+
 // GetStatistics returns a copy of the counters.
 func (c *Cluster) GetStatistics() Statistics {
 	c.mutex.Lock()
@@ -158,6 +164,7 @@ func (c *Cluster) GetStatistics() Statistics {
 	statistics := Statistics{
 		Calls: counts.Calls, HedgedCopies: counts.HedgedCopies, FailoverCopies: counts.FailoverCopies, Dials: counts.Dials, Switches: counts.Switches,
 		UnknownOutcomes: c.unknownOutcomeCount, SessionsOpened: c.sessions.openedCount, HasRequestIDs: c.sessions.unsupportedTime.IsZero(),
+		StreamMoves: c.streamMoveCount.Load(),
 	}
 	for _, m := range c.policy.ListMembers() {
 		statistics.Endpoints = append(statistics.Endpoints, m.Endpoint.URL)

@@ -36,9 +36,9 @@ func (s *leaderSearch) isActive(now time.Time) bool {
 	return now.Before(s.deadline) && now.Before(s.expiryTime)
 }
 
-// CallWithLeaderSearch is Call, repeated after `no leader` while the proxy dials other members. A call with that
+// callWithLeaderSearch is Call, repeated after `no leader` while the proxy dials other members. A call with that
 // error had no effect. It returns the error before half of the time that ctx has left is over.
-func (c *Cluster) CallWithLeaderSearch(ctx context.Context, request Request) (*pool.Buffer, error) {
+func (c *Cluster) callWithLeaderSearch(ctx context.Context, request Request) (*pool.Buffer, error) {
 	response, err := c.Call(ctx, request)
 	if !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		return response, err

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"time"
 
-	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/auth/claims"
 )
 
 const (
@@ -26,7 +26,7 @@ func (m Metadata) hasJWT() bool {
 
 // survivesMove reports whether a stream's token is still valid after a move at now, or its client can log in again.
 func (m Metadata) survivesMove(now time.Time) bool {
-	expiry := auth.ReadStaticExpiry(m.Token)
+	expiry := claims.ReadStaticExpiry(m.Token)
 	return expiry.IsZero() || expiry.Sub(now) > minTokenLifetime
 }
 

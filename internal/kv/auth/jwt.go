@@ -12,6 +12,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/golang-jwt/jwt/v5"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	jwtclaims "steadykv.example/steadykv/internal/kv/auth/claims"
 )
 
 // jwtSigner issues and verifies JSON Web Tokens with etcd's claims.
@@ -30,7 +32,7 @@ const (
 	usernameClaim = "username"
 	revisionClaim = "revision"
 	expiryClaim   = "exp"
-	proofClaim    = "login_proof"
+	proofClaim    = jwtclaims.LoginProof
 	// credentialIDClaim is a decimal string, because many JSON parsers round large numbers.
 	credentialIDClaim = "credential_id"
 )
@@ -145,7 +147,7 @@ func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
 		return nil
 	}
 	verified := &verifiedToken{identity: Identity{Name: name, Revision: uint64(min(revision, maxClaimedRevision))}, expiry: unlimitedExpiry}
-	if expiry := readExpiry(claims); !expiry.IsZero() {
+	if expiry := jwtclaims.ReadExpiry(claims); !expiry.IsZero() {
 		verified.expiry = expiry
 	} else if _, hasExpiry := claims[expiryClaim]; hasExpiry {
 		// A zero expiry is 1970, and must not mean that the token lasts forever.
@@ -159,13 +161,4 @@ func (s *jwtSigner) verify(token string, now time.Time) *verifiedToken {
 		}
 	}
 	return verified
-}
-
-// readExpiry returns the zero time unless claims have a valid expiry.
-func readExpiry(claims jwt.MapClaims) time.Time {
-	expiry, err := claims.GetExpirationTime()
-	if err != nil || expiry == nil {
-		return time.Time{}
-	}
-	return expiry.Time
 }

@@ -1,4 +1,4 @@
-package proxy
+package streams
 
 import (
 	"cmp"
@@ -10,21 +10,22 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/client/upstream"
-	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 const (
 	rangeResponseField = 1 // of RangeStreamResponse
+	headerField        = 1 // of RangeResponse
 	keyValuesField     = 2 // of RangeResponse
 	keyField           = 1 // of KeyValue
 )
 
 // readResponses sends request on a stream that ends with ctx, and passes each response to handle,
 // which may return io.EOF after the last.
-func (c *call) readResponses(ctx context.Context, route *upstream.Route, request []byte, handle func(response []byte) error) error {
-	stream, err := c.openMemberStream(ctx, route)
+func (c Call) readResponses(ctx context.Context, route *upstream.Route, method string, request []byte, handle func(response []byte) error) error {
+	stream, err := c.openMemberStream(ctx, route, method, false)
 	if err != nil {
 		return err
 	}
@@ -42,23 +43,18 @@ func (c *call) readResponses(ctx context.Context, route *upstream.Route, request
 	return err
 }
 
-// serveSnapshot can change members only before the first chunk, because their backups differ.
-func (c *call) serveSnapshot() error {
-	request, err := c.receiveRequest()
-	if err != nil {
-		return err
-	}
-	defer request.Free()
-	return c.followRoutes(c.Context(), func(route *upstream.Route) (canMove bool, _ error) {
-		ctx, cancel := context.WithCancel(c.Context())
+// ServeSnapshot sends a backup. It can change members only before the first chunk, because their backups differ.
+func (c Call) ServeSnapshot(ctx context.Context, request []byte) error {
+	return c.followRoutes(ctx, func(route *upstream.Route) (canMove bool, _ error) {
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		detachRoute, hasSent := context.AfterFunc(route.Context(), cancel), false
-		err := c.readResponses(ctx, route, request.ReadOnlyData(), func(chunk []byte) error {
+		err := c.readResponses(ctx, route, pb.Maintenance_Snapshot_FullMethodName, request, func(chunk []byte) error {
 			if !hasSent && !detachRoute() {
 				return context.Cause(route.Context())
 			}
 			hasSent = true
-			return c.sendResponse(chunk, nil)
+			return c.Client.SendResponse(chunk, nil)
 		})
 		return !hasSent, err
 	})
@@ -66,28 +62,24 @@ func (c *call) serveSnapshot() error {
 
 // rangeCursor is the position of a RangeStream, from which another member continues it.
 type rangeCursor struct {
-	call *call
+	call Call
 	// request selects the keys that the client has not received.
-	request pb.RangeRequest
-	// isPinned is set if the proxy has chosen request.Revision.
+	request *pb.RangeRequest
+	// isPinned is set if ServeRangeStream has chosen request.Revision.
 	isPinned bool
 	// sentCount keys were sent, of which previousCount came from earlier members.
 	sentCount, previousCount int64
 }
 
-func (c *call) serveRangeStream() error {
-	cursor := rangeCursor{call: c}
-	if err := c.RecvMsg(&cursor.request); err != nil {
-		return err
-	}
-	c.method.counters.ReceivedMessages.Add(1)
+// ServeRangeStream sends the chunks of request, which it changes. They are all of one revision, whichever members they come from.
+func (c Call) ServeRangeStream(ctx context.Context, request *pb.RangeRequest) error {
 	// Only the last chunk names the revision that a member has chosen, which is too late for a move.
-	cursor.isPinned = cursor.request.Revision <= 0 && !mvcc.IsSingleChunk(&cursor.request)
+	cursor := rangeCursor{call: c, request: request, isPinned: request.Revision <= 0 && !keyrange.IsSingleChunk(request)}
 	for {
-		if err := cursor.pinRevision(); err != nil {
+		if err := cursor.pinRevision(ctx); err != nil {
 			return err
 		}
-		err := c.followRoutes(c.Context(), cursor.serveRoute)
+		err := c.followRoutes(ctx, cursor.serveRoute)
 		if !cursor.isPinned || cursor.sentCount > 0 || !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			return err
 		}
@@ -95,14 +87,14 @@ func (c *call) serveRangeStream() error {
 }
 
 // pinRevision learns the current revision from a read of the first key.
-func (r *rangeCursor) pinRevision() error {
+func (r *rangeCursor) pinRevision(ctx context.Context) error {
 	if !r.isPinned {
 		return nil
 	}
 	request, _ := proto.Marshal(&pb.RangeRequest{Key: r.request.Key, CountOnly: true}) // Only a string field can make it fail.
-	response, err := r.call.callCluster(pb.KV_Range_FullMethodName, request)
+	response, err := r.call.Cluster.CallForClient(ctx, upstream.Request{Method: pb.KV_Range_FullMethodName, Metadata: r.call.Client.GetMetadata(), Body: request})
 	if err == nil {
-		r.request.Revision = readRevision(response.Data)
+		r.request.Revision = upstream.ReadRevision(response.Data)
 		response.Release()
 	}
 	return err
@@ -110,11 +102,11 @@ func (r *rangeCursor) pinRevision() error {
 
 func (r *rangeCursor) serveRoute(route *upstream.Route) (canMove bool, _ error) {
 	r.previousCount = r.sentCount
-	request, err := proto.Marshal(&r.request)
+	request, err := proto.Marshal(r.request)
 	if err != nil {
 		return false, err
 	}
-	return true, r.call.readResponses(route.Context(), route, request, r.sendChunk)
+	return true, r.call.readResponses(route.Context(), route, pb.KV_RangeStream_FullMethodName, request, r.sendChunk)
 }
 
 func (r *rangeCursor) sendChunk(chunk []byte) (err error) {
@@ -135,7 +127,7 @@ func (r *rangeCursor) sendChunk(chunk []byte) (err error) {
 		// The chunk that reaches the limit is the last.
 		r.request.Limit -= keyCount
 	}
-	return r.call.sendResponse(chunk, nil)
+	return r.call.Client.SendResponse(chunk, nil)
 }
 
 // sendLastChunk makes the count and the revision describe the whole stream, and returns io.EOF.
@@ -152,5 +144,5 @@ func (r *rangeCursor) sendLastChunk(chunk []byte) (err error) {
 			return err
 		}
 	}
-	return cmp.Or(r.call.sendResponse(chunk, nil), io.EOF)
+	return cmp.Or(r.call.Client.SendResponse(chunk, nil), io.EOF)
 }
