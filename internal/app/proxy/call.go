@@ -73,7 +73,7 @@ func (c *call) finish(err error) error {
 func (c *call) GetMetadata() upstream.Metadata {
 	return upstream.Metadata{
 		Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context()),
-		AcceptsProof: (c.method.fullName == pb.Auth_Authenticate_FullMethodName || c.method.fullName == pb.Watch_Watch_FullMethodName) && serving.IsClientV3(c.Context()),
+		AcceptsProof: upstream.CanAcceptProof(c.method.fullName) && serving.IsClientV3(c.Context()),
 	}
 }
 

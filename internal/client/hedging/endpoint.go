@@ -62,6 +62,8 @@ func (e *Endpoint) getRetryTime(bounds backoff) time.Time {
 	return e.lastFailureTime.Add(time.Duration(e.jitter * float64(delay)))
 }
 
+func (e *Endpoint) isInUse() bool { return e.isConnected || !e.dialTime.IsZero() }
+
 func (e *Endpoint) hasFailed() bool { return e.jitter != 0 }
 
 func (p *Policy) recordFailure(e *Endpoint, isRepeated bool, now time.Time) {
@@ -93,7 +95,7 @@ func (p *Policy) SetMembership(members []Advertisement, now time.Time) {
 	}
 	p.learnEndpoints(members)
 	p.endpoints = slices.DeleteFunc(p.endpoints, func(e *Endpoint) bool {
-		return !e.isGiven && !e.isAdvertised && !e.isConnected && e.dialTime.IsZero()
+		return !e.isGiven && !e.isAdvertised && !e.isInUse()
 	})
 	p.wakeAt(now)
 }

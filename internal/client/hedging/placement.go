@@ -165,7 +165,7 @@ func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) 
 		return cmp.Or(compareBools(isHeldA, isHeldB), compareRanks(a, b))
 	}
 	for _, e := range p.endpoints {
-		isUsed := e.isConnected || !e.dialTime.IsZero() || e.isAdvertised && p.isMemberConnected(e.memberID)
+		isUsed := e.isInUse() || e.isAdvertised && p.isMemberConnected(e.memberID)
 		if !isUsed && (rival == nil || compareRanks(e, rival) < 0) && p.isDue(e.getRetryTime(bounds), now) && (best == nil || compare(e, best) < 0) {
 			best = e
 		}

@@ -53,11 +53,7 @@ func New(urls []string, seed uint64, now time.Time) *Policy {
 		random: rand.New(rand.NewPCG(seed, 0)), seed: seed, wakeTime: now,
 		readDelay: delayEstimator{quantile: minDelay}, writeDelay: delayEstimator{quantile: initialWriteDelay}, budget: budget{credit: initialCredit},
 	}
-	for _, url := range urls {
-		if p.findEndpoint(url) == nil {
-			p.addEndpoint(url).isGiven = true
-		}
-	}
+	p.SetEndpoints(urls, now)
 	return p
 }
 

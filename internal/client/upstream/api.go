@@ -1,4 +1,4 @@
-// Package upstream is a proxy's client of the cluster. It is connected to two members, sends each
+// Package upstream is the client of the cluster in a proxy or the Go package. It is connected to two members, sends each
 // call to a fast one and a copy to the other once the call is late, and applies each write at most once.
 package upstream
 
@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -27,10 +28,17 @@ var (
 type Config struct {
 	// Endpoints are client URLs, or host:port, which uses TLS if TLS is not nil.
 	Endpoints []string
+	// GetEndpoints, unless it is nil, replaces Endpoints whenever it reports a change. It is called
+	// before each call, route and dial, never concurrently, and must not use the Cluster.
+	GetEndpoints func() (endpoints []string, hasChanged bool)
 	// TLS configures the connections to https endpoints. It may be shared among Clusters.
 	TLS *tls.Config
 	// GetAuthorities, unless it is nil, replaces the RootCAs of TLS for each new connection.
 	GetAuthorities func() *x509.CertPool
+	// Handshake, unless it is nil, replaces TLS for all endpoints.
+	Handshake func(ctx context.Context, authority string, conn net.Conn) (net.Conn, error)
+	// WaitsForMember lets a call without a deadline wait for a member for as long as it takes, as in gRPC, and not only 10 s.
+	WaitsForMember bool
 	// Dial replaces net.Dialer, unless it is nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// RefreshInterval is the mean period of reading the membership and checking idle connections. 0 means 90 s.
@@ -49,6 +57,13 @@ type Metadata struct {
 	RequiresLeader bool
 	// AcceptsProof is set for a login or a watch stream of clientv3, whose token may carry a login proof.
 	AcceptsProof bool
+	// CanLogIn is set if the caller is known to replace an expired token, and to resume its streams. It is not sent.
+	CanLogIn bool
+}
+
+// CanAcceptProof reports whether clientv3's calls of method have Metadata.AcceptsProof.
+func CanAcceptProof(method string) bool {
+	return method == pb.Auth_Authenticate_FullMethodName || method == pb.Watch_Watch_FullMethodName
 }
 
 // Request is a unary call.

@@ -77,7 +77,10 @@ func newHeader(ctx context.Context, method string, caller Metadata, proxyValue s
 	if lateAfter > 0 {
 		lateValue = strconv.FormatInt(lateAfter.Microseconds(), 10)
 	}
-	deadline, _ := ctx.Deadline()
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = time.Time{} // The context of clientv3's watch stream returns the Unix epoch.
+	}
 	return grpcclient.Header{Method: method, Deadline: deadline, Metadata: [...]hpack.HeaderField{
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
 		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
@@ -154,6 +157,11 @@ func (c *Cluster) explainUnknownOutcome(err error) error {
 	return rpctypes.ErrGRPCTimeout
 }
 
+func (c *Cluster) needsDefaultTimeout(ctx context.Context) bool {
+	_, hasDeadline := ctx.Deadline()
+	return !hasDeadline && !c.config.WaitsForMember
+}
+
 func convertContextError(ctx context.Context) error {
 	if cause := context.Cause(ctx); errors.Is(cause, ErrMoved) || errors.Is(cause, ErrClosed) {
 		return cause
@@ -163,7 +171,7 @@ func convertContextError(ctx context.Context) error {
 
 func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 	c, startTime := x.cluster, time.Now()
-	_, hasDeadline := ctx.Deadline()
+	needsTimeout := c.needsDefaultTimeout(ctx)
 	if c.mutex.Lock(); x.subject != nil {
 		x.state = c.policy.NewTrial(x.subject, startTime)
 	} else {
@@ -184,7 +192,7 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 			if !x.sendCopy(ctx, target, proxyValue, step) {
 				return hedging.VerdictPending, convertContextError(ctx)
 			}
-		case step.Target != nil, !hasDeadline && x.state.CountPendingCopies() == 0 && now.Sub(startTime) >= defaultTimeout:
+		case step.Target != nil, needsTimeout && x.state.CountPendingCopies() == 0 && now.Sub(startTime) >= defaultTimeout:
 			// The first case is the trial of a member whose connection has just been closed.
 			return hedging.VerdictPending, rpctypes.ErrGRPCTimeout
 		}

@@ -39,6 +39,8 @@ type Cluster struct {
 	// mutex guards the fields below. It is released by unlock.
 	mutex  sync.Mutex
 	policy *hedging.Policy
+	// clusterID is the latest of policy that is not 0.
+	clusterID uint64
 	// links has the open connections, including those of retired members.
 	links []*link
 	// maintenanceTimer is set for maintenanceTime.
@@ -56,22 +58,15 @@ type Cluster struct {
 
 // New returns a Cluster that connects in the background.
 func New(config Config) (*Cluster, error) {
-	if len(config.Endpoints) == 0 {
-		return nil, errors.New("no endpoint is given")
+	urls, requiresTLS, err := parseEndpoints(config.Endpoints, config.TLS != nil)
+	if err != nil {
+		return nil, err
 	}
 	if config.Dial == nil {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	config.Logger, config.RefreshInterval = cmp.Or(config.Logger, discardingLogger), cmp.Or(config.RefreshInterval, defaultRefreshInterval)
-	c := &Cluster{config: config}
-	var urls []string
-	for _, text := range config.Endpoints {
-		parsed, err := parseEndpoint(text, config.TLS != nil)
-		if err != nil {
-			return nil, err
-		}
-		urls, c.requiresTLS = append(urls, parsed.String()), c.requiresTLS || parsed.usesTLS()
-	}
+	c := &Cluster{config: config, requiresTLS: requiresTLS}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.update(func(now time.Time) {
 		if c.policy = hedging.New(urls, rand.Uint64(), now); config.IsLocal != nil {
@@ -103,11 +98,15 @@ func (c *Cluster) maintain() {
 	if c.maintenanceTime = (time.Time{}); c.ctx.Err() != nil {
 		return
 	}
-	previousID := c.policy.GetClusterID()
+	c.followEndpoints()
 	plan := c.policy.Maintain(time.Now())
-	if id := c.policy.GetClusterID(); id != previousID && previousID != 0 {
-		c.config.Logger.Warn("the endpoints now belong to another cluster", "previous", fmt.Sprintf("%x", previousID), "cluster", fmt.Sprintf("%x", id))
-		c.sessions.slots, c.sessions.unsupportedTime = hedging.Slots{}, time.Time{}
+	if id := c.policy.GetClusterID(); id != c.clusterID && id != 0 {
+		if c.clusterID != 0 {
+			c.config.Logger.Warn("the endpoints now belong to another cluster", "previous", fmt.Sprintf("%x", c.clusterID), "cluster", fmt.Sprintf("%x", id))
+			c.sessions.slots, c.sessions.unsupportedTime = hedging.Slots{}, time.Time{}
+			c.seenRevision.Store(0)
+		}
+		c.clusterID = id
 	}
 	for _, e := range plan.Dials {
 		go c.connect(e)

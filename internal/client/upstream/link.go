@@ -37,7 +37,7 @@ type link struct {
 	// The cluster's mutex guards the fields up to idleReadCount.
 	routes    map[*Route]struct{}
 	isRetired bool
-	// hasMovableRoutes is false only if all routes have a JWT.
+	// hasMovableRoutes is false only if no route satisfies Metadata.isMovable.
 	hasMovableRoutes bool
 	// hasFinalRoutes is false only if all routes without a JWT accept a redirect.
 	hasFinalRoutes bool
@@ -104,7 +104,7 @@ func (c *Cluster) dialMember(ctx context.Context, url string) (*grpcclient.Conne
 }
 
 func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connection, error) {
-	network, settings := "tcp", grpcclient.Config{Authority: target.address}
+	network, settings := "tcp", grpcclient.Config{Authority: target.address, Handshake: c.config.Handshake}
 	if target.isUnix() {
 		network, settings.Authority = "unix", target.getHost()
 	}

@@ -41,10 +41,10 @@ func encodeConstant(message proto.Message) []byte {
 	return data
 }
 
-// decodeResponse releases response.
-func decodeResponse(response *pool.Buffer, message proto.Message) error {
+// DecodeResponse releases response. message is a proto.Message.
+func DecodeResponse(response *pool.Buffer, message any) error {
 	defer response.Release()
-	if err := proto.Unmarshal(response.Data, message); err != nil {
+	if err := proto.Unmarshal(response.Data, message.(proto.Message)); err != nil {
 		return status.Errorf(codes.Internal, "steadykv: decode a member's response: %v", err)
 	}
 	return nil
@@ -81,7 +81,7 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 	var list pb.MemberListResponse
 	response, err := fetchResponse(ctx, connection, pb.Cluster_MemberList_FullMethodName, nil)
 	if err == nil {
-		err = decodeResponse(response, &list)
+		err = DecodeResponse(response, &list)
 	} else if isAuthError(err) {
 		list.Header, err = fetchHeader(ctx, connection)
 	}
@@ -119,7 +119,7 @@ func fetchHeader(ctx context.Context, connection *grpcclient.Connection) (*pb.Re
 	var refusal pb.WatchResponse
 	response, err := fetchResponse(ctx, connection, pb.Watch_Watch_FullMethodName, emptyWatchRequest)
 	if err == nil {
-		err = decodeResponse(response, &refusal)
+		err = DecodeResponse(response, &refusal)
 	}
 	return refusal.Header, err
 }
@@ -171,7 +171,7 @@ func (c *Cluster) readMembership(token string) {
 	request := Request{Method: pb.Cluster_MemberList_FullMethodName, Metadata: Metadata{Token: token}, Body: membershipRequest}
 	response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindScan})
 	if err == nil {
-		err = decodeResponse(response, &list)
+		err = DecodeResponse(response, &list)
 	}
 	c.update(func(now time.Time) {
 		if m := c.policy.SelectMember(); err == nil && m != nil && list.Header.GetClusterId() == c.policy.GetClusterID() {

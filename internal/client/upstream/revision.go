@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -28,6 +29,9 @@ func (c *Cluster) GetSeenRevision() int64 { return c.seenRevision.Load() }
 
 // CallForClient is Call for a client's own request. It outlasts `no leader` from a minority, and updates GetSeenRevision.
 func (c *Cluster) CallForClient(ctx context.Context, request Request) (*pool.Buffer, error) {
+	if c.config.GetEndpoints != nil {
+		c.update(func(time.Time) { c.followEndpoints() })
+	}
 	previous := c.seenRevision.Load()
 	response, err := c.callWithLeaderSearch(ctx, request)
 	if err == nil && (strings.HasPrefix(request.Method, kvMethodPrefix) || strings.HasPrefix(request.Method, leaseMethodPrefix)) {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/wait"
 )
@@ -45,6 +44,7 @@ func (c *Cluster) OpenRoute(ctx context.Context, caller Metadata) (*Route, error
 func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime time.Time) (*Route, error) {
 	c.mutex.Lock()
 	defer c.unlock()
+	c.followEndpoints()
 	m, retryDelay := c.policy.SelectMember(), routeRetryDelay
 	if caller.RequiresLeader && c.leaderSearch.isActive(time.Now()) {
 		retryDelay = leaderSearchRetryDelay
@@ -58,7 +58,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 	if r.link.routes == nil {
 		r.link.routes = make(map[*Route]struct{})
 	}
-	r.link.routes[r], r.link.hasMovableRoutes = struct{}{}, r.link.hasMovableRoutes || !caller.hasJWT()
+	r.link.routes[r], r.link.hasMovableRoutes = struct{}{}, r.link.hasMovableRoutes || caller.isMovable()
 	r.link.hasFinalRoutes = r.link.hasFinalRoutes || !r.acceptsRedirect
 	c.offerToken(caller.Token)
 	return r, nil
@@ -110,5 +110,5 @@ func (r *Route) Invoke(ctx context.Context, method string, request, response any
 	if err != nil {
 		return err
 	}
-	return decodeResponse(encoded, response.(proto.Message))
+	return DecodeResponse(encoded, response)
 }

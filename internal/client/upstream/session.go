@@ -109,7 +109,7 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 		case opened == nil:
 			err = c.openSession(ctx, caller)
 		default:
-			if _, hasDeadline := ctx.Deadline(); !hasDeadline && timeout == nil {
+			if c.needsDefaultTimeout(ctx) && timeout == nil {
 				timeout = time.After(defaultTimeout)
 			}
 			s.waitingCount++

@@ -105,7 +105,7 @@ func (s *clientStream) RecvMsg(message any) error {
 			s.borrowed, encoded.Data = event.Message, event.Message.Data
 			return nil
 		case event.Message != nil:
-			return decodeResponse(event.Message, message.(proto.Message))
+			return DecodeResponse(event.Message, message)
 		case event.Err != nil:
 			s.stopClosing()
 			s.stream.Close()

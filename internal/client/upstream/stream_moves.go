@@ -19,15 +19,16 @@ const (
 	minTokenLifetime = 2 * time.Second
 )
 
-// hasJWT reports whether the token may have expired while its stream was open, so that a move would end the stream.
-func (m Metadata) hasJWT() bool {
-	return strings.HasPrefix(strings.TrimPrefix(m.Token, "Bearer "), jwtPrefix) && strings.Count(m.Token, ".") >= 2
+// isMovable is false if the token may have expired while its stream was open, so that a move would end the stream for good.
+func (m Metadata) isMovable() bool {
+	isJWT := strings.HasPrefix(strings.TrimPrefix(m.Token, "Bearer "), jwtPrefix) && strings.Count(m.Token, ".") >= 2
+	return !isJWT || m.CanLogIn
 }
 
 // survivesMove reports whether a stream's token is still valid after a move at now, or its client can log in again.
 func (m Metadata) survivesMove(now time.Time) bool {
 	expiry := claims.ReadStaticExpiry(m.Token)
-	return expiry.IsZero() || expiry.Sub(now) > minTokenLifetime
+	return m.CanLogIn || expiry.IsZero() || expiry.Sub(now) > minTokenLifetime
 }
 
 // moveRoutes ends the routes that should leave the member. It requires the mutex.
@@ -40,7 +41,7 @@ func (l *link) moveRoutes(now time.Time) {
 		l.endRoutes(ErrMoved)
 	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
 		l.hasMovableRoutes = false
-		l.moveRoutesWhere(func(r *Route) bool { return !r.metadata.hasJWT() })
+		l.moveRoutesWhere(func(r *Route) bool { return r.metadata.isMovable() })
 	} else if l.hasFinalRoutes && !c.policy.SelectMember().IsSuspect() {
 		// The member keeps these streams while it has no quorum, now or later.
 		l.hasFinalRoutes = false

@@ -49,6 +49,8 @@ type Config struct {
 	Authority string
 	// TLS, if not nil, must have the server's name and the protocol "h2".
 	TLS *tls.Config
+	// Handshake, if not nil, replaces TLS.
+	Handshake func(ctx context.Context, authority string, conn net.Conn) (net.Conn, error)
 }
 
 // Connection is one HTTP/2 connection. It is safe for concurrent use.
@@ -89,19 +91,30 @@ type Connection struct {
 func Connect(ctx context.Context, conn net.Conn, config Config) (*Connection, error) {
 	c := newConnection(config.Authority)
 	c.socket = newSocket(conn)
-	if c.transport = c.socket; config.TLS != nil {
-		secured := tls.Client(c.socket, config.TLS)
-		if err := secured.HandshakeContext(ctx); err != nil {
-			conn.Close()
-			return nil, fmt.Errorf("TLS handshake: %w", err)
-		}
-		c.transport, c.scheme = secured, "https"
+	transport, err := config.secureConnection(ctx, c.socket)
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("TLS handshake: %w", err)
+	}
+	if c.transport = transport; config.TLS != nil || config.Handshake != nil {
+		c.scheme = "https"
 	}
 	// A failure ends the reading goroutine.
 	_, _ = c.transport.Write([]byte(http2.ClientPreface))
 	c.addInitialFrames()
 	go c.readFrames()
 	return c, nil
+}
+
+func (config Config) secureConnection(ctx context.Context, conn net.Conn) (net.Conn, error) {
+	switch {
+	case config.Handshake != nil:
+		return config.Handshake(ctx, config.Authority, conn)
+	case config.TLS != nil:
+		secured := tls.Client(conn, config.TLS)
+		return secured, secured.HandshakeContext(ctx)
+	}
+	return conn, nil
 }
 
 func newConnection(authority string) *Connection {

@@ -37,8 +37,7 @@ func newSocket(conn net.Conn) *socket {
 
 // tryWrite leaves any error to sendBacklog.
 func (s *socket) tryWrite(descriptor uintptr) bool {
-	length, _ := syscall.Write(int(descriptor), s.unwritten)
-	s.unwritten = s.unwritten[max(length, 0):]
+	s.unwritten = s.unwritten[writeWithoutBlocking(descriptor, s.unwritten):]
 	return true
 }
 

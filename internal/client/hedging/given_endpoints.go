@@ -1,0 +1,39 @@
+package hedging
+
+import (
+	"slices"
+	"time"
+)
+
+// SetEndpoints replaces the URLs of New, of which there must be one. If the Policy knows none of urls, they may belong
+// to another cluster. It then starts over, and returns the members that the owner must retire.
+func (p *Policy) SetEndpoints(urls []string, now time.Time) (retired []*Member) {
+	previous := p.endpoints
+	if !slices.ContainsFunc(urls, func(url string) bool { return p.findEndpoint(url) != nil }) {
+		retired = slices.Concat(p.members, p.arrivals)
+		for _, m := range retired {
+			p.RemoveMember(m, nil, now)
+		}
+		previous, p.clusterID, p.history, p.dialing = nil, 0, clusterHistory{}, dialState{}
+	}
+	p.endpoints = nil
+	for _, url := range urls {
+		if p.findEndpoint(url) != nil {
+			continue
+		}
+		if index := slices.IndexFunc(previous, func(e *Endpoint) bool { return e.URL == url }); index >= 0 {
+			p.endpoints = append(p.endpoints, previous[index])
+		} else {
+			p.addEndpoint(url)
+		}
+		p.endpoints[len(p.endpoints)-1].isGiven = true
+	}
+	for _, e := range previous {
+		if !slices.Contains(p.endpoints, e) && (e.isAdvertised || e.isInUse()) {
+			e.isGiven = false
+			p.endpoints = append(p.endpoints, e)
+		}
+	}
+	p.wakeAt(now)
+	return retired
+}
