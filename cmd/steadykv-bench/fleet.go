@@ -63,6 +63,7 @@ and reads. All windows of a server run on one connected fleet.
 	flags.StringVar(&o.shape, "shape", "19000x5", "AGENTSxENDPOINTS: the number of agents before --scale, and the endpoints of each")
 	flags.StringSliceVar(&p.Windows, "windows", []string{scenario.HealthyScenario}, "faults and triggers, one per measurement; the victim is the leader unless the name ends with :follower")
 	flags.BoolVar(&p.UseSidecars, "sidecars", false, "give each agent a proxy with all endpoints, inside its generator process")
+	flags.BoolVar(&o.workload.UsesPackage, "package", false, "connect with the Go package failover instead of clientv3.New")
 	flags.BoolVar(&p.UseAuth, "auth", false, "enable auth, with a user and a password for each agent")
 	flags.IntVar(&p.SharedKeyCount, "shared-keys", 0, "size of a prefix that every agent watches")
 	flags.DurationVar(&p.UpdateInterval, "update-interval", 20*time.Second, "time between changes of the common key, and of the shared prefix")
@@ -108,12 +109,14 @@ func (o *fleetOptions) resolveShape(command *cobra.Command) error {
 		return fmt.Errorf("--%s does not apply to a fleet", unusedFleetFlags[unusedIndex])
 	case b.Index < 0 || b.Index >= b.Plan.MachineCount:
 		return fmt.Errorf("--shard-index=%d, expected at least 0 and less than --shard-count=%d", b.Index, b.Plan.MachineCount)
+	case b.Plan.UseSidecars && o.workload.UsesPackage:
+		return errors.New("--sidecars excludes --package")
 	case isExternal && b.AuthorityDirectory == "":
 		return errors.New("--endpoints needs --authority")
 	case b.Plan.MachineCount > 1 && (!isExternal || !flags.Changed("coordinator")):
 		return errors.New("--shard-count needs --endpoints and --coordinator")
 	}
-	if b.Plan.UseSidecars {
+	if b.Plan.UseSidecars || o.workload.UsesPackage {
 		endpointCount = connectionsPerSidecar
 	}
 	if !flags.Changed("agents") {

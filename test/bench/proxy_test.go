@@ -31,3 +31,9 @@ func TestFleetRunsThroughSidecars(t *testing.T) {
 	results, _ := runBench[struct{ Window proxiedResult }](t, "fleet --members=3 --sidecars --windows=kill:follower", "--server="+harness.BuildSteadykv(t))
 	results[0].Window.requireMaskedFault(t)
 }
+
+func TestFleetRunsWithThePackage(t *testing.T) {
+	t.Parallel()
+	results, _ := runBench[struct{ Window proxiedResult }](t, "fleet --members=3 --package --windows=kill:follower", "--server="+harness.BuildSteadykv(t))
+	results[0].Window.requireMaskedFault(t)
+}

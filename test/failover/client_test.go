@@ -121,8 +121,8 @@ func TestWaitingCallFollowsSetEndpoints(t *testing.T) {
 func TestDialOptionsApply(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Authority: testcert.NewAuthority(t)})
 	var callCount atomic.Int64
-	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{"store.invalid:1"}, DialOptions: []grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(cluster.ClientTLS)), grpc.WithAuthority("localhost"),
+	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{"127.0.0.1:1"}, DialOptions: []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(cluster.ClientTLS)),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(cluster.Members[0].ClientURL, "https://"))
 		}),

@@ -76,7 +76,7 @@ func (r *WindowResult) printFigures(output io.Writer) {
 	p.PrintLine("streams", "%d watch and %d keepalive stream restarts; %d watches resynchronized", r.WatchStreamRestarts, r.KeepAliveStreamRestarts, r.WatchResyncs)
 	p.PrintLine("reaction", "%s", r.Reaction)
 	if r.Proxies.Calls > 0 {
-		p.PrintLine("sidecars", "%s", r.Proxies)
+		p.PrintLine("failover", "%s", r.Proxies)
 	}
 	for i, m := range r.Members {
 		p.PrintLine(fmt.Sprintf("member %d", i), "%.2f cores; RSS %s; allocates %s/s; %d collections; %d goroutines",

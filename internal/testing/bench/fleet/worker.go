@@ -135,7 +135,7 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 			if w.Plan.UseAuth {
 				config.Username, config.Password = user, password
 			}
-			if config.Endpoints = w.Endpoints; !w.Plan.UseSidecars {
+			if config.Endpoints = w.Endpoints; !w.Plan.UseSidecars && !w.Plan.Workload.UsesPackage {
 				config.Endpoints = selectEndpoints(w.Endpoints, w.Plan.EndpointsPerAgent, firstIndex+i)
 			}
 			config.TLS, err = w.authority.IssueTLSConfig(user)

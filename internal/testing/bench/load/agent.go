@@ -127,7 +127,7 @@ func (a *agent) replaceClient(ctx context.Context) error {
 	a.disconnect()
 	config := a.config
 	config.DialOptions = append([]grpc.DialOption{grpc.WithChainStreamInterceptor(a.newStreamObserver(), a.placement.newObserver())}, config.DialOptions...)
-	client, err := Retry(ctx, func(context.Context) (*clientv3.Client, error) { return clientv3.New(config) })
+	client, err := Retry(ctx, func(context.Context) (*clientv3.Client, error) { return a.generator.newLoadClient(config) })
 	if err == nil {
 		a.client = client
 	}

@@ -34,6 +34,23 @@ func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOp
 	return clientv3.New(newClientConfig(endpoints, tlsConfig, options...))
 }
 
+// newConnectedClient connects at once, so that later streams spread over all endpoints
+// instead of taking the first connection that is ready.
+func newConnectedClient(config clientv3.Config) (*clientv3.Client, error) {
+	client, err := clientv3.New(config)
+	if err == nil {
+		client.ActiveConnection().Connect()
+	}
+	return client, err
+}
+
+func (g *Generator) newLoadClient(config clientv3.Config) (*clientv3.Client, error) {
+	if g.config.UsesPackage {
+		return g.proxies.newPackageClient(config)
+	}
+	return newConnectedClient(config)
+}
+
 func newClientConfig(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOption) clientv3.Config {
 	return clientv3.Config{
 		Endpoints:            endpoints,

@@ -77,6 +77,8 @@ type Config struct {
 	// generator's CPU time. It is off because the promises are made to stock clients. Turn it on for loads
 	// at which the generator would compete with the members. See journal/lean-generator.md.
 	UsesLeanClient bool `json:"lean_client,omitempty"`
+	// UsesPackage replaces clientv3.New by the constructor of package failover, for all clients that carry load.
+	UsesPackage bool `json:"package,omitempty"`
 	// MaxInFlight bounds the writes in flight, and likewise the reads and the
 	// lists. A request beyond it fails without being sent.
 	MaxInFlight int `json:"max_in_flight"`
@@ -171,5 +173,6 @@ func (c *Config) Validate() error {
 	require(c.RenewInterval > 0 && c.RenewInterval < c.LeaseTTL && c.LeaseTTL%time.Second == 0,
 		"renew interval=%s, lease TTL=%s, expected a positive interval below a TTL of whole seconds", c.RenewInterval, c.LeaseTTL)
 	require(c.RequestTimeout > 0 && c.MaxInFlight > 0, "request timeout=%s, max in flight=%d, expected positive values", c.RequestTimeout, c.MaxInFlight)
+	require(!c.UsesPackage || !c.UsesLeanClient && c.SingleEndpoint == "" && len(c.ProxyEndpoints) == 0, "the Go package excludes the lean client, a single endpoint and proxies")
 	return err
 }

@@ -112,7 +112,7 @@ func newGenerator(config Config) (*Generator, error) {
 
 func (g *Generator) prepare(ctx context.Context) error {
 	for i, endpoint := range g.config.Endpoints {
-		clients, err := g.addClients(1, [][]string{{endpoint}})
+		clients, err := g.addClients(1, [][]string{{endpoint}}, newConnectedClient)
 		if err != nil {
 			return err
 		}
@@ -146,7 +146,7 @@ func (g *Generator) addLoadClients(endpointLists [][]string) error {
 	if !g.config.UsesLeanClient {
 		count += g.config.AgentCount + g.config.WideWatchCount
 	}
-	clients, err := g.addClients(count, endpointLists)
+	clients, err := g.addClients(count, endpointLists, g.newLoadClient)
 	if err != nil {
 		return err
 	}
@@ -157,16 +157,13 @@ func (g *Generator) addLoadClients(endpointLists [][]string) error {
 	return nil
 }
 
-// addClients connects at once, so that later streams spread over all endpoints
-// instead of taking the first connection that is ready.
-func (g *Generator) addClients(count int, endpointLists [][]string) ([]*clientv3.Client, error) {
+func (g *Generator) addClients(count int, endpointLists [][]string, newClient func(clientv3.Config) (*clientv3.Client, error)) ([]*clientv3.Client, error) {
 	for i := range count {
 		placement := new(clientPlacement)
-		client, err := NewClient(endpointLists[i%len(endpointLists)], g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver()))
+		client, err := newClient(newClientConfig(endpointLists[i%len(endpointLists)], g.config.TLS, grpc.WithChainStreamInterceptor(placement.newObserver())))
 		if err != nil {
 			return nil, err
 		}
-		client.ActiveConnection().Connect()
 		g.allClients, g.placements = append(g.allClients, client), append(g.placements, placement)
 	}
 	return g.allClients[len(g.allClients)-count:], nil

@@ -108,6 +108,9 @@ func (p *streamPlacement) getCancelIfMoved() context.CancelFunc {
 // backoff, and moves each watch and keepalive stream back to its initial member.
 // No phase may be running, and every member must serve.
 func (g *Generator) RestoreStreams(ctx context.Context) error {
+	if g.config.UsesPackage {
+		return nil // Its streams return by themselves.
+	}
 	watchCount := g.counters.createdWatches.Load()
 	restoreContext, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()

@@ -12,10 +12,11 @@ import (
 
 	"steadykv.example/steadykv/internal/app/proxy"
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/client/embedded"
 	"steadykv.example/steadykv/internal/client/upstream"
 )
 
-// ProxyCounters holds sums over proxies. Sidecars share the generator's process, so their CPUSeconds is 0.
+// ProxyCounters holds sums over proxies, or over clients of the Go package. Those and sidecars share the generator's process, so their CPUSeconds is 0.
 type ProxyCounters struct {
 	Calls           int64   `json:"calls"`
 	HedgedCopies    int64   `json:"hedged_copies"`
@@ -62,8 +63,9 @@ type proxySet struct {
 	// processes has the latest counters of each of Config.ProxyEndpoints.
 	processes map[string]ProxyCounters
 	// server is nil until an agent has a sidecar.
-	server   *proxy.Sidecars
-	sidecars []*upstream.Cluster
+	server *proxy.Sidecars
+	// clusters are those of the sidecars, or of the clients of the Go package.
+	clusters []*upstream.Cluster
 }
 
 func (p *proxySet) readCounters(endpoints []string) (total ProxyCounters) {
@@ -77,8 +79,8 @@ func (p *proxySet) readCounters(endpoints []string) (total ProxyCounters) {
 		}
 		total.Add(p.processes[endpoint], 1)
 	}
-	for _, sidecar := range p.sidecars {
-		s := sidecar.GetStatistics()
+	for _, cluster := range p.clusters {
+		s := cluster.GetStatistics()
 		total.Add(ProxyCounters{int64(s.Calls), int64(s.HedgedCopies), int64(s.FailoverCopies), int64(s.UnknownOutcomes), int64(s.Dials), int64(s.Switches), 0}, 1)
 	}
 	return total
@@ -92,7 +94,7 @@ func (p *proxySet) addSidecar(config *clientv3.Config) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.sidecars = append(p.sidecars, sidecar); p.server == nil {
+	if p.clusters = append(p.clusters, sidecar); p.server == nil {
 		p.server = proxy.NewSidecars()
 	}
 	config.Endpoints, config.TLS = []string{"http://localhost"}, nil
@@ -100,9 +102,21 @@ func (p *proxySet) addSidecar(config *clientv3.Config) error {
 	return nil
 }
 
+// newPackageClient is failover.New, and counts the client's copies.
+func (p *proxySet) newPackageClient(config clientv3.Config) (*clientv3.Client, error) {
+	client, cluster, err := embedded.NewClient(config)
+	if err != nil {
+		return nil, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.clusters = append(p.clusters, cluster)
+	return client, nil
+}
+
 func (p *proxySet) close() {
-	for _, sidecar := range p.sidecars {
-		sidecar.Close()
+	for _, cluster := range p.clusters {
+		cluster.Close()
 	}
 	if p.server != nil {
 		p.server.Close()
