@@ -27,7 +27,7 @@ func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster, binary strin
 	cluster.WaitForStatus(learner, "is promoted", func(status harness.Status) bool { return status.DiskStatus == "verified" })
 	putKey(t, cluster, "before", voter)
 
-	// The addition waits in memory behind the write of a put, so only the learner stores it.
+	// The addition waits in memory behind the write of a put, so only the learner stores it. From cluster version 4, learners get no uncommitted entry.
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	cluster.SetFault(voter, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
@@ -43,7 +43,7 @@ func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster, binary strin
 
 func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
 	voter, added := cluster.Members[0], joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
 	for _, fault := range []string{"restart", "reboot", "pause"} {
 		if voter.Kill(); fault == "reboot" {
@@ -77,7 +77,7 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 
 func TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2"}})
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
 	added := joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
 	voter, learner := cluster.Members[0], cluster.Members[1]
 	cluster.Kill()

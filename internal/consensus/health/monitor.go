@@ -36,6 +36,8 @@ type Config struct {
 type Member struct {
 	ID        uint64 `json:"id"`
 	IsLearner bool   `json:"is_learner"`
+	// IsFed marks a learner that subscribes to a source.
+	IsFed bool `json:"-"`
 }
 
 // Report is the state that a member publishes in its probes.
@@ -111,15 +113,18 @@ type peer struct {
 	// relayID has been needed for relayProbeCount consecutive probes.
 	relayID         uint64
 	relayProbeCount int
+	// probeGap is the result of getProbeGap, and skippedProbeCount counts the rounds without a probe to the peer.
+	probeGap          time.Duration
+	skippedProbeCount uint64
 }
 
 // Monitor measures the local member and holds the latest probe of each peer.
 type Monitor struct {
-	config     Config
-	peers      []*peer // voters first, then by ID
-	unlisted   []*peer // see AdmitUnlisted
-	isLearner  bool
-	voterCount int
+	config           Config
+	peers            []*peer // voters first, then by ID
+	unlisted         []*peer // see AdmitUnlisted
+	isLearner, isFed bool
+	voterCount       int
 
 	row         row
 	sequence    uint64
@@ -132,8 +137,10 @@ type Monitor struct {
 	// slowSince is the last time at which the Slowness had no code.
 	slowSince time.Duration
 
-	buffer  []byte
-	decoded probe
+	// The remaining fields are scratch space.
+	buffer, ownBuffer []byte
+	ownLinks          []link
+	decoded           probe
 }
 
 // New returns a Monitor with no peers.
@@ -147,13 +154,13 @@ func New(config Config, now time.Duration) *Monitor {
 // remain. The local member counts as a learner if members omits it.
 func (m *Monitor) SetMembers(now time.Duration, members []Member) {
 	peers := make([]*peer, 0, len(members))
-	m.isLearner, m.voterCount = true, 0
+	m.isLearner, m.isFed, m.voterCount = true, false, 0
 	for _, member := range members {
 		if !member.IsLearner {
 			m.voterCount++
 		}
 		if member.ID == m.config.ID {
-			m.isLearner = member.IsLearner
+			m.isLearner, m.isFed = member.IsLearner, member.IsFed
 			continue
 		}
 		p := m.findLinkedPeer(member.ID)
@@ -174,6 +181,9 @@ func (m *Monitor) SetMembers(now time.Duration, members []Member) {
 	})
 	m.peers = peers
 	m.unlisted = slices.DeleteFunc(m.unlisted, func(p *peer) bool { return slices.Contains(peers, p) })
+	for p := range m.listLinkedPeers() {
+		p.probeGap = m.getProbeGap(p.Member)
+	}
 }
 
 // ClearConditions discards the conditions, the samples behind them and the hold-down.
@@ -213,7 +223,10 @@ func (m *Monitor) ObservePause(pause time.Duration) {
 	}
 }
 
-func (p *peer) getSilence(now time.Duration) time.Duration { return now - p.heardAt - p.pausedFor }
+func (p *peer) getSilence(now time.Duration) time.Duration {
+	silence := now - p.heardAt - p.pausedFor
+	return silence - min(max(silence, 0), p.probeGap)
+}
 
 // ObserveLink records the age of the oldest message that peerID has not
 // acknowledged, 0 if there is none. Call it for each peer before Tick.
@@ -241,22 +254,27 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 	m.row.links = m.row.links[:0]
 	m.unlisted = slices.DeleteFunc(m.unlisted, func(p *peer) bool { return p.getSilence(now) >= m.getSilenceTimeout() })
 	for p := range m.listLinkedPeers() {
-		if len(m.row.links) < maxProbeLinks {
+		if len(m.row.links) < maxProbeLinks && m.isReportedToAll(p) {
 			m.row.links = append(m.row.links, m.measureLink(now, p))
 		}
 	}
 	m.updateVerdict(now, slowness)
 
 	m.sequence++
-	m.buffer = appendProbeBody(m.buffer[:0], &probe{
-		incarnation: m.config.Incarnation, sequence: m.sequence, sentAt: now,
-		handoff: m.lastHandoff.shift(now), row: m.row,
-	})
-	bodyLength := len(m.buffer)
+	shared := probe{incarnation: m.config.Incarnation, sequence: m.sequence, sentAt: now, handoff: m.lastHandoff.shift(now), row: m.row}
+	m.buffer = appendProbeBody(m.buffer[:0], &shared)
 	for p := range m.listLinkedPeers() {
 		m.updateRelay(now, p)
-		m.buffer = appendProbeTrailer(appendProbeEcho(m.buffer[:bodyLength], p.incarnation, p.sentAt+now-p.heardAt), &report)
-		send(p.ID, m.buffer)
+		if m.skipProbe(p) {
+			continue
+		}
+		if p.isSparse() || p.skippedProbeCount != 0 {
+			m.ownBuffer = m.appendOwnProbeBody(m.ownBuffer[:0], shared, p)
+		} else {
+			m.ownBuffer = append(m.ownBuffer[:0], m.buffer...)
+		}
+		m.ownBuffer = appendProbeTrailer(appendProbeEcho(m.ownBuffer, p.incarnation, p.sentAt+now-p.heardAt), &report)
+		send(p.ID, m.ownBuffer)
 	}
 }
 

@@ -32,7 +32,7 @@ import (
 //	gap       after clients, during a backfill or before features: v first revision, v last revision
 //	features  boolean accepts deadlines, then any later fields, which a reader ignores
 //
-// Only the echo differs between the receivers of one round.
+// Only the echo differs between the receivers of one round, except on the links of sparse.go.
 const probeVersion = 1
 
 const (

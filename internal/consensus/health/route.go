@@ -40,16 +40,16 @@ func (m *Monitor) GetIncarnation(id uint64) uint64 {
 // destination, if the direct link is cut in either direction. Otherwise it returns 0.
 func (m *Monitor) GetRelay(destination uint64) uint64 {
 	// Peers notice a crash or a recovery a few probes apart.
-	if p := m.findPeer(destination); p != nil && p.relayProbeCount >= confirmationProbes {
+	if p := m.findPeer(destination); p != nil && p.relayProbeCount >= confirmationProbes+int(3*p.probeGap/m.config.ProbeInterval) {
 		return p.relayID
 	}
 	return 0
 }
 
-// updateRelay keeps target's relay while it works.
+// updateRelay keeps target's relay while it works. A fed learner selects the relay for both directions, and is none itself.
 func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 	selected := uint64(0)
-	if !m.isConnected(now, target) {
+	if !target.IsFed && !m.isConnected(now, target) {
 		// Only the fastest route sets the allowance, so a slow relay is dropped if a faster one exists.
 		minRoundTrip := time.Hour
 		for p := range m.listLinkedPeers() {
@@ -77,7 +77,7 @@ func (m *Monitor) isRelayStalled(relay, target *peer, roundTrip time.Duration) b
 }
 
 func (m *Monitor) canRelay(now time.Duration, relay, target *peer) bool {
-	return m.isConnected(now, relay) && relay.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(relay.ID))
+	return !relay.IsFed && m.isConnected(now, relay) && relay.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(relay.ID))
 }
 
 func (m *Monitor) isConnected(now time.Duration, p *peer) bool {

@@ -64,13 +64,26 @@ func (m *Monitor) GetReceiveLoss(id uint64) float64 {
 }
 
 // GetSelf returns the status of the local member as of the last Tick, without its links.
-func (m *Monitor) GetSelf() MemberStatus { return m.row.getStatus(Member{m.config.ID, m.isLearner}) }
+func (m *Monitor) GetSelf() MemberStatus {
+	return m.row.getStatus(Member{ID: m.config.ID, IsLearner: m.isLearner, IsFed: m.isFed})
+}
 
 // ListPeers returns the result of GetPeer for each peer. It overwrites buffer.
 func (m *Monitor) ListPeers(now time.Duration, buffer []MemberStatus) []MemberStatus {
 	peers := buffer[:0]
 	for _, p := range m.peers {
 		peers = append(peers, m.getPeerStatus(now, p))
+	}
+	return peers
+}
+
+// ListRoutingPeers is ListPeers without the fed learners, unless the local member is one. Their faults then move no voter's clients.
+func (m *Monitor) ListRoutingPeers(now time.Duration, buffer []MemberStatus) []MemberStatus {
+	peers := buffer[:0]
+	for _, p := range m.peers {
+		if m.isReportedToAll(p) {
+			peers = append(peers, m.getPeerStatus(now, p))
+		}
 	}
 	return peers
 }
@@ -84,7 +97,7 @@ func (m *Monitor) ListMembers(now time.Duration) []MemberStatus {
 		}
 		members = append(members, status)
 	}
-	appendMember(m.GetSelf(), m.row.links)
+	appendMember(m.GetSelf(), m.listOwnLinks(now))
 	for _, p := range m.peers {
 		appendMember(m.getPeerStatus(now, p), p.row.links)
 	}

@@ -9,8 +9,14 @@ import (
 // A member that has missed membership changes can thus relay for the added members, and use them as
 // relays. An unlisted peer affects no verdict or status. It is ignored if a probe has no space for its link.
 func (m *Monitor) AdmitUnlisted(now time.Duration, id uint64) {
-	if id != m.config.ID && !m.HasLink(id) && len(m.peers)+len(m.unlisted) < maxProbeLinks {
-		m.unlisted = append(m.unlisted, &peer{Member: Member{ID: id}, heardAt: now})
+	linkCount := 0
+	for p := range m.listLinkedPeers() {
+		if m.isReportedToAll(p) {
+			linkCount++
+		}
+	}
+	if id != m.config.ID && !m.HasLink(id) && linkCount < maxProbeLinks {
+		m.unlisted = append(m.unlisted, &peer{Member: Member{ID: id}, heardAt: now, probeGap: m.getProbeGap(Member{})})
 	}
 }
 

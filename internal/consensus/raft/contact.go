@@ -27,6 +27,9 @@ func (c *Core) ListExtraHeartbeats() (heartbeats []Message) {
 		return nil
 	}
 	for _, peer := range c.peers {
+		if peer.isFed() {
+			continue
+		}
 		heartbeat := c.newLeaderMessage(MessageHeartbeat, peer)
 		heartbeat.Round = 0
 		heartbeats = append(heartbeats, c.stampMessage(heartbeat))

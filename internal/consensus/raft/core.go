@@ -34,6 +34,9 @@ type Core struct {
 	leader   leaderState
 	stall    commitStall
 
+	source     feedSource
+	subscriber feedSubscriber
+
 	senders senderTable
 	// failure, once set, ends all work of the core.
 	failure error
@@ -120,6 +123,7 @@ func (c *Core) Tick(now time.Duration) {
 	}
 	c.tickAcceptance()
 	c.offerToken()
+	c.tickFeed()
 	if c.role == RoleLeader {
 		c.tickLeader()
 	} else {
@@ -147,6 +151,10 @@ func (c *Core) Step(now time.Duration, message Message) {
 		c.handleVoteRequest(&message)
 	case MessageMembershipQuery:
 		c.notifyIfRemoved(message.From)
+	case MessageFeedRequest:
+		c.handleFeedRequest(&message)
+	case MessageFeed:
+		c.handleFeed(&message)
 	case MessageRemoved:
 		c.handleRemoved()
 	case MessageAcceptDisk:

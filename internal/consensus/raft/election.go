@@ -77,6 +77,9 @@ func (c *Core) isElectionDue() bool {
 	if c.leaderID == 0 {
 		return c.clock >= c.election.deadline+c.getTimeout(0)
 	}
+	if c.subscriber.isActive() {
+		return c.clock-c.election.leaderContactTime >= c.getTimeout(fedLeaderTimeouts)
+	}
 	timeout := c.getSilenceTimeout()
 	return c.detector.getSilence() >= timeout && !c.election.hasDeferred || c.clock >= c.election.deadline+max(0, timeout-c.config.ElectionTimeout)
 }

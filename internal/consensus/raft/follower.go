@@ -64,9 +64,10 @@ func (f *followerState) newResponse(log *raftLog, config *Config, messageType Me
 }
 
 // isResponseDue reports receipt alone only when the leader's window would otherwise close.
-func (f *followerState) isResponseDue(log *raftLog, config *Config) bool {
-	return f.needsResponse || f.rejection.epoch != 0 ||
-		f.getAcknowledgedIndex(log) > f.reportedDurableIndex || f.unreportedBytes > config.MaxInflightBytes/4
+// A fed learner reports its progress only in answers.
+func (f *followerState) isResponseDue(log *raftLog, config *Config, isFed bool) bool {
+	hasProgress := f.getAcknowledgedIndex(log) > f.reportedDurableIndex || f.unreportedBytes > config.MaxInflightBytes/4
+	return f.needsResponse || f.rejection.epoch != 0 || hasProgress && !isFed
 }
 
 func (f *followerState) takeAppendResponse(log *raftLog, config *Config, leaderID uint64) Message {
@@ -126,7 +127,15 @@ func (c *Core) followCommit(commitIndex uint64) {
 func (c *Core) handleHeartbeat(message *Message) {
 	if c.followLeader(message) {
 		c.followCommit(message.CommitIndex)
-		c.send(c.follower.newResponse(&c.log, &c.config, MessageHeartbeatResponse, message.From))
+		c.sendHeartbeatResponse()
+	}
+}
+
+func (c *Core) sendHeartbeatResponse() {
+	if c.leaderID != 0 {
+		f := &c.subscriber
+		f.reportedDisk, f.reportedTerm, f.reportTime = c.trust.getReport(), c.log.getTerm(c.log.commitIndex), c.clock
+		c.send(c.follower.newResponse(&c.log, &c.config, MessageHeartbeatResponse, c.leaderID))
 	}
 }
 
@@ -188,13 +197,22 @@ func (c *Core) rejectAppend(message *Message) {
 	if message.Epoch >= follower.rejection.epoch {
 		follower.rejection = rejection{message.Epoch, hintIndex, c.log.getTerm(hintIndex)}
 	}
+	if c.compareUnmatchedAppend(message) {
+		follower.requireImport(message)
+	}
+}
+
+// compareUnmatchedAppend detects conflicts with message, which acceptEntries has refused. It reports whether its sender has trimmed the next entry.
+func (c *Core) compareUnmatchedAppend(message *Message) (isTrimmed bool) {
 	c.detectConflict(message.Index, message.LogTerm)
 	c.compareRecoveries(message)
 	// After a conflict, an import would overwrite the only copy of the lost writes.
-	if message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && follower.conflictIndex == 0 {
-		follower.minSnapshotIndex = max(follower.minSnapshotIndex, message.Index)
-		follower.minSnapshotTerm = max(follower.minSnapshotTerm, message.LogTerm)
-	}
+	return message.Flags.has(FlagLogStart) && message.Index > c.log.commitIndex && c.follower.conflictIndex == 0
+}
+
+// requireImport takes a message with FlagLogStart.
+func (f *followerState) requireImport(message *Message) {
+	f.minSnapshotIndex, f.minSnapshotTerm = max(f.minSnapshotIndex, message.Index), max(f.minSnapshotTerm, message.LogTerm)
 }
 
 // compareRecoveries compares the committed log and the import with the recovery entries in message, an append.

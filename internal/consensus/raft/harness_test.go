@@ -435,7 +435,9 @@ func persistWrites(node *testNode, count int) {
 // sendProbes routes each probe like a heartbeat, and reports twice its delay as the round trip.
 func (c *testCluster) sendProbes(node *testNode) {
 	for _, peer := range node.core.peers {
-		probe := Probe{From: node.id, Incarnation: node.core.config.Incarnation}
+		probe := Probe{
+			From: node.id, Incarnation: node.core.config.Incarnation, Term: node.core.term, AppliedIndex: node.appliedIndex, IsServing: node.core.trust.isPromoted,
+		}
 		if delay := c.route(&Message{Type: MessageHeartbeat, From: node.id, To: peer.id, Incarnation: probe.Incarnation}); delay >= 0 {
 			probe.RoundTrip = 2 * delay
 			c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[peer.id], c.getNode(peer.id)), nil, probe, c.now + delay})

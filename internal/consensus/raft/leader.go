@@ -11,6 +11,9 @@ type leaderState struct {
 	firstIndex        uint64
 	startTime         time.Duration
 	nextHeartbeatTime time.Duration
+	// fedHeartbeatTime is that of the last heartbeats to the fed learners.
+	fedHeartbeatTime time.Duration
+	retention        logRetention
 	// isRoundUnsent is true until an output carries Core.round.
 	isRoundUnsent  bool
 	confirmedRound uint64
@@ -213,10 +216,22 @@ func (c *Core) sendHeartbeats() {
 	interval := min(c.config.HeartbeatInterval, maxHeartbeatGap)
 	c.leader.nextHeartbeatTime = max(c.leader.nextHeartbeatTime+interval, c.clock+interval/2)
 	c.log.replicatedIndex = c.log.disk.durableIndex
+	retainedIndex := c.leader.retention.advance(&c.timing, c.log.commitIndex)
 	for _, peer := range c.peers {
-		c.log.replicatedIndex = min(c.log.replicatedIndex, peer.durableIndex)
+		if peer.isFedLearner {
+			c.log.replicatedIndex = min(c.log.replicatedIndex, retainedIndex)
+		} else {
+			c.log.replicatedIndex = min(c.log.replicatedIndex, peer.durableIndex)
+		}
+	}
+	includesFed := c.clock-c.leader.fedHeartbeatTime >= c.config.ElectionTimeout
+	if includesFed {
+		c.leader.fedHeartbeatTime = c.clock
 	}
 	for _, peer := range c.peers {
+		if peer.isFed() && !includesFed {
+			continue
+		}
 		c.send(c.newLeaderMessage(MessageHeartbeat, peer))
 		c.notifyIfForeign(peer)
 		c.sendRecoveriesToImporter(peer)
@@ -224,10 +239,14 @@ func (c *Core) sendHeartbeats() {
 }
 
 func (c *Core) newLeaderMessage(messageType MessageType, peer *peer) Message {
-	return Message{
-		Type: messageType, To: peer.id, Reason: c.changeReason, Round: c.round,
+	message := Message{
+		Type: messageType, To: peer.id, Reason: c.changeReason,
 		CommitIndex: c.log.commitIndex, DurableIndex: peer.highestDurableIndex, ReplicatedIndex: c.log.replicatedIndex,
 	}
+	if !peer.isFed() {
+		message.Round = c.round
+	}
+	return message
 }
 
 // resign steps down within the term and tells the followers.

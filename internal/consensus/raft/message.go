@@ -55,6 +55,10 @@ const (
 	MessageRedeemRequest
 	// MessageRedeemResponse says that the holder had Extension.Token, and has durably deleted it.
 	MessageRedeemResponse
+	// MessageFeedRequest subscribes to the committed entries after Index, or ends the subscription with FlagRejected. It needs cluster version 4.
+	MessageFeedRequest
+	// MessageFeed is a source's MessageAppend on behalf of LeaderID, and is no datagram. With FlagRejected it refuses a subscription.
+	MessageFeed
 	messageTypeCount
 )
 
@@ -105,6 +109,8 @@ const (
 	FlagHasFreeBuffer MessageFlags = 1 << 17
 	// FlagUnsyncedStatus says that the sender's disk is verified, but that a crash would restore its earlier status.
 	FlagUnsyncedStatus MessageFlags = 1 << 18
+	// FlagFed says that the sender subscribes to a source, and needs no entries from the leader.
+	FlagFed MessageFlags = 1 << 19
 
 	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted
 )
@@ -133,6 +139,8 @@ type Message struct {
 	Incarnation, ToIncarnation uint64
 	// Term is always the sender's current term.
 	Term uint64
+	// LeaderID and LeaderIncarnation identify the leader of Term. Only a MessageFeed has them.
+	LeaderID, LeaderIncarnation uint64
 
 	Index, LogTerm uint64
 	CommitIndex    uint64
@@ -145,7 +153,7 @@ type Message struct {
 	ReplicatedIndex uint64
 	// Round is the leader's confirmation round, which followers echo.
 	Round uint64
-	// Epoch counts the leader's rewinds for this follower. A rejection echoes it.
+	// Epoch counts the leader's rewinds for this follower. A rejection echoes it. In a subscription, the learner counts and the source echoes.
 	Epoch uint64
 	// WindowBytes is the free space of a follower's buffer of unsynced entries.
 	WindowBytes uint64
@@ -155,7 +163,7 @@ type Message struct {
 }
 
 // IsDatagram reports whether the message travels as a datagram and not on the sequenced channel.
-func (m *Message) IsDatagram() bool { return m.Type >= MessageHeartbeat }
+func (m *Message) IsDatagram() bool { return m.Type >= MessageHeartbeat && m.Type != MessageFeed }
 
 func (m *Message) getIDFields() [4]*uint64 {
 	return [...]*uint64{&m.From, &m.To, &m.Incarnation, &m.ToIncarnation}
@@ -179,14 +187,15 @@ func (m *Message) GetSizeBound() int {
 
 // GetHeaderSizeBound is GetSizeBound without the data of the entries.
 func (m *Message) GetHeaderSizeBound() int {
-	return 4 + 4*8 + 12*binary.MaxVarintLen64 + m.Extension.getSizeBound() + len(m.Entries)*(1+2*binary.MaxVarintLen64)
+	return 4 + 6*8 + 12*binary.MaxVarintLen64 + m.Extension.getSizeBound() + len(m.Entries)*(1+2*binary.MaxVarintLen64)
 }
 
 // AppendMessage appends the encoding of message:
 //
 //	version byte | type byte | disk status byte | reason byte | flags uvarint
 //	From, To, Incarnation, ToIncarnation: uint64 each
-//	Term to WindowBytes in declaration order: uvarint each
+//	only for MessageFeed: LeaderID uint64 | LeaderIncarnation uint64
+//	Term, and Index to WindowBytes in declaration order: uvarint each
 //	extension, only with FlagHasExtension
 //	entry count uvarint | per entry: term uvarint | type byte | length uvarint | data
 //
@@ -230,6 +239,9 @@ func appendMessageHeader(destination []byte, message *Message) []byte {
 	for _, field := range message.getIDFields() {
 		destination = binary.LittleEndian.AppendUint64(destination, *field)
 	}
+	if message.Type == MessageFeed {
+		destination = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(destination, message.LeaderID), message.LeaderIncarnation)
+	}
 	for _, field := range message.getVarintFields() {
 		destination = binary.AppendUvarint(destination, *field)
 	}
@@ -252,6 +264,9 @@ func DecodeMessage(data []byte) (Message, error) {
 	}
 	for _, field := range message.getIDFields() {
 		*field = reader.Uint64()
+	}
+	if message.Type == MessageFeed {
+		message.LeaderID, message.LeaderIncarnation = reader.Uint64(), reader.Uint64()
 	}
 	for _, field := range message.getVarintFields() {
 		if *field = reader.Uvarint(); *field > math.MaxInt64 {

@@ -24,9 +24,11 @@ func (c *Core) TakeOutput() Output {
 	}
 	if c.role == RoleLeader && !c.isIsolated() {
 		c.sendAppends()
-	} else if c.role != RoleLeader && c.leaderID != 0 && c.follower.isResponseDue(&c.log, &c.config) {
+	} else if c.role != RoleLeader && c.leaderID != 0 && c.follower.isResponseDue(&c.log, &c.config, c.subscriber.isActive()) {
 		c.send(c.follower.takeAppendResponse(&c.log, &c.config, c.leaderID))
 	}
+	c.sendFeeds()
+	c.sendFeedRequest()
 	output := Output{Messages: c.messages}
 	clear(c.spareMessages)
 	c.messages, c.spareMessages = c.spareMessages[:0], c.messages
@@ -96,7 +98,7 @@ func (c *Core) stampMessage(message Message) Message {
 	if message.Type == MessagePreVoteResponse {
 		isUnhealthy = c.isStalledOrDemoted()
 	}
-	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) |
+	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) | FlagFed.selectIf(c.subscriber.isActive()) |
 		FlagUnhealthy.selectIf(isUnhealthy) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
 	c.addExtension(&message)
 	return message

@@ -5,9 +5,9 @@ import "time"
 // peer is another member of the latest or the committed configuration.
 type peer struct {
 	id uint64
-	// isVoter and namedGeneration refer to the latest configuration.
-	isVoter         bool
-	namedGeneration uint64
+	// isVoter, isFedLearner and namedGeneration refer to the latest configuration.
+	isVoter, isFedLearner bool
+	namedGeneration       uint64
 	// committedMember is nil until the peer's addition is committed.
 	committedMember *Member
 	// namedDiskContactTime is when this member, as leader, last heard a disk of the peer that counts.

@@ -13,7 +13,7 @@ type raftLog struct {
 	// baseIndex <= deliveredIndex <= commitIndex <= getLastIndex().
 	commitIndex    uint64
 	deliveredIndex uint64
-	// replicatedIndex is an index that every member had on disk.
+	// replicatedIndex is an index that every member had on disk, except the fed learners, for which logRetention stands in.
 	replicatedIndex uint64
 }
 

@@ -52,6 +52,7 @@ func (c *Core) updatePeers() {
 	}
 	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
 	c.peers = peers
+	c.subscriber.updateConfiguration(&c.config, latest)
 }
 
 func (c *Core) updatePeer(id uint64) *peer {
@@ -62,6 +63,7 @@ func (c *Core) updatePeer(id uint64) *peer {
 	}
 	latest := c.members.getLatest()
 	updated.isVoter, updated.namedGeneration = latest.IsVoter(id), latest.getGeneration(id)
+	updated.isFedLearner = latest.IsFedLearner(id)
 	updated.committedMember = c.members.getCommitted().FindMember(id)
 	return updated
 }

@@ -19,7 +19,7 @@ const maxInspectedEntries = 256
 // largest of the next entries in transit to peer, or 0.
 func (c *Core) ReportPartialProgress(peer uint64) (maxEntryBytes int) {
 	target := c.findPeer(peer)
-	if c.role != RoleLeader || target == nil {
+	if c.role != RoleLeader || target == nil || target.isFed() {
 		return 0
 	}
 	receivedIndex := max(target.receivedIndex, c.log.baseIndex)
@@ -86,7 +86,7 @@ func (c *Core) sendAppends() {
 		if peer.sentIndex < c.log.baseIndex {
 			peer.rewind(&c.log, &c.timing, c.log.baseIndex, true)
 		}
-		if peer.flags.has(FlagImporting) {
+		if peer.flags.has(FlagImporting) || peer.isFed() {
 			peer.isProbing = true
 			continue
 		}

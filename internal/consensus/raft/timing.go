@@ -52,6 +52,10 @@ func (t *timing) getDiskTimeout(count float64) time.Duration {
 
 // getPeerTimeout is getTimeout for an exchange with peer alone.
 func (t *timing) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
+	if peer.isFed() {
+		// Its heartbeats are an election timeout apart, and one may be lost.
+		count += 2
+	}
 	return count*t.config.ElectionTimeout + 2*peer.link.roundTrip
 }
 
@@ -59,7 +63,7 @@ func (t *timing) isActive(peer *peer) bool {
 	return t.clock-peer.contactTime <= t.getPeerTimeout(peer, 1)
 }
 
-// Probe describes a datagram that every member sends to every other, at least twice per heartbeat interval.
+// Probe describes a datagram that every member sends to every other, at least twice per heartbeat interval unless one is a fed learner.
 type Probe struct {
 	From, Incarnation uint64
 	// RoundTrip is the latest measurement of the link, or 0.
@@ -67,6 +71,9 @@ type Probe struct {
 	// IsOneWay says that the sender does not hear this member. RoundTrip then repeats
 	// the delay of the last probe that it read, which may include a pause.
 	IsOneWay bool
+	// The remaining fields describe the sender as a source. IsServing says that it is current, and IsSlow that it redirects calls.
+	Term, AppliedIndex uint64
+	IsServing, IsSlow  bool
 }
 
 // peerLink is what a peer's latest Probe said.
@@ -77,10 +84,11 @@ type peerLink struct {
 	probeTime time.Duration
 }
 
-// ObserveProbe records that probe has arrived. Probes affect only timeouts.
+// ObserveProbe records that probe has arrived. Probes affect only timeouts and the selection of a source.
 func (c *Core) ObserveProbe(now time.Duration, probe Probe) {
 	c.advanceClock(now)
 	c.detector.observeContact(c.clock)
+	c.subscriber.selector.observeProbe(c.clock, c.term, probe)
 	if peer := c.findPeer(probe.From); peer != nil {
 		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), probe.IsOneWay, c.detector.connected.now}
 	}

@@ -135,8 +135,22 @@ func (c *Core) describeDisk(id uint64) diskReport {
 	return c.trust.getReport()
 }
 
+// absentLearnerTimeouts is the silence, in margin units, from which a permanent learner holds no cluster version down. It outlasts a restart.
+const absentLearnerTimeouts = 25
+
+// isAbsentLearner reports whether a leader raises the cluster version without member. If that
+// returns with a release that lacks the version, observeSender stops it at the first message.
+func (c *Core) isAbsentLearner(member *Member) bool {
+	peer := c.findPeer(member.ID)
+	return peer != nil && member.IsPermanentLearner() && !c.isActive(peer) &&
+		c.clock-max(peer.contactTime, c.leader.startTime) > c.getDiskTimeout(absentLearnerTimeouts)
+}
+
 // findRiseBlocker returns, on a leader, "" if member is ready for the cluster version target.
 func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlocker {
+	if c.isAbsentLearner(member) {
+		return ""
+	}
 	if peer := c.findPeer(member.ID); peer != nil && !c.isActive(peer) {
 		return BlockerSilent
 	}
@@ -147,7 +161,7 @@ func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlock
 	switch {
 	case process.lacksVersion(target):
 		return BlockerOldRelease
-	case !isPromoted || !isLatestIncarnation:
+	case (!isPromoted || !isLatestIncarnation) && !member.IsPermanentLearner():
 		return BlockerNotPromoted
 	case process.maxVersion < target:
 		return BlockerHeld
@@ -165,7 +179,9 @@ func (c *Core) raiseVersion() {
 	}
 	target := c.config.MaxVersion
 	for index := range current.Members {
-		target = min(target, c.describeProcess(current.Members[index].ID).maxVersion)
+		if member := &current.Members[index]; !c.isAbsentLearner(member) {
+			target = min(target, c.describeProcess(member.ID).maxVersion)
+		}
 	}
 	if target <= current.GetVersion() {
 		return

@@ -85,7 +85,8 @@ func (n *node) proposeInternal(ctx context.Context, command state.Command) (isAp
 // handleHashOutcome publishes this member's state hash, and returns an error if
 // a majority has reported another one.
 func (n *node) handleHashOutcome(outcome state.Outcome) error {
-	if outcome.Hash != nil {
+	// Only the voters' hashes outvote a member, so a fed learner compares without reporting.
+	if outcome.Hash != nil && !n.machine.Applied().Configuration.IsFedLearner(n.identity.ID) {
 		n.replica.Propose(state.NewHashReportCommand(*outcome.Hash), func(state.Result, error) {})
 	}
 	mismatch := outcome.Mismatch

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/replica"
 )
@@ -22,24 +21,20 @@ func (m *Member) ReportClients(clients routing.Clients) {
 	}
 }
 
-// ListServingPeers returns the peers that are heard, answer calls themselves and are not drained.
-func (m *Member) ListServingPeers() (ids []uint64) {
+// ListServingPeers is described in package replica.
+func (m *Member) ListServingPeers() []uint64 {
 	if n := m.node.Load(); n != nil {
-		n.replica.VisitPeerReports(func(id uint64, report health.Report) {
-			if report.IsServing && !report.RequestsDrain {
-				ids = append(ids, id)
-			}
-		})
+		return n.replica.ListServingPeers()
 	}
-	return ids
+	return nil
 }
 
-// ListHeardPeers returns the peers that this member hears, whether or not they serve.
-func (m *Member) ListHeardPeers() (ids []uint64) {
+// ListHeardPeers is replica.Replica.ListExchangePeers. The peers need not serve.
+func (m *Member) ListHeardPeers() []uint64 {
 	if n := m.node.Load(); n != nil {
-		n.replica.VisitPeerReports(func(id uint64, _ health.Report) { ids = append(ids, id) })
+		return n.replica.ListExchangePeers()
 	}
-	return ids
+	return nil
 }
 
 // IsClusterLeaderless is described in package replica.

@@ -6,6 +6,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
 )
 
 // A peer message, datagram or sequenced, is one or more frames:
@@ -35,6 +36,8 @@ const (
 	frameCommandDeadlines // leader's incarnation uint64 | count uvarint | count * deadline in nanoseconds uint64 | state.AppendBatch
 	// frameRenewals requires cluster version 4.
 	frameRenewals // see lease_carriers.go
+	// frameRelayedAnswer requires cluster version 4. It is valid wherever frameAnswer is.
+	frameRelayedAnswer // source's term uvarint | appendQueryResponse
 )
 
 func (k frameKind) isProposal() bool {
@@ -54,7 +57,7 @@ func setFrameLength(header []byte, frameBytes int) {
 func isUrgentMessage(message []byte) bool {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		_, kind := reader.Byte(), frameKind(reader.Byte())
-		if kind == frameRaft || kind == frameAnswer || kind == frameRelayRequest || kind == frameRelayed {
+		if kind == frameRaft || kind == frameAnswer || kind == frameRelayedAnswer || kind == frameRelayRequest || kind == frameRelayed {
 			return true
 		}
 		reader.Raw(int(reader.Uint32()))
@@ -95,9 +98,14 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		if err != nil || r.isBatchDamaged(from, data) {
 			return err
 		}
-		return r.leader.receiveProposal(from, data, deadlines)
+		if r.relay.relaysFor(from) {
+			r.relay.relayProposal(kind, payload)
+		}
+		return r.leader.receiveProposal(data, deadlines)
 	case frameQuery:
-		return r.leader.receiveQuery(from, payload)
+		return r.receiveQuery(from, payload)
+	case frameRelayedAnswer:
+		return r.receiveRelayedAnswer(payload)
 	case frameAnswer:
 		return r.receiveAnswer(from, payload)
 	case frameConfiguration:
@@ -144,8 +152,10 @@ func (r *Replica) receiveProbe(from uint64, payload []byte) error {
 		if incarnation, sentAt, hasProbe := r.monitor.GetProbeTime(from); hasProbe {
 			r.clocks.recordSample(from, incarnation, sentAt)
 		}
+		peer, _ := r.monitor.GetPeer(r.now, from)
 		r.core.ObserveProbe(r.now, raft.Probe{
 			From: from, Incarnation: r.monitor.GetIncarnation(from), RoundTrip: r.monitor.GetRoundTrip(from), IsOneWay: r.monitor.IsSilentFor(from),
+			Term: peer.Report.Term, AppliedIndex: peer.Report.AppliedIndex, IsServing: peer.Report.IsServing, IsSlow: routing.Mode(peer.Report.Mode) != routing.ModeServe,
 		})
 	}
 	return err

@@ -74,7 +74,7 @@ func (r *Replica) CheckChangeKeepsHistory(change raft.Change) error {
 	defer r.mutex.Unlock()
 	holders, id := r.listHistoryHolders(), change.Member.ID
 	switch isHolder := slices.Contains(holders, id); {
-	case change.Type == raft.ChangePromote && len(holders) > 0 && !isHolder:
+	case change.Type == raft.ChangePromote && len(holders) > 0 && !isHolder && !slices.Contains(r.peers.ListUnlinkedMembers(r.id), id):
 		return fmt.Errorf("%w: %x has not copied the history", raft.ErrLearnerNotReady, id)
 	case change.Type == raft.ChangeRemove && len(holders) == 1 && isHolder && len(r.rankPeers(false)) > 0:
 		return fmt.Errorf("%x is the only running member with the complete history: wait until another passes /readyz, or compact the history", id)

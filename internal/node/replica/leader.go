@@ -76,10 +76,10 @@ type leaderQuery struct {
 	receivedAt time.Duration
 }
 
-func (l *leaderRole) receiveProposal(from uint64, payload []byte, deadlines batchDeadlines) error {
+func (l *leaderRole) receiveProposal(payload []byte, deadlines batchDeadlines) error {
 	header, err := state.DecodeBatchHeader(payload)
 	if err == nil && l.isLeader() {
-		l.clocks.supplyClock(from, deadlines.earliest)
+		l.clocks.supplyClock(header.Member, deadlines.earliest)
 		l.addToBacklog(header, payload, deadlines)
 		l.outbox.sendHeartbeatsAfterCopy(len(payload))
 	}
@@ -114,14 +114,6 @@ func (l *leadership) markExpired(header state.BatchHeader) {
 		prefix.expiredSequence = max(prefix.expiredSequence, header.Sequence)
 		l.receivedBatches[header.Member] = prefix
 	}
-}
-
-func (l *leaderRole) receiveQuery(from uint64, payload []byte) error {
-	request, err := decodeQueryRequest(payload)
-	if err == nil && l.isLeader() {
-		l.enqueueQuery(from, request)
-	}
-	return err
 }
 
 func (l *leaderRole) enqueueQuery(from uint64, request queryRequest) {

@@ -30,12 +30,12 @@ func (r *leaderRoute) newQueryID() uint64 {
 // sendProposal sends a result of encodeProposal. It requires a leader.
 func (r *leaderRoute) sendProposal(frame []byte) {
 	if !r.isLeader() {
-		r.outbox.add(r.status.Leader, frame)
+		r.outbox.add(r.getUpstream(), frame)
 		return
 	}
 	// encodeProposal has written a valid frame.
 	data, deadlines, _ := r.decodeProposal(frameKind(frame[1]), frame[frameHeaderBytes:])
-	_ = r.leader.receiveProposal(r.id, data, deadlines)
+	_ = r.leader.receiveProposal(data, deadlines)
 }
 
 // sendQuery requires a leader.
@@ -45,6 +45,8 @@ func (r *leaderRoute) sendQuery(request queryRequest, usesDatagrams bool) {
 		r.leader.enqueueQuery(r.id, request)
 	case usesDatagrams:
 		r.outbox.sendDatagram(r.status.Leader, r.outbox.newQueryFrame(request))
+	case request.kind.isRelayed():
+		r.outbox.add(r.getUpstream(), r.outbox.newQueryFrame(request))
 	default:
 		r.outbox.add(r.status.Leader, r.outbox.newQueryFrame(request))
 	}
@@ -58,7 +60,7 @@ func (r *leaderRoute) needsResend(sentAt time.Duration) bool {
 	}
 	// An answer takes a round trip to the leader, and one from there to a quorum.
 	interval := resendInterval + 2*r.monitor.GetRoundTrip(r.status.Leader)
-	return r.now-sentAt >= interval && !r.applier.HasBacklog() && len(r.leader.backlog) == 0 && r.links.getUnacknowledgedAge(r.status.Leader) < interval/2
+	return r.now-sentAt >= interval && !r.applier.HasBacklog() && len(r.leader.backlog) == 0 && r.links.getUnacknowledgedAge(r.getUpstream()) < interval/2
 }
 
 // isDiverting reports whether waiting requests would be served sooner elsewhere.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
@@ -100,11 +101,11 @@ func (d *leaseDeadlines) answerQuery(pending leaderQuery) (answers []Answer, isA
 		return nil, false
 	}
 	answers = make([]Answer, len(pending.leaseIDs))
-	undecidedCount := 0
+	undecidedCount, carriers := 0, slices.Clone(pending.listCarriers(pending.from))
 	for i, id := range pending.leaseIDs {
 		var status lease.Status
 		if pending.kind == queryRenewLease {
-			answers[i].TTL, status = d.renewLease(id, pending.from)
+			answers[i].TTL, status = d.renewLease(id, takeCarrier(&carriers))
 		} else {
 			answers[i].Remaining, answers[i].TTL, status = d.keeper.GetRemaining(d.clock.Now(), id)
 		}

@@ -32,7 +32,7 @@ type links struct {
 	// relays has an element for each peer whose direct link is cut while
 	// another peer reaches both ends.
 	relays []relay
-	// returnRoutes has the hop of each recent sender that the local configuration lacked.
+	// returnRoutes has the hop of each recent sender that the local configuration lacked, or that is a fed learner.
 	returnRoutes []returnRoute
 	// isCommitPathStalled is set while there is no leader, or the link to it or
 	// its links to a quorum are stalled.
@@ -80,7 +80,7 @@ func (l *links) getReturnHop(destination uint64) uint64 {
 	return 0
 }
 
-// recordReturnRoute sends the answers to source through hop. The monitor selects relays only to members.
+// recordReturnRoute sends the answers to source through hop. The monitor selects relays only to the other members.
 func (l *links) recordReturnRoute(source, hop uint64) {
 	routes := slices.DeleteFunc(l.returnRoutes, func(route returnRoute) bool { return route.destination == source })
 	if len(routes) < maxReturnRoutes {
@@ -92,7 +92,7 @@ func (l *links) recordReturnRoute(source, hop uint64) {
 
 func (l *links) detectCommitPathStall() bool {
 	if !l.isLeader() {
-		return l.status.Leader == 0 || l.isStalled(l.status.Leader)
+		return l.status.Leader == 0 || l.isStalled(l.getUpstream())
 	}
 	stalledCount := 0
 	for _, member := range l.peers.Members {
@@ -163,7 +163,7 @@ func (r *Replica) receiveRelayed(hop uint64, payload []byte) error {
 	if r.core.IsRemovalCommitted(source) {
 		return nil
 	}
-	if r.peers.FindMember(source) == nil {
+	if r.peers.FindMember(source) == nil || r.peers.IsFedLearner(source) {
 		r.links.recordReturnRoute(source, hop)
 	}
 	return r.receive(source, frame, frameConfiguration)
@@ -171,7 +171,7 @@ func (r *Replica) receiveRelayed(hop uint64, payload []byte) error {
 
 func (l *links) resetLink(peer uint64) {
 	l.core.ReportLinkReset(peer)
-	l.resendsAll = l.resendsAll || peer == l.status.Leader
+	l.resendsAll = l.resendsAll || peer == l.status.Leader || peer == l.status.FeedSource
 }
 
 // discardObsoleteMessages clears the links of formerLeader. On a slow link, the

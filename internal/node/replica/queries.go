@@ -156,8 +156,7 @@ func (b *queryBatch) buildRequest() queryRequest {
 func (r *Replica) receiveAnswer(from uint64, payload []byte) error {
 	response, err := decodeQueryResponse(payload)
 	if err == nil && !r.clocks.recordClockAnswer(from, response) {
-		r.proposals.recordResumeAnswer(response)
-		r.queries.handleAnswer(response)
+		r.dispatchAnswer(response)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -16,10 +17,35 @@ type queryRequest struct {
 	kind      queryKind
 	leaseIDs  []int64
 	authStamp auth.Stamp
-	change    *raft.Change
-	scope     changeScope
+	// carriers divides leaseIDs among the members whose clients renew them. It is empty if that is the sender.
+	carriers []leaseCarrier
+	change   *raft.Change
+	scope    changeScope
 	// deadline is sent only with a scope.
 	deadline PeerDeadline
+}
+
+// leaseCarrier says that the next leaseCount renewals of a request came from clients of the member with id.
+type leaseCarrier struct {
+	id         uint64
+	leaseCount int
+}
+
+// listCarriers returns the carriers of r, which the member with senderID has sent.
+func (r *queryRequest) listCarriers(senderID uint64) []leaseCarrier {
+	if len(r.carriers) == 0 {
+		return []leaseCarrier{{senderID, len(r.leaseIDs)}}
+	}
+	return r.carriers
+}
+
+// takeCarrier returns the carrier of the next renewal, and removes that renewal from carriers.
+func takeCarrier(carriers *[]leaseCarrier) uint64 {
+	for (*carriers)[0].leaseCount == 0 {
+		*carriers = (*carriers)[1:]
+	}
+	(*carriers)[0].leaseCount--
+	return (*carriers)[0].id
 }
 
 type queryResponse struct {
@@ -49,7 +75,8 @@ func (e *remoteRefusal) Unwrap() error { return e.cause }
 // appendQueryRequest appends the payload of a frameQuery:
 //
 //	ID uint64 | kind byte | lease count uvarint | lease IDs uint64 | raft.AppendChange, for queryChange |
-//	auth stamp uvarint, optional for queryRenewLease from cluster version 4
+//	auth stamp uvarint, optional for queryRenewLease from cluster version 4 |
+//	optional after that: carrier count uvarint | count * (member ID uint64 | lease count uvarint)
 //
 // A queryChange has the term and the incarnation of its scope in place of two lease IDs. From cluster
 // version 3, the incarnation and the nanoseconds of its deadline can follow as two more. A reader ignores further ones.
@@ -68,10 +95,28 @@ func appendQueryRequest(destination []byte, request queryRequest) []byte {
 	if request.kind == queryChange {
 		destination = raft.AppendChange(destination, *request.change)
 	}
-	if request.authStamp != auth.NoStamp {
+	if request.authStamp != auth.NoStamp || len(request.carriers) > 0 {
 		destination = binary.AppendUvarint(destination, uint64(request.authStamp))
 	}
+	if len(request.carriers) > 0 {
+		destination = binary.AppendUvarint(destination, uint64(len(request.carriers)))
+	}
+	for _, carrier := range request.carriers {
+		destination = binary.AppendUvarint(binary.LittleEndian.AppendUint64(destination, carrier.id), uint64(carrier.leaseCount))
+	}
 	return destination
+}
+
+// readCarriers requires carriers of exactly leaseCount leases.
+func readCarriers(reader *wire.Reader, leaseCount int) (carriers []leaseCarrier) {
+	for range reader.Count() {
+		carrier := leaseCarrier{reader.Uint64(), int(min(reader.Uvarint(), math.MaxInt32))}
+		carriers, leaseCount = append(carriers, carrier), leaseCount-carrier.leaseCount
+	}
+	if leaseCount != 0 {
+		reader.Fail("the carriers' lease counts differ from the number of leases")
+	}
+	return carriers
 }
 
 func decodeQueryRequest(payload []byte) (queryRequest, error) {
@@ -86,6 +131,9 @@ func decodeQueryRequest(payload []byte) (queryRequest, error) {
 	}
 	if request.kind == queryRenewLease && reader.Remaining() > 0 {
 		request.authStamp = auth.Stamp(reader.Uvarint())
+	}
+	if request.kind == queryRenewLease && reader.Remaining() > 0 {
+		request.carriers = readCarriers(reader, len(request.leaseIDs))
 	}
 	if request.kind == queryChange {
 		change, err := raft.DecodeChange(reader.Raw(reader.Remaining()))

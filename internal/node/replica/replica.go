@@ -11,6 +11,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,8 @@ type Network interface {
 	HasPartialProgress(peer uint64) bool
 	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
 	DiscardUnsent(peer uint64)
+	// SetTopology replaces the IDs of the members that this one does not dial, and of those that it probes rarely.
+	SetTopology(unlinkedIDs, sparseIDs []uint64)
 	// SetConfiguration announces the membership whenever it changes.
 	SetConfiguration(configuration *raft.Configuration)
 }
@@ -119,6 +122,7 @@ type Replica struct {
 	route     leaderRoute
 	proposals proposals
 	queries   queries
+	relay     feedRelay
 
 	nextTickAt  time.Duration
 	batching    batching
@@ -180,7 +184,7 @@ func (r *Replica) initializeParts() {
 	r.leases = leaseDeadlines{stepState: step, inbox: &r.inbox, applier: r.applier, core: r.core, clock: newLeaseClock()}
 	r.leader = leaderRole{
 		stepState: step, applier: r.applier, core: r.core, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, leases: &r.leases,
-		answerLocally: r.queries.handleAnswer,
+		answerLocally: r.dispatchAnswer,
 	}
 	r.route = leaderRoute{
 		stepState: step, applier: r.applier, monitor: r.monitor, serving: &r.serving, links: &r.links, outbox: &r.outbox, leader: &r.leader,
@@ -191,6 +195,7 @@ func (r *Replica) initializeParts() {
 		stepState: step, inbox: &r.inbox, serving: &r.serving, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, route: &r.route,
 		nextSequence: 1,
 	}
+	r.relay = feedRelay{stepState: step, outbox: &r.outbox, route: &r.route}
 	r.queries = queries{stepState: step, inbox: &r.inbox, applier: r.applier, serving: &r.serving, clocks: &r.clocks, route: &r.route}
 }
 
@@ -224,6 +229,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	isTick := now >= r.nextTickAt-TickInterval/4
 	if isTick {
 		r.nextTickAt = now + TickInterval
+		r.updateFeed()
 		r.core.Tick(now)
 	}
 	r.refreshStatus()
@@ -245,6 +251,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	}
 	r.proposals.send(r.importState.isActive)
 	r.queries.send(r.importState.isActive)
+	r.relay.send()
 	r.resendsAll = false
 	if isBatchDue && r.isLeader() {
 		hasRequests = r.leader.startRequests() || hasRequests
@@ -296,6 +303,10 @@ func (r *Replica) refreshStatus() {
 	if r.status.LastLeaderContact != previous.LastLeaderContact {
 		r.serving.leaderContactAt = r.runningTime
 	}
+	// A source that had no leader has dropped the proposals.
+	if r.status.FeedSource != previous.FeedSource || r.status.FeedTerm != previous.FeedTerm {
+		r.resendsAll, r.links.isCommitPathStalled = true, r.links.detectCommitPathStall()
+	}
 	if r.status.Term == previous.Term && r.status.Leader == previous.Leader {
 		return
 	}
@@ -313,16 +324,26 @@ func (r *Replica) refreshStatus() {
 
 // refreshPeers gives the network and the monitor the most recent known membership.
 func (r *Replica) refreshPeers() {
-	latest := cmp.Or(r.importState.leaderConfiguration, r.status.Configuration)
+	latest := cmp.Or(r.importState.leaderConfiguration, r.status.FeedConfiguration, r.status.Configuration)
 	if latest == r.peers {
 		return
 	}
 	r.peers = latest
-	r.config.Network.SetConfiguration(latest)
+	unlinkedIDs := latest.ListUnlinkedMembers(r.id)
 	var members []health.Member
+	var sparseIDs []uint64
 	for _, member := range latest.Members {
-		members = append(members, health.Member{ID: member.ID, IsLearner: member.IsLearner})
+		if slices.Contains(unlinkedIDs, member.ID) {
+			continue
+		}
+		isFed := latest.IsFedLearner(member.ID)
+		members = append(members, health.Member{ID: member.ID, IsLearner: member.IsLearner, IsFed: isFed})
+		if isFed || r.isFed() {
+			sparseIDs = append(sparseIDs, member.ID)
+		}
 	}
+	r.config.Network.SetTopology(unlinkedIDs, sparseIDs)
+	r.config.Network.SetConfiguration(latest)
 	r.monitor.SetMembers(r.now, members)
 }
 

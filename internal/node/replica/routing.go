@@ -66,7 +66,7 @@ func (r *Replica) collectSignals() {
 	s := &r.serving.signals
 	s.Now, s.Pause, s.Lateness, r.serving.pause = r.now, r.serving.pause, time.Duration(r.serving.lateness.Swap(0)), 0
 	s.Delays, s.CurrentVerdict, s.LastHandoff = r.monitor.MeasureDelays(r.now), r.monitor.GetCurrentVerdict(), r.monitor.GetLastHandoff()
-	s.Self, s.Peers, s.Clients = r.monitor.GetSelf(), r.monitor.ListPeers(r.now, s.Peers), r.environment.Clients
+	s.Self, s.Peers, s.Clients = r.monitor.GetSelf(), r.monitor.ListRoutingPeers(r.now, s.Peers), r.environment.Clients
 	s.Self.Report = r.buildReport()
 
 	quorum, heardCount := r.peers.CountVoters()/2+1, 0
@@ -92,7 +92,7 @@ func (r *Replica) collectSignals() {
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
-		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.status.Leader)-2*r.monitor.GetRoundTrip(r.status.Leader))
+		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
 	}
 	s.IsCommitPathStalled, s.IsImporting = r.links.isCommitPathStalled, r.importState.isActive
 	s.IsRemoved, s.IsDiskBehindQuorum = r.status.IsRemoved, r.status.IsDiskBehindQuorum

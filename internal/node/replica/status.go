@@ -105,6 +105,18 @@ func (r *Replica) VisitPeerReports(visit func(id uint64, report health.Report)) 
 	}
 }
 
+// ListServingPeers returns the peers that are heard, answer calls themselves and are not drained. A voter omits the fed learners.
+func (r *Replica) ListServingPeers() (ids []uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, peer := range r.monitor.ListRoutingPeers(r.now, nil) {
+		if peer.IsHeard && peer.Report.IsServing && !peer.Report.RequestsDrain {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return ids
+}
+
 // AcceptUnverifiedDisks lets a majority elect a leader although it cannot verify its disks.
 func (r *Replica) AcceptUnverifiedDisks() {
 	r.mutex.Lock()
@@ -113,8 +125,8 @@ func (r *Replica) AcceptUnverifiedDisks() {
 }
 
 // ListSources returns the peers that can serve state, best first: healthy before
-// faulty, and followers before the leader. A peer with a gap in its history can serve the
-// revisions outside it, and refuses the others.
+// faulty, and followers before the leader. A fed learner prefers its group and then its zone, and a voter prefers voters.
+// A peer with a gap in its history can serve the revisions outside it, and refuses the others.
 func (r *Replica) ListSources() []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -173,8 +185,16 @@ func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 			peers = append(peers, peer)
 		}
 	}
+	if r.isFed() && len(peers) > 0 {
+		// Equal peers share the learners' load. Member IDs are random.
+		offset := r.id % uint64(len(peers))
+		peers = slices.Concat(peers[offset:], peers[:offset])
+	}
 	getPenalty := func(peer health.MemberStatus) (penalty int) {
-		for _, isWorse := range [...]bool{!peer.Report.IsServing, !peer.Verdict.IsHealthy(), !peer.Report.HasCompleteHistory, peer.ID == r.status.Leader} {
+		isOtherTier, isRemote := peer.IsFed != r.isFed(), r.isFed() && r.peers.FindMember(peer.ID).Zone != r.config.Zone
+		for _, isWorse := range [...]bool{
+			!peer.Report.IsServing, !peer.Verdict.IsHealthy(), !peer.Report.HasCompleteHistory, peer.ID == r.status.Leader, isOtherTier, isRemote,
+		} {
 			if penalty *= 2; isWorse {
 				penalty++
 			}

@@ -33,4 +33,14 @@ type stepState struct {
 	resendsAll bool
 }
 
+func (s *stepState) isFed() bool { return s.status.FeedConfiguration != nil }
+
+// getUpstream returns the member that takes this one's proposals, reads and renewals: its source or the leader. It is 0 without a leader.
+func (s *stepState) getUpstream() uint64 {
+	if s.status.FeedSource != 0 && s.status.Leader != 0 {
+		return s.status.FeedSource
+	}
+	return s.status.Leader
+}
+
 func (s *stepState) isLeader() bool { return s.status.Role == raft.RoleLeader }

@@ -371,7 +371,7 @@ func (c *channel) tick(now time.Duration) {
 	}
 	if now >= c.nextKeepalive {
 		c.nextKeepalive = now + keepaliveInterval
-		if now-c.path.lastConfirmed >= keepaliveInterval/2 {
+		if now-c.path.lastConfirmed >= keepaliveInterval/2+c.fallback.getAcknowledgementDelay() {
 			c.pingsDue = max(c.pingsDue, c.getRedundancy())
 		}
 		c.evaluatePath(now)

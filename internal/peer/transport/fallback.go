@@ -10,6 +10,8 @@ const (
 	// maxDatagramSilence is how long datagrams use only UDP without an acknowledgement.
 	// It is well below every election timeout.
 	maxDatagramSilence = 40 * time.Millisecond
+	// sparseAcknowledgementDelay is the time that a sparse link may take to carry an acknowledgement on its next datagram.
+	sparseAcknowledgementDelay = 2 * keepaliveInterval
 	// maxPongDelay is the delay, beyond two round trips, from which TCP counts as stalled.
 	maxPongDelay = 100 * time.Millisecond
 )
@@ -20,6 +22,8 @@ const (
 type tcpFallback struct {
 	// isUDPInferior keeps all traffic on TCP, until UDP recovers or TCP stalls.
 	isUDPInferior bool
+	// isSparse is a copy of link.isSparse.
+	isSparse bool
 
 	// TCP has yet to send the stream's range [copyOffset, copyEnd) while the channel uses UDP.
 	copyOffset, copyEnd uint64
@@ -37,6 +41,14 @@ type tcpFallback struct {
 
 func newTCPFallback() tcpFallback {
 	return tcpFallback{unconfirmedSince: never, lastUDPDelay: -never, lastTCPStall: -never, lastTCPLoss: -never}
+}
+
+// getAcknowledgementDelay returns for how much longer than on a dense link a datagram goes unacknowledged without a fault.
+func (f *tcpFallback) getAcknowledgementDelay() time.Duration {
+	if f.isSparse {
+		return sparseAcknowledgementDelay
+	}
+	return 0
 }
 
 // isUDPImpaired is false for a queue that TCP shares, which copies would only lengthen.
@@ -85,7 +97,7 @@ func (c *channel) routeDatagram(now time.Duration, size int) (usesUDP, usesTCP b
 		return false, true
 	}
 	f.unconfirmedSince = min(f.unconfirmedSince, now)
-	isSilent := now-f.unconfirmedSince >= maxDatagramSilence
+	isSilent := now-f.unconfirmedSince >= maxDatagramSilence+f.getAcknowledgementDelay()
 	if isSilent {
 		f.lastUDPDelay = now
 	}

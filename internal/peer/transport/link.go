@@ -39,6 +39,8 @@ type link struct {
 	urls      atomic.Pointer[[]string] // nil if the peer is not in SetPeers
 	urlIndex  atomic.Uint32            // advances when a URL fails
 
+	// isSparse is set for the sparseIDs of SetTopology.
+	isSparse atomic.Bool
 	// sessionSegmentLimit is the maximum segment size for the session's next connection, or 0 for any.
 	sessionSegmentLimit atomic.Int32
 

@@ -149,6 +149,7 @@ func (s *session) run() {
 			s.timerDeadline = never
 		}
 		if now >= s.channel.nextKeepalive {
+			s.channel.fallback.isSparse = s.link.isSparse.Load()
 			s.samplePath(now)
 			hasTunnelChanged = s.updateTunnel(now)
 		}

@@ -55,13 +55,14 @@ type Transport struct {
 	tunnelPackets chan tunnelPacket
 
 	// mutex is never held while another lock is taken, except the shaper's and that of peerKeys.
-	mutex    sync.RWMutex
-	peerURLs map[uint64][]string
-	removed  map[uint64]bool
-	deferred []uint64
-	links    map[uint64]*link
-	sessions map[uint64]*session // by local token
-	services map[Service]*serviceListener
+	mutex            sync.RWMutex
+	peerURLs         map[uint64][]string
+	removed          map[uint64]bool
+	deferred         []uint64
+	unlinked, sparse []uint64
+	links            map[uint64]*link
+	sessions         map[uint64]*session // by local token
+	services         map[Service]*serviceListener
 }
 
 // New binds the listeners of config and starts accepting connections.
@@ -194,6 +195,15 @@ func (t *Transport) SetDeferred(ids []uint64) {
 	t.updateLinks()
 }
 
+// SetTopology replaces two lists of peers. This member does not dial unlinkedIDs, and closes the links that it has maintained to them.
+// They may still connect, because their configuration can be newer. With sparseIDs it exchanges datagrams only about once per keepaliveInterval.
+func (t *Transport) SetTopology(unlinkedIDs, sparseIDs []uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.unlinked, t.sparse = slices.Clone(unlinkedIDs), slices.Clone(sparseIDs)
+	t.updateLinks()
+}
+
 // AdmitDeferred removes id from the IDs of SetDeferred.
 func (t *Transport) AdmitDeferred(id uint64) {
 	t.mutex.Lock()
@@ -212,7 +222,7 @@ func (t *Transport) IsDeferred(id uint64) bool {
 // HasCreatedLink is false while no message can have reached any peer.
 func (t *Transport) HasCreatedLink() bool { return t.hasCreatedLink.Load() }
 
-// updateLinks applies peerURLs, removed and deferred. It requires t.mutex.
+// updateLinks applies peerURLs, removed, deferred and unlinked. It requires t.mutex.
 func (t *Transport) updateLinks() {
 	identity := t.identity.Load()
 	if identity == nil || t.ctx.Err() != nil {
@@ -223,14 +233,15 @@ func (t *Transport) updateLinks() {
 		if t.peerURLs[peer] == nil {
 			l.urls.Store(nil)
 		}
-		if t.removed[peer] {
+		if t.removed[peer] || l.urls.Load() != nil && slices.Contains(t.unlinked, peer) {
 			t.deleteLink(l)
 		}
 	}
 	for peer, urls := range t.peerURLs {
-		if peer != identity.id && !t.removed[peer] && !slices.Contains(t.deferred, peer) {
+		if peer != identity.id && !t.removed[peer] && !slices.Contains(t.deferred, peer) && !slices.Contains(t.unlinked, peer) {
 			l := t.ensureLink(peer)
 			l.urls.Store(&urls)
+			l.isSparse.Store(slices.Contains(t.sparse, peer))
 			wait.Notify(l.wake)
 		}
 	}

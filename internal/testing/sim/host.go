@@ -87,9 +87,9 @@ func (h *host) describeMember() raft.Member {
 
 func (s *simulation) foundCluster() {
 	var members []raft.Member
-	for range s.parameters.founderCount {
+	for index := range s.parameters.founderCount + s.parameters.learnerCount {
 		member := s.addHost().describeMember()
-		member.Generation = s.random.Uint64() | 1
+		member.Generation, member.IsLearner = s.random.Uint64()|1, index >= s.parameters.founderCount
 		members = append(members, member)
 	}
 	configuration := raft.NewConfiguration(members)

@@ -51,12 +51,19 @@ func (h *host) canExchange(peer *host) bool {
 
 // hasSession reports whether both members run and one of them has the other's address.
 func (h *host) hasSession(peer *host) bool {
-	return h.process != nil && peer.process != nil && (h.process.knownPeers&(1<<peer.id) != 0 || peer.process.knownPeers&(1<<h.id) != 0)
+	return h.process != nil && peer.process != nil && (h.process.mayDial(peer.id) || peer.process.mayDial(h.id))
 }
+
+func (p *process) mayDial(id uint64) bool {
+	return p.knownPeers&(1<<id) != 0 && !slices.Contains(p.unlinkedIDs, id)
+}
+
+// SetTopology implements replica.Network.
+func (p *process) SetTopology(unlinkedIDs, _ []uint64) { p.unlinkedIDs = unlinkedIDs }
 
 // canCall reports whether p can open a connection to peer, for which it needs the address.
 func (p *process) canCall(peer *host) bool {
-	return p.knownPeers&(1<<peer.id) != 0 && peer.process != nil && p.canExchange(peer)
+	return p.mayDial(peer.id) && peer.process != nil && p.canExchange(peer)
 }
 
 // SetConfiguration implements replica.Network.

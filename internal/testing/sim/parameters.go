@@ -41,6 +41,10 @@ type parameters struct {
 	holdProbability float64
 	// initialCopyLimit, unless nil, founds the cluster at version.MaxCluster with that limit.
 	initialCopyLimit *raft.CopyLimit
+	// learnerCount hosts after the first founderCount found the cluster as permanent learners.
+	learnerCount int
+	// zones[i] is the zone of hosts[i].
+	zones [maxHosts]string
 	// sharesClientInterface gives the client links the faults of the peer links.
 	sharesClientInterface bool
 }

@@ -45,7 +45,8 @@ type process struct {
 	// batchDeadline is the last result of Step for which a timer was started.
 	batchDeadline time.Duration
 	// knownPeers has a bit for each member of any configuration that the process has seen.
-	knownPeers uint
+	knownPeers  uint
+	unlinkedIDs []uint64
 
 	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender task
 	// hasToken is set if the process started with a stop token.
@@ -94,7 +95,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	p.replica = replica.New(replica.Config{
 		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing,
 		MaxBatchDelay: h.parameters.maxBatchDelay, MaxExpiryCost: h.parameters.maxExpiryCost,
-		Name: fmt.Sprintf("member%d", h.id), RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
+		Name: fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()
 	p.machine.Store().SetPeers(valuePeers{p})
@@ -150,6 +151,7 @@ func (p *process) stepConsensus() bool {
 	p.status = p.replica.GetRaftStatus()
 	p.observeStatus(previous)
 	p.observeDiskStatus(previous)
+	p.observeSource(previous)
 	return false
 }
 

@@ -77,6 +77,9 @@ func Run(seed uint64, options Options) Result {
 		}
 		s.workload.order.usesTimeouts = true
 		s.selectCopyLimit(seed)
+		if options.defect == 0 && seed%3 == 0 {
+			s.selectLearners()
+		}
 		s.foundCluster()
 		s.startWorkload()
 		s.startFaults()

@@ -99,6 +99,7 @@ func listRequiredCounters() []string {
 		"crash within a step", "crash during recovery", "datagram duplicated or reordered", "membership changed", "removed member stopped",
 		"import finished", "import resumed after a restart", "import during a backfill", "transfer interrupted", "backfill finished",
 		"transient error: open", "transient error: read", "transient error: write", "transient error: create",
+		"learner fed by the leader", "learner fed by a follower", "learner fed by a learner", "fault during source switch",
 		"fault during handoff", "fault during election", "fault during catch-up", "fault during compaction",
 	}
 	for _, candidate := range listFaults() {

@@ -1,0 +1,175 @@
+package raft
+
+import (
+	"slices"
+	"time"
+)
+
+// From cluster version 4, a permanent learner subscribes to one source, which is a follower, another learner, or
+// the leader if no other works. The leader sends it only a heartbeat per election timeout. The invariants are:
+//
+//   - A source sends only committed entries, and only while its committed log ends in its current term. That log
+//     is then a prefix of the leader's, and has all of the leader's recovery entries.
+//   - So a MessageFeed is an append that the leader of its term could have sent, and the learner compares it with its
+//     own log by the same rules. It may accept one from any source, at any time.
+//   - A subscriber never delays its source: it holds back no trimming, and has at most one window in transit.
+
+const (
+	// maxSubscribers bounds a source's subscriptions. It leaves room for those of failed sources.
+	maxSubscribers = 4 * plannedSubscribers
+	// feedIntervalsPerTimeout is the minimum number of messages per margin unit, in each direction of a subscription.
+	feedIntervalsPerTimeout = 5
+	// subscriptionTimeouts is how many margin units a subscription outlasts its latest request.
+	subscriptionTimeouts = 5
+	// joinBatchDivisor gives the part of MaxAppendBytes that one output has for all learners that await their promotion.
+	joinBatchDivisor = 4
+	// retentionTimeouts is for how many margin units, at least, members keep committed entries for the learners.
+	retentionTimeouts = 3
+)
+
+func (c *Config) getFeedInterval() time.Duration { return c.getMarginUnit() / feedIntervalsPerTimeout }
+
+// subscription is a source's knowledge of one learner.
+type subscription struct {
+	id, incarnation, epoch uint64
+	// receivedIndex <= sentIndex. Both can lie outside the source's log.
+	receivedIndex, sentIndex uint64
+	windowBytes              int
+	isPromoted               bool
+	requestTime, sendTime    time.Duration
+}
+
+// feedSource is a member's state as a source.
+type feedSource struct {
+	subscriptions []*subscription
+	// firstOffset rotates the order in which subscriptions get entries.
+	firstOffset int
+}
+
+// handleRequest returns false if the request needs a further subscription, and there is no room for it.
+func (f *feedSource) handleRequest(request *Message, clock time.Duration) bool {
+	index := slices.IndexFunc(f.subscriptions, func(s *subscription) bool { return s.id == request.From })
+	isEnding := request.Flags.has(FlagRejected)
+	if index < 0 {
+		if isEnding || len(f.subscriptions) >= maxSubscribers {
+			return isEnding
+		}
+		index, f.subscriptions = len(f.subscriptions), append(f.subscriptions, &subscription{})
+	}
+	s := f.subscriptions[index]
+	switch {
+	case s.incarnation == request.Incarnation && request.Epoch < s.epoch:
+		return true
+	case isEnding:
+		f.subscriptions = slices.Delete(f.subscriptions, index, index+1)
+		return true
+	case s.incarnation != request.Incarnation || request.Epoch > s.epoch:
+		*s = subscription{id: request.From, incarnation: request.Incarnation, epoch: request.Epoch}
+	}
+	s.receivedIndex, s.sentIndex = max(s.receivedIndex, request.Index), max(s.sentIndex, request.Index)
+	s.windowBytes, s.isPromoted, s.requestTime = int(request.WindowBytes), request.Flags.has(FlagPromoted), clock
+	return true
+}
+
+func (f *feedSource) removeExpired(t *timing) {
+	timeout := t.getDiskTimeout(subscriptionTimeouts)
+	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool { return t.clock-s.requestTime > timeout })
+}
+
+// takeEntries returns the next committed entries that fit the window, and marks them as sent.
+func (s *subscription) takeEntries(log *raftLog, config *Config, maxBytes int) []*Entry {
+	if s.sentIndex < log.baseIndex || s.sentIndex >= log.commitIndex {
+		return nil
+	}
+	inflightBytes := log.getOffset(s.sentIndex) - log.getOffset(max(s.receivedIndex, log.baseIndex))
+	freeBytes := min(config.MaxInflightBytes, s.windowBytes) - inflightBytes
+	if freeBytes <= 0 {
+		return nil
+	}
+	entries := log.getBatch(s.sentIndex, log.commitIndex, min(freeBytes, maxBytes))
+	s.sentIndex += uint64(len(entries))
+	return entries
+}
+
+func (c *Core) handleFeedRequest(request *Message) {
+	if c.notifyIfRemoved(request.From) {
+		return
+	}
+	if c.findPeer(request.From) == nil || !c.source.handleRequest(request, c.clock) {
+		c.send(Message{Type: MessageFeed, To: request.From, ToIncarnation: request.Incarnation, Epoch: request.Epoch, Flags: FlagRejected})
+	}
+}
+
+// canFeed reports whether this member's committed log is known to be a prefix of its leader's.
+func (c *Core) canFeed() bool {
+	if c.leaderID == 0 || c.isImporting || c.stop.isActive || c.log.getTerm(c.log.commitIndex) != c.term {
+		return false
+	}
+	if c.role == RoleLeader {
+		return !c.isIsolated()
+	}
+	return c.follower.receivedIndex >= c.log.commitIndex && c.follower.conflictIndex == 0
+}
+
+// sendFeeds sends at most one message to each subscriber, which bounds the work of an output. Their requests cause the next one.
+func (c *Core) sendFeeds() {
+	subscriptions := c.source.subscriptions
+	if len(subscriptions) == 0 || !c.canFeed() {
+		return
+	}
+	c.source.firstOffset = (c.source.firstOffset + 1) % len(subscriptions)
+	joinBytes := max(c.config.MaxAppendBytes/joinBatchDivisor, 1)
+	for offset := range subscriptions {
+		s := subscriptions[(c.source.firstOffset+offset)%len(subscriptions)]
+		index := min(max(s.sentIndex, c.log.baseIndex), c.log.commitIndex)
+		var entries []*Entry
+		if s.isPromoted {
+			entries = s.takeEntries(&c.log, &c.config, c.config.MaxAppendBytes)
+		} else if joinBytes > 0 {
+			entries = s.takeEntries(&c.log, &c.config, joinBytes)
+			joinBytes -= c.log.getOffset(index+uint64(len(entries))) - c.log.getOffset(index)
+		}
+		if len(entries) > 0 || c.clock-s.sendTime >= c.config.getFeedInterval() {
+			s.sendTime = c.clock
+			c.send(c.newFeedMessage(s, index, entries))
+		}
+	}
+}
+
+func (c *Core) newFeedMessage(s *subscription, index uint64, entries []*Entry) Message {
+	message := Message{
+		Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Reason: c.changeReason,
+		LeaderID: c.leaderID, LeaderIncarnation: c.stall.lastTerm.leaderIncarnation,
+		Index: index, LogTerm: c.log.getTerm(index), Entries: entries, CommitIndex: c.log.commitIndex, ReplicatedIndex: c.log.replicatedIndex,
+	}
+	if index == c.log.baseIndex {
+		c.markLogStart(&message)
+	}
+	return message
+}
+
+// ListSubscribers returns the IDs of the learners that this member feeds.
+func (c *Core) ListSubscribers() (ids []uint64) {
+	for _, s := range c.source.subscriptions {
+		ids = append(ids, s.id)
+	}
+	return ids
+}
+
+// isFed reports whether a leader leaves peer's entries to a source. A learner whose log precedes cluster version 4 needs the leader's.
+func (p *peer) isFed() bool { return p.isFedLearner && (p.incarnation == 0 || p.flags.has(FlagFed)) }
+
+// logRetention makes members keep the entries that a learner misses while it changes its source. It depends on no learner's progress.
+type logRetention struct {
+	// index and nextIndex are former commit indexes. nextIndex is that of sampleTime.
+	index, nextIndex uint64
+	sampleTime       time.Duration
+}
+
+// advance returns an index that was committed at least retentionTimeouts ago, or 0.
+func (r *logRetention) advance(t *timing, commitIndex uint64) uint64 {
+	if t.clock-r.sampleTime >= t.getDiskTimeout(retentionTimeouts) {
+		r.index, r.nextIndex, r.sampleTime = r.nextIndex, commitIndex, t.clock
+	}
+	return r.index
+}
