@@ -77,7 +77,8 @@ Five members served 1.5 million watches of distinct ranges and 1,000 writes/s, w
 | Entries in place, with Go's map as the index | 987, 1,260 | 6.5 |
 | Without `RecordIdleWatches` | 987, 1,000 | |
 
-A holder received 20 MB for that compaction in `BenchmarkExchangeAfterCompaction`, which is 0.34 MB/s at one each minute.
+In `BenchmarkExchangeAfterCompaction`, a holder receives 20 MB for that compaction, which is 0.34 MB/s at one each minute, and the exchange takes 0.5 to 0.7 s of CPU.
+The records took 98 MB of heap with the map, and take 59 MB in a chained table of their own. The garbage collector's headroom can double that.
 
 | Option for members that are no holders | Result |
 |---|---|

@@ -19,12 +19,9 @@ import (
 //     the user, so a false start affects only watches of the user who sent it.
 //   - A record ends at a revision that the member has applied, so a later compaction expires it.
 //   - A key has one entry, which changes in place. So memory does not depend on the rate of compactions.
-const (
-	// RecordBytes estimates the memory of a record and its index.
-	RecordBytes = 64
-	// chunkLength bounds the entries that are visited under one hold of the mutex.
-	chunkLength = 1024
-)
+
+// RecordBytes estimates the memory of a record and its index.
+const RecordBytes = 40
 
 // Key identifies the watches of one user that get the same events.
 type Key [12]byte
@@ -40,32 +37,13 @@ func ComputeKey(user string, keys keyrange.Range, skipsPuts, skipsDeletes bool) 
 // Interval is a range of revisions, both inclusive, without a matching change.
 type Interval struct{ From, Through int64 }
 
-// entry is free if its interval is zero.
-type entry struct {
-	key Key
-	// epoch is Records.epoch at this member's last change of the entry, or 0 if it was only imported.
-	epoch    uint32
-	interval Interval
-}
-
-func (e *entry) isFree() bool { return e.interval.From == 0 }
-
-type chunk struct {
-	entries [chunkLength]entry
-	// maxEpoch is the highest epoch that one of entries has had.
-	maxEpoch uint32
-}
-
 // Records holds the idle records of a member, and those that it has imported. It is safe for concurrent use.
 type Records struct {
 	processID uint64
 	maxCount  int
 
 	mutex sync.Mutex
-	// slots has the position of each key in chunks. Keys that are added together get adjacent slots.
-	slots     map[Key]uint32
-	chunks    []*chunk
-	freeSlots []uint32
+	table table
 	// epoch ends when a peer begins to fetch its changes.
 	epoch           uint32
 	hasEpochChanges bool
@@ -77,7 +55,7 @@ type ChangeCounts struct{ Own, Imported uint64 }
 
 // NewRecords returns Records that hold at most maxCount keys. processID must differ in each process.
 func NewRecords(processID uint64, maxCount int) *Records {
-	return &Records{processID: processID, maxCount: maxCount, slots: map[Key]uint32{}, epoch: 1}
+	return &Records{processID: processID, maxCount: maxCount, epoch: 1}
 }
 
 // GetChangeCounts returns the counts since NewRecords.
@@ -87,19 +65,15 @@ func (r *Records) GetChangeCounts() ChangeCounts {
 	return r.changeCounts
 }
 
-func (r *Records) getEntry(slot uint32) *entry {
-	return &r.chunks[slot/chunkLength].entries[slot%chunkLength]
-}
-
 // Find returns the last revision of the recorded interval of key, if that contains revision.
 func (r *Records) Find(key Key, revision int64) (throughRevision int64, isFound bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	slot, isKnown := r.slots[key]
-	if !isKnown {
+	position := r.table.findSlot(key)
+	if position == 0 {
 		return 0, false
 	}
-	interval := r.getEntry(slot).interval
+	interval := r.table.getEntry(position).interval
 	return interval.Through, interval.From <= revision && revision <= interval.Through
 }
 
@@ -110,14 +84,15 @@ func (r *Records) Add(key Key, interval Interval) { r.addRecord(key, interval, f
 func (r *Records) addRecord(key Key, added Interval, isImported bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	slot, isKnown := r.slots[key]
-	if added.From < 1 || added.From > added.Through || !isKnown && len(r.slots) >= r.maxCount {
+	position := r.table.findSlot(key)
+	isKnown := position != 0
+	if added.From < 1 || added.From > added.Through || !isKnown && r.table.count >= r.maxCount {
 		return
 	}
 	if !isKnown {
-		slot = r.allocateSlot(key)
+		position = r.table.insertKey(key, r.maxCount)
 	}
-	target := r.getEntry(slot)
+	target := r.table.getEntry(position)
 	known := target.interval
 	if added.Through < known.From-1 {
 		return
@@ -132,30 +107,18 @@ func (r *Records) addRecord(key Key, added Interval, isImported bool) {
 		r.changeCounts.Imported++
 	default:
 		r.changeCounts.Own++
-		target.epoch, r.chunks[slot/chunkLength].maxEpoch, r.hasEpochChanges = r.epoch, r.epoch, true
+		target.epoch, r.table.getChunk(position).maxEpoch, r.hasEpochChanges = r.epoch, r.epoch, true
 	}
-}
-
-func (r *Records) allocateSlot(key Key) (slot uint32) {
-	if len(r.freeSlots) == 0 {
-		for offset := range chunkLength {
-			r.freeSlots = append(r.freeSlots, uint32((len(r.chunks)+1)*chunkLength-1-offset))
-		}
-		r.chunks = append(r.chunks, new(chunk))
-	}
-	slot, r.freeSlots = r.freeSlots[len(r.freeSlots)-1], r.freeSlots[:len(r.freeSlots)-1]
-	r.slots[key], r.getEntry(slot).key = slot, key
-	return slot
 }
 
 // visitChunk calls visit for the records of a chunk, if it has had minEpoch. It returns false after the last chunk.
 func (r *Records) visitChunk(chunkIndex uint64, minEpoch uint32, visit func(*entry)) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if chunkIndex >= uint64(len(r.chunks)) {
+	if chunkIndex >= uint64(len(r.table.chunks)) {
 		return false
 	}
-	if visited := r.chunks[chunkIndex]; visited.maxEpoch >= minEpoch {
+	if visited := r.table.chunks[chunkIndex]; visited.maxEpoch >= minEpoch {
 		for index := range visited.entries {
 			if e := &visited.entries[index]; !e.isFree() && e.epoch >= minEpoch {
 				visit(e)
@@ -169,17 +132,10 @@ func (r *Records) visitChunk(chunkIndex uint64, minEpoch uint32, visit func(*ent
 func (r *Records) DropBelow(trimmedRevision int64) {
 	dropIfOutdated := func(e *entry) {
 		if e.interval.Through < trimmedRevision-1 {
-			r.freeSlots = append(r.freeSlots, r.slots[e.key])
-			delete(r.slots, e.key)
-			*e = entry{}
+			r.table.removeKey(e.key)
 		}
 	}
 	for chunkIndex := uint64(0); r.visitChunk(chunkIndex, 0, dropIfOutdated); {
 		chunkIndex++
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.slots) == 0 {
-		r.slots, r.chunks, r.freeSlots = map[Key]uint32{}, nil, nil
 	}
 }

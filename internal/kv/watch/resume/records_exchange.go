@@ -152,13 +152,12 @@ func (r *Records) EncodeNeighbors(key Key) []byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	encoder := newRecordEncoder(0)
-	center, isKnown := r.slots[key]
-	if !isKnown {
+	center := int(r.table.findSlot(key))
+	if center == 0 {
 		return encoder.data
 	}
-	endSlot := min(center+neighborCount+1, uint32(len(r.chunks))*chunkLength)
-	for slot := center - min(center, neighborCount); slot < endSlot; slot++ {
-		if e := r.getEntry(slot); !e.isFree() {
+	for position := max(center-neighborCount, 1); position <= min(center+neighborCount, r.table.slotCount); position++ {
+		if e := r.table.getEntry(slot(position)); !e.isFree() {
 			encoder.appendRecord(e)
 		}
 	}

@@ -19,7 +19,7 @@ func (r *Records) GetMaxFileBytes() int64 { return int64(r.maxCount+1) * int64(m
 func (r *Records) getCount() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.slots)
+	return r.table.count
 }
 
 // EncodeFile returns all records, or nil if there is none.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -15,8 +16,8 @@ func newTestKey(index int) (key Key) {
 
 func listRecords(records *Records) map[Key]Interval {
 	intervals := map[Key]Interval{}
-	for key, slot := range records.slots {
-		intervals[key] = records.getEntry(slot).interval
+	for chunkIndex := range records.table.chunks {
+		records.visitChunk(uint64(chunkIndex), 0, func(e *entry) { intervals[e.key] = e.interval })
 	}
 	return intervals
 }
@@ -56,13 +57,36 @@ func TestRecordsAreBoundedAndExpire(t *testing.T) {
 			records.Add(newTestKey(index), Interval{1, revision + 1 + int64(index)})
 		}
 	}
-	if len(records.slots) != 2 || len(records.chunks) != 1 {
-		t.Errorf("found %d records in %d chunks, expected 2 in 1", len(records.slots), len(records.chunks))
+	if records.table.count != 2 || records.table.slotCount != 2 {
+		t.Errorf("found %d records in %d slots, expected 2 each", records.table.count, records.table.slotCount)
 	}
 	records.DropBelow(12)
 	records.Add(newTestKey(2), Interval{3, 12})
 	if expected := map[Key]Interval{newTestKey(1): {1, 11}, newTestKey(2): {3, 12}}; !maps.Equal(listRecords(records), expected) {
 		t.Errorf("records=%v, expected %v", listRecords(records), expected)
+	}
+}
+
+func TestRecordsAgreeWithMapUnderAdditionsAndDrops(t *testing.T) {
+	const keyCount = 3 * chunkLength
+	records, expected, random := NewRecords(1, keyCount), map[Key]Interval{}, rand.New(rand.NewPCG(1, 2))
+	for revision := int64(10); revision < 200; revision++ {
+		for range random.IntN(keyCount) {
+			key := newTestKey(random.IntN(keyCount))
+			records.Add(key, Interval{1, revision})
+			expected[key] = Interval{1, revision}
+		}
+		trimmedRevision := revision + 2 - random.Int64N(6)
+		records.DropBelow(trimmedRevision)
+		maps.DeleteFunc(expected, func(_ Key, interval Interval) bool { return interval.Through < trimmedRevision-1 })
+		for index := range keyCount {
+			if actual, _ := records.Find(newTestKey(index), 1); actual != expected[newTestKey(index)].Through {
+				t.Fatalf("at revision %d, record %d ends at %d, expected %v", revision, index, actual, expected[newTestKey(index)])
+			}
+		}
+		if records.table.count != len(expected) || records.table.slotCount > keyCount {
+			t.Fatalf("found %d records in %d slots, expected %d in at most %d", records.table.count, records.table.slotCount, len(expected), keyCount)
+		}
 	}
 }
 
