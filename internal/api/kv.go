@@ -15,6 +15,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -118,7 +119,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	}
 	memory := getCallMemory(stream.Context())
 	defer memory.processor.Release()
-	if mvcc.IsSingleChunk(request) {
+	if keyrange.IsSingleChunk(request) {
 		// That chunk can have any size, so it needs the reservation of a Range.
 		response, err := s.Range(stream.Context(), request)
 		if memory.processor.Release(); err != nil {

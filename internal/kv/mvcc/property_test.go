@@ -132,7 +132,7 @@ func (c *modelChecker) checkRange() {
 	defer scratch.Release()
 	actual, err := c.subject.RangeInto(&scratch, request)
 	requireSameOutcome(c, request, actual, expected, err, expectedErr)
-	if ValidateRangeStream(request) != nil || IsSingleChunk(request) {
+	if ValidateRangeStream(request) != nil || keyrange.IsSingleChunk(request) {
 		return
 	}
 	merged := &pb.RangeResponse{}

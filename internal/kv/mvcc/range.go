@@ -263,16 +263,10 @@ func (s *Store) RangeInto(scratch *Scratch, request *pb.RangeRequest) (*pb.Range
 	return s.makeRangeResponse(scratch, &query, items, count, x.baseRevision)
 }
 
-// IsSingleChunk reports whether a streamed request must be answered by Range instead of RangeStream.
-func IsSingleChunk(request *pb.RangeRequest) bool {
-	query := makeRangeQuery(request)
-	return request.CountOnly || len(request.RangeEnd) == 0 || query.isSorted()
-}
-
 // RangeStream sends the result of request in chunks, all of one revision. Only
 // the last chunk has Header, Count and More. Nothing is pinned while send
 // blocks, so a compaction can fail the stream, as in etcd.
-// IsSingleChunk(request) must be false.
+// keyrange.IsSingleChunk(request) must be false.
 func (s *Store) RangeStream(request *pb.RangeRequest, send func(*pb.RangeResponse) error) error {
 	return s.RangeStreamInto(func() *Scratch { return nil }, request, send)
 }
