@@ -3,7 +3,7 @@
 // Replace clientv3.New by [New]. The result is a stock client, so concurrency, namespace and all other
 // code for clientv3 works with it. It differs in how it reaches the cluster:
 //
-//   - It keeps two connections, to members that it discovers from Config.Endpoints.
+//   - It keeps two connections, to members or replicas that it discovers from Config.Endpoints.
 //   - A call that is late at one member is copied to the other. A write is applied at most once.
 //     One that timed out or was canceled never takes effect after a later write of the same client.
 //   - Watch, keepalive and range streams continue on the other member, without a gap or a duplicate.
@@ -25,9 +25,21 @@ import (
 	"steadykv.example/steadykv/internal/client/embedded"
 )
 
+// An Option changes a default of [New].
+type Option func(*settings)
+
+type settings struct{ zone string }
+
+// WithZone prefers the members that run with --zone=name, and uses others only while those fail.
+func WithZone(name string) Option { return func(s *settings) { s.zone = name } }
+
 // New is clientv3.New with the transport of this package. It connects in the
 // background, and waits only for the login of config.Username. The client's Close releases everything.
-func New(config clientv3.Config) (*clientv3.Client, error) {
-	client, _, err := embedded.NewClient(config)
+func New(config clientv3.Config, options ...Option) (*clientv3.Client, error) {
+	var chosen settings
+	for _, apply := range options {
+		apply(&chosen)
+	}
+	client, _, err := embedded.NewClient(config, chosen.zone)
 	return client, err
 }

@@ -31,13 +31,13 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 }
 
 // newClient defaults to the endpoints and the certificate of cluster.
-func newClient(t *testing.T, cluster *harness.Cluster, config clientv3.Config) *clientv3.Client {
+func newClient(t *testing.T, cluster *harness.Cluster, config clientv3.Config, options ...failover.Option) *clientv3.Client {
 	t.Helper()
 	if config.Endpoints == nil {
 		config.Endpoints, config.TLS = cluster.Endpoints(), cluster.ClientTLS
 	}
 	config.Logger = zap.NewNop()
-	client, err := failover.New(config)
+	client, err := failover.New(config, options...)
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client

@@ -80,6 +80,7 @@ func Start(settings *config.Proxy, logger *slog.Logger) (*Server, error) {
 	}
 	s.cluster, err = upstream.New(upstream.Config{
 		Endpoints: config.FormatURLs(settings.Endpoints), TLS: loaded.Members, GetAuthorities: loaded.GetAuthorities, Logger: logger,
+		Zone:         settings.Zone,
 		IsLocal:      upstream.NewLocalityCheck(),
 		CountWatches: func() int { return watchrelay.EstimateWatchCount(s.watchBudget.GetUsedBytes()) },
 	})

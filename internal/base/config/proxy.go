@@ -69,6 +69,7 @@ func newProxyParser() *proxyParser {
 	f.StringVar(&p.proxy.MemberTLS.KeyFile, "key", "", "Private key of --cert.")
 	f.Var((*listValue)(&p.ClientTLS.AllowedCommonNames), "client-cert-allowed-cn", "Common names of the clients that may use --cert (default: only clients that present --cert itself).")
 	f.Var((*listValue)(&p.AllowedHosts), "host-whitelist", "Host names accepted in HTTP requests over TCP without TLS (default localhost).")
+	f.StringVar(&p.Zone, "zone", "", "Zone of this machine. The proxy prefers the members with the same --zone.")
 	f.StringVar(&p.socketMode, "socket-mode", "0600", "Permissions of Unix sockets. Whoever can write to one can use --cert.")
 	f.BoolVar(&p.proxy.AllowsAnyCaller, "unsafe-allow-any-caller", false, "Let every process that can connect use the proxy's certificate and network access.")
 	// These are the spellings of `etcd grpc-proxy`.

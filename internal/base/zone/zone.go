@@ -23,15 +23,26 @@ func Validate(name string) error {
 	return nil
 }
 
-// AddToMember makes member carry name, unless that is empty.
+// AddToMember makes member carry name. A learner carries even an empty one, for IsReplica.
 func AddToMember(member *pb.Member, name string) {
-	if name != "" {
+	if name != "" || member.IsLearner {
 		member.ProtoReflect().SetUnknown(protowire.AppendString(protowire.AppendTag(nil, memberField, protowire.BytesType), name))
 	}
 }
 
 // ReadFromMember returns the zone of a listed member. It is empty if the member has none, and for etcd and release 0.4.0.
 func ReadFromMember(member *pb.Member) string {
+	name, _ := findZone(member)
+	return name
+}
+
+// IsReplica reports whether a listed member is a learner that serves clients. Those of etcd refuse them.
+func IsReplica(member *pb.Member) bool {
+	_, isFound := findZone(member)
+	return member.IsLearner && isFound
+}
+
+func findZone(member *pb.Member) (name string, isFound bool) {
 	fields := member.ProtoReflect().GetUnknown()
 	for len(fields) > 0 {
 		number, wireType, fieldLength := protowire.ConsumeField(fields)
@@ -40,9 +51,9 @@ func ReadFromMember(member *pb.Member) string {
 		}
 		if number == memberField && wireType == protowire.BytesType {
 			name, _ := protowire.ConsumeString(fields[protowire.SizeTag(number):fieldLength])
-			return name
+			return name, true
 		}
 		fields = fields[fieldLength:]
 	}
-	return ""
+	return "", false
 }

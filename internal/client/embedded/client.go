@@ -34,8 +34,8 @@ type transport struct {
 	closed context.Context
 }
 
-// NewClient returns a client, and the Cluster that carries its calls until it is closed.
-func NewClient(config clientv3.Config) (*clientv3.Client, *upstream.Cluster, error) {
+// NewClient returns a client, and the Cluster that carries its calls until it is closed. zone may be empty.
+func NewClient(config clientv3.Config, zone string) (*clientv3.Client, *upstream.Cluster, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, nil, clientv3.ErrNoAvailableEndpoints
 	}
@@ -46,6 +46,7 @@ func NewClient(config clientv3.Config) (*clientv3.Client, *upstream.Cluster, err
 	closed, markClosed := context.WithCancel(context.Background())
 	t := &transport{closed: closed}
 	t.login.initialize(&config)
+	settings.Zone = zone
 	settings.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, nil))
 	settings.GetEndpoints = t.newEndpointReader(config.Endpoints, usesTLS)
 	if t.cluster, err = upstream.New(settings); err != nil {

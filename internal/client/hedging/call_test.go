@@ -135,7 +135,7 @@ func TestSlotsNeverRepeatAnIDOrShareASlot(t *testing.T) {
 
 func TestRemovedMemberIsReplacedByAnAddedOne(t *testing.T) {
 	p := newConnectedPolicy()
-	p.SetMembership([]Advertisement{{2, []string{"1"}}, {3, []string{"2"}}}, startTime)
+	p.SetMembership([]Advertisement{{MemberID: 2, URLs: []string{"1"}}, {MemberID: 3, URLs: []string{"2"}}}, startTime)
 	p.Maintain(startTime)
 	now := startTime.Add(dialSpread)
 	p.RecordConnection(p.Maintain(now).Dials[0], Identity{ClusterID: 1, MemberID: 3}, 0, now)

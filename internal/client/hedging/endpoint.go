@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxLearnedEndpoints bounds the endpoints that membership lists add.
-	maxLearnedEndpoints = 64
+	maxLearnedEndpoints = 256
 	// stableDuration is the age of a connection from which its failure does not count as a repeated one.
 	stableDuration = time.Minute
 )
@@ -26,6 +26,9 @@ type Endpoint struct {
 	isFallback bool
 	// isLocal is set for a URL of the proxy's own machine. isPreferred ranks the only such one of its group first.
 	isLocal, isPreferred bool
+	// zone and isReplica are those of the member that advertises the URL. rankRolesAndZones derives the other two.
+	zone                               string
+	isReplica, isSpared, isInOtherZone bool
 	// isGiven is set for a URL of New, and isAdvertised for one in the membership.
 	isGiven, isAdvertised bool
 	// clusterID is that of the latest connection, or 0 after a failed dial.
@@ -43,14 +46,17 @@ type Endpoint struct {
 	jitter                            float64
 }
 
-// Advertisement is a voting member, with those of its client URLs that the proxy may use.
+// Advertisement is a member that serves calls, with those of its client URLs that the proxy may use.
 type Advertisement struct {
-	MemberID uint64
-	URLs     []string
+	MemberID  uint64
+	URLs      []string
+	Zone      string
+	IsReplica bool
 }
 
 func compareRanks(a, b *Endpoint) int {
-	return cmp.Or(compareBools(a.isFallback, b.isFallback), compareBools(b.isPreferred, a.isPreferred), cmp.Compare(a.weight, b.weight))
+	return cmp.Or(compareBools(a.isFallback, b.isFallback), compareBools(b.isPreferred, a.isPreferred),
+		compareBools(a.isSpared, b.isSpared), compareBools(a.isInOtherZone, b.isInOtherZone), cmp.Compare(a.weight, b.weight))
 }
 
 // backoff bounds the time between attempts to use an endpoint.
@@ -116,7 +122,8 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 			index = len(p.endpoints)
 			p.addEndpoint(urls[0])
 		}
-		p.endpoints[index].isAdvertised, p.endpoints[index].memberID = true, member.MemberID
+		e := p.endpoints[index]
+		e.isAdvertised, e.memberID, e.zone, e.isReplica = true, member.MemberID, member.Zone, member.IsReplica
 	}
 	// A sole URL that no member advertises as its own may be a balancer's, which can lead to two members.
 	if first := p.endpoints[0]; p.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
@@ -133,14 +140,18 @@ func (p *Policy) countGivenEndpoints() int {
 
 // rankEndpoints prefers the advertised endpoints, or the given ones while no other seems to be reachable.
 func (p *Policy) rankEndpoints(now time.Time) {
-	isConfined := false
+	unreachableCount := 0
 	for _, e := range p.endpoints[p.countGivenEndpoints():] {
 		if e.hasConnected {
-			isConfined = false
+			unreachableCount = 0
 			break
 		}
-		isConfined = isConfined || p.isDialOverdue(e, now) || !p.isDue(e.getRetryTime(holdDown), now)
+		if p.isDialOverdue(e, now) || !p.isDue(e.getRetryTime(holdDown), now) {
+			unreachableCount++
+		}
 	}
+	// Some of many replicas are always down.
+	isConfined := unreachableCount > p.rankRolesAndZones()/2
 	for _, e := range p.endpoints {
 		e.isFallback = isConfined && !e.isGiven || !isConfined && !e.isAdvertised
 	}

@@ -144,7 +144,8 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 		return false
 	case e.hasFailed() && p.countUsableMembers() >= targetMembers:
 		p.setPenalty(m, probationPenalty, now)
-	case e.hasFailed() && p.countUsableMembers() > 0:
+	case e.hasFailed() && p.countUsableMembers() > 0, e.isReplica && p.countUsableMembers() >= targetMembers:
+		// A new replica may still be catching up.
 		p.setPenalty(m, 1, now)
 	}
 	p.learnEndpoints(m.identity.Members)

@@ -136,7 +136,7 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 		p.dialCounts[p.now.Sub(p.windowStart)/time.Second]++
 		identity, roundTrip := Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, p.drawRoundTrip(e)
 		for index := range p.faults {
-			identity.Members = append(identity.Members, Advertisement{uint64(1 + index), []string{strconv.Itoa(index)}})
+			identity.Members = append(identity.Members, Advertisement{MemberID: uint64(1 + index), URLs: []string{strconv.Itoa(index)}})
 		}
 		if p.faults[getIndex(e)].isDead || roundTrip >= never {
 			p.schedule(min(roundTrip, 20*time.Second), func() { p.RecordDialFailure(e, p.now) })

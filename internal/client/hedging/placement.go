@@ -10,8 +10,8 @@ import (
 const (
 	// targetMembers is the number of connections. A third exists only until it has replaced one.
 	targetMembers, maxMembers = 2, 3
-	// maxDials bounds the dials in progress. One that has taken dialStagger no longer delays the next.
-	maxDials    = 4
+	// minMaxDials is the lowest result of getMaxDials. A dial that has taken dialStagger no longer delays the next.
+	minMaxDials = 4
 	dialStagger = 500 * time.Millisecond
 	// dialSpread is the period over which proxies that still have a member replace another: 2,000
 	// handshakes a second if 40,000 use five members. A busy proxy dials after callsPerDial calls.
@@ -141,7 +141,7 @@ func (p *Policy) canDial(parallelCount int, now time.Time) bool {
 			recentCount++
 		}
 	}
-	return totalCount < maxDials && recentCount < parallelCount
+	return totalCount < p.getMaxDials() && recentCount < parallelCount
 }
 
 // startDial returns false if e is nil.
@@ -162,7 +162,7 @@ func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) 
 		if isHeldA && isHeldB {
 			return a.lastFailureTime.Compare(b.lastFailureTime)
 		}
-		return cmp.Or(compareBools(isHeldA, isHeldB), compareRanks(a, b))
+		return cmp.Or(compareBools(isHeldA, isHeldB), compareBools(a.isFallback, b.isFallback), cmp.Compare(p.countFaultsBeside(a), p.countFaultsBeside(b)), compareRanks(a, b))
 	}
 	for _, e := range p.endpoints {
 		isUsed := e.isInUse() || e.isAdvertised && p.isMemberConnected(e.memberID)

@@ -32,6 +32,8 @@ type Policy struct {
 	endpoints []*Endpoint
 	// isLocal is nil before PreferLocalMember.
 	isLocal func(url string) bool
+	// zone is empty before PreferZone.
+	zone string
 	// members are the connections in use, at most maxMembers. arrivals await Maintain.
 	members, arrivals []*Member
 	// clusterID is 0 until the first member is admitted.

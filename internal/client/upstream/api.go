@@ -47,6 +47,8 @@ type Config struct {
 	CountWatches func() int
 	// IsLocal, unless it is nil, is the argument of hedging.Policy.PreferLocalMember.
 	IsLocal func(url string) bool
+	// Zone is the argument of hedging.Policy.PreferZone.
+	Zone string
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/zone"
 	"steadykv.example/steadykv/internal/client/hedging"
 )
 
@@ -59,7 +60,7 @@ type Cluster struct {
 // New returns a Cluster that connects in the background.
 func New(config Config) (*Cluster, error) {
 	urls, requiresTLS, err := parseEndpoints(config.Endpoints, config.TLS != nil)
-	if err != nil {
+	if err := errors.Join(err, zone.Validate(config.Zone)); err != nil {
 		return nil, err
 	}
 	if config.Dial == nil {
@@ -72,6 +73,7 @@ func New(config Config) (*Cluster, error) {
 		if c.policy = hedging.New(urls, rand.Uint64(), now); config.IsLocal != nil {
 			c.policy.PreferLocalMember(config.IsLocal)
 		}
+		c.policy.PreferZone(config.Zone)
 		c.maintenanceTimer, c.refreshTimer = time.AfterFunc(0, c.maintain), time.AfterFunc(c.drawRefreshDelay(), c.refresh)
 	})
 	return c, nil

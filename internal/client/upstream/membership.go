@@ -15,6 +15,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/base/zone"
 	"steadykv.example/steadykv/internal/client/hedging"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcclient"
@@ -128,13 +129,13 @@ func fetchHeader(ctx context.Context, connection *grpcclient.Connection) (*pb.Re
 // this machine, it also leaves out the local ones, at which the proxy itself may listen.
 func (c *Cluster) convertMembers(list *pb.MemberListResponse, isLocal bool) (members []hedging.Advertisement) {
 	for _, m := range list.Members {
-		advertised := hedging.Advertisement{MemberID: m.ID}
+		advertised := hedging.Advertisement{MemberID: m.ID, Zone: zone.ReadFromMember(m), IsReplica: zone.IsReplica(m)}
 		for _, url := range m.ClientURLs {
 			if e, err := parseEndpoint(url, false); err == nil && (e.usesTLS() || !c.requiresTLS) && (isLocal || !e.isLocal()) {
 				advertised.URLs = append(advertised.URLs, e.String())
 			}
 		}
-		if !m.IsLearner {
+		if !m.IsLearner || advertised.IsReplica {
 			members = append(members, advertised)
 		}
 	}

@@ -104,7 +104,7 @@ func (p *proxySet) addSidecar(config *clientv3.Config) error {
 
 // newPackageClient is failover.New, and counts the client's copies.
 func (p *proxySet) newPackageClient(config clientv3.Config) (*clientv3.Client, error) {
-	client, cluster, err := embedded.NewClient(config)
+	client, cluster, err := embedded.NewClient(config, "")
 	if err != nil {
 		return nil, err
 	}
