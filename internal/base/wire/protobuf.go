@@ -12,8 +12,8 @@ type Field struct {
 	// Varint or Bytes is set, according to the wire type.
 	Varint uint64
 	Bytes  []byte
-	// Offset is that of the field's tag in the message.
-	Offset int
+	// Offset is that of the field's tag in the message, and End that of the next one.
+	Offset, End int
 }
 
 // IterateFields yields the fields of message, up to the first malformed one.
@@ -21,7 +21,8 @@ func IterateFields(message []byte) iter.Seq[Field] {
 	return func(yield func(Field) bool) {
 		for offset := 0; offset < len(message); {
 			field, length := readField(message[offset:])
-			if field.Offset = offset; length < 0 || !yield(field) {
+			field.Offset, field.End = offset, offset+length
+			if length < 0 || !yield(field) {
 				return
 			}
 			offset += length

@@ -1,59 +1,175 @@
 package mvcc
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
 
-// Builder fills an empty store from versions with given revisions.
+const (
+	// buildGroupBytes of keys, values and records pass each stage of a Builder together.
+	buildGroupBytes = 4 << 20
+	// compressTaskCount divides a group among the processors.
+	compressTaskCount = 16
+)
+
+// builtVersion is a version in a Builder. value is first the plain value, and then the stored one.
+type builtVersion struct {
+	record     versionRecord
+	key, value []byte
+}
+
+// buildGroup is a series of versions. It keeps its buffers when it is emptied.
+type buildGroup struct {
+	versions []builtVersion
+	plain    []byte
+	stored   [compressTaskCount][]byte
+}
+
+// Builder fills an empty store from versions with given revisions. It compresses one group of them while it
+// writes the values of the previous one, and indexes the one before. No goroutine outlives a call.
 type Builder struct {
-	store           *Store
-	write           ValueWriter
-	highestRevision int64
-	stored          []byte
+	store                      *Store
+	write                      ValueWriter
+	highestRevision            int64
+	added, compressed, written buildGroup
 }
 
 // NewBuilder returns a builder for s, which must be empty and not shared yet.
 // It persists values through write, which may be nil if Config.Values is.
 func (s *Store) NewBuilder(write ValueWriter) *Builder { return &Builder{store: s, write: write} }
 
-// Add adds version. The versions of one key must come in revision order; keys
+// Add adds version, whose slices it does not retain. An error may be that of an earlier version.
+// The versions of one key must come in revision order; keys
 // may come in any order and interleave. The sequences of a revision at or above
 // the compact revision must count from 0 without gaps.
-func (b *Builder) Add(version Version) (err error) {
-	s := b.store
-	record := versionRecord{modRevision: version.ModRevision, sequence: version.Sequence}
-	keyID := s.findKey(version.Key)
+func (b *Builder) Add(version Version) error {
 	switch {
 	case len(version.Key) == 0 || version.ModRevision < 1 || version.ModRevision > maxRevision:
 		return fmt.Errorf("mvcc: invalid key %q or mod revision %d", version.Key, version.ModRevision)
 	case !version.IsTombstone && (version.Version < 1 || version.Version > maxRevision || version.CreateRevision < 1 || version.CreateRevision > version.ModRevision):
 		return fmt.Errorf("mvcc: key %q at revision %d has invalid version %d or create revision %d",
 			version.Key, version.ModRevision, version.Version, version.CreateRevision)
-	case s.findChange(record.getChangeID()) != nil:
-		return fmt.Errorf("mvcc: key %q repeats revision %d, sequence %d", version.Key, version.ModRevision, version.Sequence)
-	case keyID != 0 && s.getLatest(keyID).getChangeID().compare(record.getChangeID()) > 0:
-		return fmt.Errorf("mvcc: key %q has revision %d after revision %d", version.Key, version.ModRevision, s.getLatest(keyID).modRevision)
 	}
-	b.stored = b.stored[:0]
+	group := &b.added
+	built := builtVersion{record: versionRecord{modRevision: version.ModRevision, sequence: version.Sequence}, key: group.copyPlain(version.Key)}
 	if !version.IsTombstone {
-		record.createRevision, record.version, record.lease = version.CreateRevision, version.Version, version.Lease
-		b.stored, record.digest = appendStoredValue(b.stored, version.Value)
-		record.length = uint32(len(b.stored))
+		built.record.createRevision, built.record.version, built.record.lease = version.CreateRevision, version.Version, version.Lease
+		built.value = group.copyPlain(version.Value)
 	}
-	if b.write != nil && record.length > 0 {
-		if record.address, err = b.write(b.stored); err != nil {
-			return fmt.Errorf("mvcc: write the value of key %q: %w", version.Key, err)
+	group.versions = append(group.versions, built)
+	b.highestRevision = max(b.highestRevision, version.ModRevision)
+	if len(group.plain)+len(group.versions)*int(versionIndexBytes) < buildGroupBytes {
+		return nil
+	}
+	return b.advanceGroups()
+}
+
+func (g *buildGroup) copyPlain(data []byte) []byte {
+	g.plain = append(g.plain, data...)
+	return g.plain[len(g.plain)-len(data):]
+}
+
+// advanceGroups moves each group through its next stage.
+func (b *Builder) advanceGroups() error {
+	var writeErr, indexErr error
+	runInParallel(compressTaskCount+1, func(index int) {
+		if index == 0 {
+			writeErr = b.writeValues(b.compressed.versions)
+		} else {
+			b.added.compressValues(index - 1)
+		}
+	}, func() { indexErr = b.indexVersions(b.written.versions) })
+	b.added, b.compressed, b.written = b.written, b.added, b.compressed
+	b.added.versions, b.added.plain = b.added.versions[:0], b.added.plain[:0]
+	return cmp.Or(indexErr, writeErr)
+}
+
+func (g *buildGroup) compressValues(taskIndex int) {
+	versions := g.versions[taskIndex*len(g.versions)/compressTaskCount : (taskIndex+1)*len(g.versions)/compressTaskCount]
+	stored := g.stored[taskIndex][:0]
+	for i := range versions {
+		version, start := &versions[i], len(stored)
+		stored, version.record.digest = appendStoredValue(stored, version.value)
+		version.value, version.record.length = stored[start:], uint32(len(stored)-start)
+	}
+	g.stored[taskIndex] = stored
+}
+
+func (b *Builder) writeValues(versions []builtVersion) (err error) {
+	for i := 0; i < len(versions) && b.write != nil; i++ {
+		version := &versions[i]
+		if version.record.length == 0 {
+			continue
+		}
+		if version.record.address, err = b.write(version.value); err != nil {
+			return fmt.Errorf("mvcc: write the value of key %q: %w", version.key, err)
 		}
 	}
-	added := s.pushVersion(keyID, version.Key, &record)
-	if s.config.Values == nil {
-		s.setResidentValue(added, b.stored)
+	return nil
+}
+
+func (b *Builder) indexVersions(versions []builtVersion) error {
+	s, keys := b.store, make([][]byte, 0, PrefetchGroupTxns)
+	for prefetched := range slices.Chunk(versions, PrefetchGroupTxns) {
+		if s.keyIndex.count > 0 {
+			keys = keys[:0]
+			for i := range prefetched {
+				keys = append(keys, prefetched[i].key)
+			}
+			s.prefetchPuts(keys)
+			s.prefetchNewVersions(len(keys))
+			s.prefetchTimeline(prefetched)
+		}
+		for i := range prefetched {
+			if err := b.indexVersion(&prefetched[i]); err != nil {
+				return err
+			}
+		}
 	}
-	b.highestRevision = max(b.highestRevision, version.ModRevision)
+	return nil
+}
+
+// prefetchTimeline loads what the search for an equal change ID reads. The revisions of a backup can be in any order.
+func (x *index) prefetchTimeline(versions []builtVersion) {
+	buckets, records := make([]*recordLink, 0, PrefetchGroupTxns), make([]*versionRecord, 0, PrefetchGroupTxns)
+	for i := range versions {
+		buckets = append(buckets, x.timeline.getBucket(versions[i].record.getChangeID().getHash()))
+	}
+	prefetchBuckets(buckets)
+	for _, bucket := range buckets {
+		records = append(records, x.versions.get(bucket.getID()))
+	}
+	prefetchVersions(records)
+}
+
+func (b *Builder) indexVersion(version *builtVersion) error {
+	s, change := b.store, version.record.getChangeID()
+	keyID := s.findKey(version.key)
+	switch {
+	case s.findChange(change) != nil:
+		return fmt.Errorf("mvcc: key %q repeats revision %d, sequence %d", version.key, change.revision, change.sequence)
+	case keyID != 0 && s.getLatest(keyID).getChangeID().compare(change) > 0:
+		return fmt.Errorf("mvcc: key %q has revision %d after revision %d", version.key, change.revision, s.getLatest(keyID).modRevision)
+	}
+	if s.config.Values != nil {
+		version.record.setValueLength(version.value)
+	}
+	added := s.pushVersion(keyID, version.key, &version.record)
+	if s.config.Values == nil {
+		s.setResidentValue(added, version.value)
+	}
 	return nil
 }
 
 // Finish sets the revisions and makes the store usable. revision may exceed
 // every added one; compactRevision is -1 if there was no compaction.
 func (b *Builder) Finish(revision, compactRevision int64) error {
+	for len(b.added.versions)+len(b.compressed.versions)+len(b.written.versions) > 0 {
+		if err := b.advanceGroups(); err != nil {
+			return err
+		}
+	}
 	if revision < max(b.highestRevision, compactRevision, 1) || revision > maxRevision || compactRevision < noCompaction {
 		return fmt.Errorf("mvcc: revision %d is invalid with compact revision %d and highest mod revision %d",
 			revision, compactRevision, b.highestRevision)

@@ -293,11 +293,23 @@ func FuzzReadBackup(f *testing.F) {
 
 func FuzzDecodeEtcdRecords(f *testing.F) {
 	f.Add([]byte("\x08\x05\x10\x3c"))
+	f.Add([]byte("\x0a\x01k\x10\x02\x18\x03\x20\x04\x30\x05\x2a\x01v"))
 	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x02_\x00\x00\x00\x00\x00\x00\x00\x01t"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		decodeEtcdLease(encoded)
 		if version, err := decodeEtcdRevision(encoded); err == nil && version.ModRevision < 0 {
 			t.Fatalf("decoded the negative revision %d", version.ModRevision)
+		}
+		var expected mvccpb.KeyValue
+		version, err := decodeEtcdVersion(appendEtcdRevision(nil, &mvcc.Version{ModRevision: 2}), encoded)
+		if proto.Unmarshal(encoded, &expected) != nil || len(expected.ProtoReflect().GetUnknown()) > 0 {
+			return
+		}
+		actual := &mvccpb.KeyValue{
+			Key: version.Key, Value: version.Value, CreateRevision: version.CreateRevision, ModRevision: expected.ModRevision, Version: version.Version, Lease: version.Lease,
+		}
+		if err != nil || !proto.Equal(actual, &expected) {
+			t.Fatalf("decoded {%v} with error %v, expected {%v}", actual, err, &expected)
 		}
 	})
 }

@@ -12,10 +12,10 @@ import (
 	"go.etcd.io/bbolt"
 	bbolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/authpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -33,6 +33,19 @@ import (
 //
 // A revision is: main 8 bytes, big-endian | '_' | sub 8 bytes | 't' for a tombstone.
 const etcdRevisionBytes = 17
+
+// These are the fields of mvccpb.KeyValue.
+const (
+	keyField = iota + 1
+	createRevisionField
+	modRevisionField
+	versionField
+	valueField
+	leaseField
+)
+
+// progressVersions are read between two reports of progress.
+const progressVersions = 64
 
 // readEtcdSnapshot reads the database at path, whose content is file, and calls
 // visit for each version in revision order.
@@ -88,35 +101,59 @@ func scanEtcdBucket(transaction *bbolt.Tx, name string, visit func(key, value []
 
 func scanEtcdVersions(transaction *bbolt.Tx, visit func(mvcc.Version) error, report func(fraction float64)) (lastRevision int64, err error) {
 	versionCount, visitedCount := transaction.Bucket([]byte("key")).Stats().KeyN, 0
-	var pair mvccpb.KeyValue
 	var nextSequence uint32
 	err = scanEtcdBucket(transaction, "key", func(key, value []byte) error {
-		version, err := decodeEtcdRevision(key)
+		version, err := decodeEtcdVersion(key, value)
 		if err != nil {
 			return err
 		}
-		if err := proto.Unmarshal(value, &pair); err != nil {
-			return err
-		}
 		visitedCount++
-		report(float64(visitedCount) / float64(versionCount))
+		if visitedCount%progressVersions == 0 {
+			report(float64(visitedCount) / float64(versionCount))
+		}
 		if version.ModRevision != lastRevision {
 			lastRevision, nextSequence = version.ModRevision, 0
 		}
-		if len(pair.Key) == 0 {
-			// etcdutl's --bump-revision leaves a record that only holds the revision.
+		if len(version.Key) == 0 {
+			// A record without a key only holds the revision, for example after etcdutl's --bump-revision.
 			return nil
 		}
 		// The store needs consecutive sequences. etcd's sub-revisions have gaps where
 		// an older release removed the tombstones of the compact revision.
-		version.Key, version.Sequence = pair.Key, nextSequence
+		version.Sequence = nextSequence
 		nextSequence++
-		if !version.IsTombstone {
-			version.Value, version.CreateRevision, version.Version, version.Lease = pair.Value, pair.CreateRevision, pair.Version, pair.Lease
-		}
 		return visit(version)
 	})
 	return lastRevision, err
+}
+
+// decodeEtcdVersion decodes a pair of the bucket "key". Unlike proto.Unmarshal, it copies nothing.
+func decodeEtcdVersion(key, value []byte) (mvcc.Version, error) {
+	version, err := decodeEtcdRevision(key)
+	if err != nil {
+		return mvcc.Version{}, err
+	}
+	end := 0
+	for field := range wire.IterateFields(value) {
+		end = field.End
+		switch {
+		case field.Number == keyField:
+			version.Key = field.Bytes
+		case version.IsTombstone:
+		case field.Number == createRevisionField:
+			version.CreateRevision = int64(field.Varint)
+		case field.Number == versionField:
+			version.Version = int64(field.Varint)
+		case field.Number == valueField:
+			version.Value = field.Bytes
+		case field.Number == leaseField:
+			version.Lease = int64(field.Varint)
+		}
+	}
+	if end != len(value) {
+		return mvcc.Version{}, fmt.Errorf("malformed field at offset %d of %d", end, len(value))
+	}
+	return version, nil
 }
 
 func decodeEtcdRevision(encoded []byte) (mvcc.Version, error) {

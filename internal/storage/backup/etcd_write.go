@@ -206,18 +206,18 @@ func appendEtcdRevision(destination []byte, version *mvcc.Version) []byte {
 
 // appendKeyValueStart appends an mvccpb.KeyValue up to the bytes of its value, which come last.
 func appendKeyValueStart(destination []byte, version *mvcc.Version, valueLength int) []byte {
-	destination = protowire.AppendBytes(protowire.AppendTag(destination, 1, protowire.BytesType), version.Key)
+	destination = protowire.AppendBytes(protowire.AppendTag(destination, keyField, protowire.BytesType), version.Key)
 	if version.IsTombstone {
 		return destination
 	}
-	destination = appendVarintField(destination, 2, version.CreateRevision)
-	destination = appendVarintField(destination, 3, version.ModRevision)
-	destination = appendVarintField(destination, 4, version.Version)
-	destination = appendVarintField(destination, 6, version.Lease)
+	destination = appendVarintField(destination, createRevisionField, version.CreateRevision)
+	destination = appendVarintField(destination, modRevisionField, version.ModRevision)
+	destination = appendVarintField(destination, versionField, version.Version)
+	destination = appendVarintField(destination, leaseField, version.Lease)
 	if valueLength == 0 {
 		return destination
 	}
-	return protowire.AppendVarint(protowire.AppendTag(destination, 5, protowire.BytesType), uint64(valueLength))
+	return protowire.AppendVarint(protowire.AppendTag(destination, valueField, protowire.BytesType), uint64(valueLength))
 }
 
 func appendVarintField(destination []byte, number protowire.Number, value int64) []byte {

@@ -40,6 +40,8 @@ const (
 	maxRecordBytes = 1 << 30
 	// windowBytes is the zstd window, which bounds the memory of both sides.
 	windowBytes = 4 << 20
+	// decoderCount goroutines decompress ahead of a reader.
+	decoderCount = 4
 )
 
 // WriteCompact writes a backup of the current state of machine, with its retained
@@ -141,7 +143,7 @@ func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Captur
 	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
 		return nil, fmt.Errorf("backup format version %d, but this release reads version %d", version, formatVersion)
 	}
-	decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
+	decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(decoderCount), zstd.WithDecoderMaxWindow(windowBytes))
 	if err != nil {
 		return nil, err
 	}
