@@ -47,6 +47,8 @@ type checkpoint struct {
 // segmentUsage is what a checkpoint needs of a segment.
 type segmentUsage struct {
 	valueCount, valueBytes int64
+	// supersededBytes is the part of valueBytes that a compaction at the current revision would free.
+	supersededBytes int64
 	// hasUnappliedEntry exempts the segment from cleaning, which moves only values.
 	hasUnappliedEntry bool
 }
@@ -61,10 +63,13 @@ func (c *checkpoint) getUsage(address uint64) *segmentUsage {
 	return usage
 }
 
-func (c *checkpoint) countValue(address uint64, length int) {
+func (c *checkpoint) countValue(address uint64, length int, isSuperseded bool) {
 	usage := c.getUsage(address)
 	usage.valueCount++
 	usage.valueBytes += int64(length)
+	if isSuperseded {
+		usage.supersededBytes += int64(length)
+	}
 }
 
 // countLiveBytes estimates the retained data. Unlike mvcc.Stats.RetainedBytes, it

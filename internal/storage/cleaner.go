@@ -18,6 +18,9 @@ const (
 	// recordOverheadBytes estimates what a log segment holds for a value besides
 	// the value. Without it, every segment of small values would look sparse.
 	recordOverheadBytes = 128
+	// A superseded value is seldom resident, and its copy is useless after the next compaction. While that is
+	// expected, such a value counts supersededWeight times against the threshold.
+	supersededWeight = 8
 	// One cycle copies at most 1/cleaningBudgetDivisor of the segments' size,
 	// because the originals take space too until the next checkpoint.
 	cleaningBudgetDivisor = 10
@@ -47,7 +50,7 @@ func (m *maintenanceState) getCleaningThreshold(published *checkpoint, segmentNu
 }
 
 // listVictims returns the sparse segments among candidates, sparsest first.
-func (m *maintenanceState) listVictims(published *checkpoint, candidates []wal.Segment) []victim {
+func (m *maintenanceState) listVictims(published *checkpoint, candidates []wal.Segment, awaitsCompaction bool) []victim {
 	var victims []victim
 	for _, segment := range candidates {
 		usage := published.usage[segment.Number]
@@ -55,7 +58,11 @@ func (m *maintenanceState) listVictims(published *checkpoint, candidates []wal.S
 		if !segment.IsCold {
 			candidate.liveBytes += usage.valueCount * recordOverheadBytes
 		}
-		if !usage.hasUnappliedEntry && candidate.getLiveFraction() < m.getCleaningThreshold(published, segment.Number) {
+		cost := candidate.getLiveFraction()
+		if awaitsCompaction {
+			cost += (supersededWeight - 1) * float64(usage.supersededBytes) / float64(segment.FileBytes)
+		}
+		if !usage.hasUnappliedEntry && cost < m.getCleaningThreshold(published, segment.Number) {
 			victims = append(victims, candidate)
 		}
 	}
@@ -71,7 +78,7 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 		return
 	}
 	s.measureSpace()
-	victims := m.listVictims(published, candidates)
+	victims := m.listVictims(published, candidates, s.canAwaitCompaction() && !published.hasTransferred)
 	m.plannedRevision = m.trimmedRevision
 	budgetBytes := max(s.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(s.config.SegmentBytes))
 	// The copies alone must not reach the reserve.

@@ -15,7 +15,9 @@ const (
 	defaultMinReplaySegments = 8
 	defaultStepBytes         = 1 << 20
 	defaultPoolHorizon       = 10 * time.Minute
-	maxSupportedSegmentBytes = 1 << 30
+	// A trim or a checkpoint of defaultMinScheduledVersions takes about 50 ms.
+	defaultMinScheduledVersions = 250_000
+	maxSupportedSegmentBytes    = 1 << 30
 )
 
 // DefaultRestoredLogBytes is the default of Config.RestoredLogBytes.
@@ -57,6 +59,8 @@ type Config struct {
 	// PoolHorizon keeps the free files that the log will fill within that time, at its
 	// recent write rate. It defaults to two of Kubernetes' compaction intervals.
 	PoolHorizon time.Duration
+	// MinScheduledVersions is the size from which a store with a Turn delays its jobs.
+	MinScheduledVersions int64
 	// RestoredLogBytes bounds the applied entries in raft.Restored, with which
 	// a restarted leader can serve its followers.
 	RestoredLogBytes int
@@ -83,6 +87,7 @@ func (c Config) applyDefaults() Config {
 	c.MinReplayBytes = cmp.Or(c.MinReplayBytes, defaultMinReplaySegments*int64(c.SegmentBytes))
 	c.StepBytes = cmp.Or(c.StepBytes, defaultStepBytes)
 	c.PoolHorizon = cmp.Or(c.PoolHorizon, defaultPoolHorizon)
+	c.MinScheduledVersions = cmp.Or(c.MinScheduledVersions, defaultMinScheduledVersions)
 	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, DefaultRestoredLogBytes)
 	return c
 }

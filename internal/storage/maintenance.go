@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +18,10 @@ const (
 	replayFactor = 5
 	// Small values replay slowly for their size, so a checkpoint is also due after
 	// 1/replayVersionDivisor as many revisions as there are versions, and at
-	// least minReplayRevisions.
-	replayVersionDivisor = 8
+	// least minReplayRevisions. maxReplayRevisions, which take about 5 s, bound a restart.
+	replayVersionDivisor = 4
 	minReplayRevisions   = 1_000_000
+	maxReplayRevisions   = 3_000_000
 	// Garbage causes a checkpoint at once if it exceeds garbageFactor times the
 	// checkpoint's size and 1/garbageDivisor of the segments, and otherwise
 	// garbageInterval after the previous checkpoint.
@@ -124,6 +126,7 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
 		s.measureSpace()
 	}
+	s.schedule.observeCompaction(started, s.machine.Store().CompactRevision())
 	s.lowerFormatIfDue()
 	if err := s.moveToMemberIfDue(); err != nil {
 		return false, err
@@ -139,10 +142,15 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if s.maintenance.checkpoint != nil {
 		return s.stepCheckpoint()
 	}
+	return s.stepJobsInTurn(started)
+}
+
+// stepJobs is the part of a step while no checkpoint is in progress.
+func (s *Storage) stepJobs(now time.Duration) (bool, error) {
 	// Under load the next checkpoint may be due as soon as one ends. Trimming and
 	// cleaning then get as much time as that one took.
 	mayCheckpoint := !s.maintenance.hasLackedSpace
-	if mayCheckpoint && started-s.maintenance.checkpointTime >= s.maintenance.checkpointDuration && s.isLogTooLong() {
+	if mayCheckpoint && now-s.maintenance.checkpointTime >= s.maintenance.checkpointDuration && s.mayShortenLog() {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
 	store := s.machine.Store()
@@ -150,10 +158,10 @@ func (s *Storage) stepMaintenance() (bool, error) {
 		// The files must not count as full between the trim and the checkpoint that frees them.
 		s.settledBytes.Store(min(s.settledBytes.Load(), s.GetSpace().GetUsableBytes()))
 	}
-	if store.TrimStep() || store.DefragmentStep() {
+	if store.NeedsTrim() && s.mayRunJob(false) && store.TrimStep() || store.DefragmentStep() {
 		return true, nil
 	}
-	if cause := s.getReclaimCause(); mayCheckpoint && cause != causeNone {
+	if cause := s.getReclaimCause(); mayCheckpoint && cause != causeNone && s.mayReclaim() {
 		return true, s.beginCheckpoint(cause)
 	}
 	// An import replaces values, and needs the disk more than reads do.
@@ -174,7 +182,7 @@ func (s *Storage) stepMaintenance() (bool, error) {
 	if s.maintenance.relocator != nil {
 		return true, s.stepCleaning()
 	}
-	if s.isLogTooLong() {
+	if s.mayShortenLog() {
 		return true, s.beginCheckpoint(causeLogSize)
 	}
 	if err := s.syncLastSegment(); err != nil {
@@ -192,12 +200,16 @@ func (s *Storage) getWorthwhileBytes() int64 {
 	return max(s.getMinReclaimBytes(), min(s.checkpointBytes.Load(), unusedBytes/stepUnusedDivisor))
 }
 
-func (s *Storage) isLogTooLong() bool {
+func (s *Storage) isLogTooLong() bool { return s.getReplayShare() >= 1 }
+
+// getReplayShare returns the length of the log since the last checkpoint, relative to the length that causes the next.
+func (s *Storage) getReplayShare() float64 {
 	store := s.machine.Store()
 	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
 	replayRevisions := store.RevisionGaps().CountRevisions(s.maintenance.checkpointRevision, store.Revision())
-	return replayBytes >= max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load()) ||
-		replayRevisions >= max(minReplayRevisions, store.Stats().Versions/replayVersionDivisor)
+	byteLimit := max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load())
+	revisionLimit := min(max(minReplayRevisions, store.Stats().Versions/replayVersionDivisor), maxReplayRevisions)
+	return max(float64(replayBytes)/float64(byteLimit), float64(replayRevisions)/float64(revisionLimit))
 }
 
 func (s *Storage) estimateGarbageBytes() int64 {
@@ -259,6 +271,8 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 			case <-signal:
 			case <-ctx.Done():
 			}
+		} else {
+			runtime.Gosched() // A step that the scheduler preempts may hold the store's lock.
 		}
 	}
 	return nil
@@ -272,6 +286,8 @@ func (s *Storage) takePause(didWork bool) (time.Duration, <-chan struct{}) {
 	switch writeDuration := s.maintenance.writeDuration; {
 	case !didWork && s.maintenance.checkpoint != nil:
 		return logWaitInterval, s.maintenanceSignal
+	case !didWork && s.schedule.isWaiting:
+		return turnPollInterval, nil
 	case !didWork && releaseDelay > 0:
 		return releaseDelay, s.maintenanceSignal
 	case !didWork:

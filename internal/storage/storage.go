@@ -64,9 +64,10 @@ type Storage struct {
 	// identityMutex serializes WriteIdentity.
 	identityMutex sync.Mutex
 
-	// maintenanceMutex guards maintenance and isClosed. It is held across I/O.
+	// maintenanceMutex guards maintenance, schedule and isClosed. It is held across I/O.
 	maintenanceMutex  sync.Mutex
 	maintenance       maintenanceState
+	schedule          jobSchedule
 	isClosed          bool
 	maintenanceSignal chan struct{}
 	// writerNeedsSpace asks maintenance to release all free space.

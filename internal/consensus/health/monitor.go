@@ -66,6 +66,8 @@ type Report struct {
 	HistoryGap HistoryGap `json:"history_gap,omitzero"`
 	// AcceptsDeadlines means that the member decodes proposals with a deadline. It is sent only if Clients.IsKnown.
 	AcceptsDeadlines bool `json:"-"`
+	// ClaimsMaintenance means that the member runs a long trim or checkpoint, or is about to. It is sent only with AcceptsDeadlines.
+	ClaimsMaintenance bool `json:"claims_maintenance,omitzero"`
 }
 
 // HistoryGap is the range of revisions that a pending backfill lacks. It is zero if there is none or it is unknown.

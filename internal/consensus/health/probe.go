@@ -30,7 +30,8 @@ import (
 //	clients   optional: uv connections, uv watch streams, share of slow
 //	          connections, time round trip
 //	gap       after clients, during a backfill or before features: v first revision, v last revision
-//	features  boolean accepts deadlines, then any later fields, which a reader ignores
+//	features  boolean accepts deadlines, optional boolean claims maintenance, then any
+//	          later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round, except on the links of sparse.go.
 const probeVersion = 1
@@ -155,6 +156,9 @@ func appendProbeTrailer(data []byte, report *Report) []byte {
 		if report.AcceptsDeadlines {
 			data = wire.AppendBool(data, true)
 		}
+		if report.AcceptsDeadlines && report.ClaimsMaintenance {
+			data = wire.AppendBool(data, true)
+		}
 	}
 	return data
 }
@@ -233,5 +237,6 @@ func decodeProbe(data []byte, p *probe) error {
 		p.row.report.HistoryGap = HistoryGap{reader.Varint(), reader.Varint()}
 	}
 	p.row.report.AcceptsDeadlines = reader.Remaining() > 0 && reader.Bool()
+	p.row.report.ClaimsMaintenance = p.row.report.AcceptsDeadlines && reader.Remaining() > 0 && reader.Bool()
 	return reader.Err()
 }

@@ -143,9 +143,12 @@ func readCheckpointVersion(reader *wire.Reader, hasLengths bool) versionRecord {
 	return record
 }
 
+// ValueVisitor receives a stored value. isSuperseded means that its key has a later version, so a compaction can free it.
+type ValueVisitor func(address uint64, length int, isSuperseded bool)
+
 // CheckpointWriter encodes a view's index, without values, as a series of chunks.
 type CheckpointWriter struct {
-	visitValue    func(address uint64, length int)
+	visitValue    ValueVisitor
 	hasHeader     bool
 	unwrittenData []byte
 	scan          checkpointScan
@@ -155,7 +158,7 @@ type CheckpointWriter struct {
 // NewCheckpointWriter returns a writer that calls visitValue (unless nil; with no
 // lock held) for every value that the checkpoint refers to. It may
 // run during an import, provided no transfer record is applied until it is done.
-func (v *View) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
+func (v *View) NewCheckpointWriter(visitValue ValueVisitor) *CheckpointWriter {
 	v.store.retention.setRevocable(v, false)
 	// The floor also covers older views, whose values the cleaner must keep.
 	scan := checkpointScan{view: v, revision: v.revision, floor: v.store.retention.claimFloor(v.compactRevision)}
@@ -192,13 +195,17 @@ func (w *CheckpointWriter) appendVersionChunk(destination []byte, maxBytes int) 
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
 	destination = append(destination, chunkVersions|kindFlags)
 	for chunkBytes := 0; chunkBytes < maxBytes; {
-		key, version, err := w.scan.getNext()
+		key, scanned, err := w.scan.getNext()
 		if err != nil {
 			return append(destination[:start], 0), true
 		}
-		if version == nil {
+		if scanned == nil {
 			destination[start] = chunkLast | kindFlags
 			return destination, true
+		}
+		version := &scanned.record
+		if w.visitValue != nil && version.length > 0 {
+			w.visitValue(version.address, int(version.length), scanned.isSuperseded)
 		}
 		destination = w.appendEntry(destination, key, version)
 		chunkBytes = len(destination) - start
@@ -214,9 +221,6 @@ func (w *CheckpointWriter) appendEntry(destination, key []byte, version *version
 	destination = appendVersion(w.keys.appendKey(destination, key), version)
 	if version.length == 0 {
 		return destination
-	}
-	if w.visitValue != nil {
-		w.visitValue(version.address, int(version.length))
 	}
 	destination = binary.AppendUvarint(destination, version.address)
 	if w.scan.needsLengths {

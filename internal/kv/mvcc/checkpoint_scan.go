@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"hash/maphash"
+	"runtime"
 	"slices"
 )
 
@@ -17,9 +18,9 @@ const (
 
 // chainHead is a key and the first version that the scan has not passed, or nil.
 type chainHead struct {
-	key         []byte // arena memory
-	keyID, hash uint32
-	version     *versionRecord
+	key             []byte // arena memory
+	keyID, hash     uint32
+	version, latest *versionRecord
 }
 
 // scannedVersion is a copy of a version that is valid without a lock.
@@ -28,6 +29,7 @@ type scannedVersion struct {
 	record versionRecord
 	// keyStart and keyEnd locate the key in checkpointScan.keyBytes.
 	keyStart, keyEnd uint32
+	isSuperseded     bool
 }
 
 // checkpointScan yields the same versions as scanVersions, but copies them beside the applier.
@@ -62,7 +64,7 @@ type checkpointScan struct {
 }
 
 // getNext returns the next version and its key, which are valid until the next call, or nil at the end.
-func (c *checkpointScan) getNext() (key []byte, version *versionRecord, err error) {
+func (c *checkpointScan) getNext() (key []byte, version *scannedVersion, err error) {
 	for c.nextIndex == len(c.versions) {
 		if c.isDone {
 			return nil, nil, nil
@@ -73,11 +75,13 @@ func (c *checkpointScan) getNext() (key []byte, version *versionRecord, err erro
 	}
 	next := &c.versions[c.nextIndex]
 	c.nextIndex++
-	return c.keyBytes[next.keyStart:next.keyEnd], &next.record, nil
+	return c.keyBytes[next.keyStart:next.keyEnd], next, nil
 }
 
 // copyBatch replaces the batch, possibly with an empty one.
 func (c *checkpointScan) copyBatch() error {
+	// The scheduler preempts a goroutine after 10 ms, and the applier would wait for this one if it then held Store.mutex.
+	runtime.Gosched()
 	s := c.view.store
 	s.layoutMutex.Lock()
 	defer s.layoutMutex.Unlock()
@@ -105,7 +109,8 @@ func (c *checkpointScan) listHeads(x *session) (hasLastKey bool) {
 	x.prefetchKeyRecords(keyIDs)
 	c.versionTable, c.keySeed, c.heads = table[versionRecord]{pages: x.versions.pages}, x.keySeed, c.heads[:0]
 	for _, keyID := range keyIDs {
-		c.heads = append(c.heads, chainHead{x.getKey(keyID), keyID, x.keys.get(keyID).hash, x.getLatest(keyID)})
+		latest := x.getLatest(keyID)
+		c.heads = append(c.heads, chainHead{x.getKey(keyID), keyID, x.keys.get(keyID).hash, latest, latest})
 	}
 	if len(keyIDs) > 0 {
 		c.heads[0].version = x.getFirstVersion(&c.cursor, keyIDs[0], c.revision, c.floor)
@@ -160,7 +165,7 @@ func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
 		for version := head.version; version != nil; version = c.getRetainedPrevious(version) {
 			version.verifyChecksum()
 			if version.modRevision <= c.revision && (version.modRevision >= c.floor || !version.isTombstone()) {
-				c.addCopy(version, keyStart)
+				c.addCopy(version, keyStart, version != head.latest)
 			}
 			versionLimit--
 			if versionLimit == 0 {
@@ -177,9 +182,9 @@ func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
 }
 
 // addCopy adds version, whose key is the end of c.keyBytes from keyStart on.
-func (c *checkpointScan) addCopy(version *versionRecord, keyStart uint32) {
+func (c *checkpointScan) addCopy(version *versionRecord, keyStart uint32, isSuperseded bool) {
 	c.sources = append(c.sources, version)
-	c.versions = append(c.versions, scannedVersion{keyStart: keyStart, keyEnd: uint32(len(c.keyBytes))})
+	c.versions = append(c.versions, scannedVersion{keyStart: keyStart, keyEnd: uint32(len(c.keyBytes)), isSuperseded: isSuperseded})
 	record := &c.versions[len(c.versions)-1].record
 	record.modRevision, record.sequence, record.previousID = version.modRevision, version.sequence, version.previousID
 	record.createRevision, record.version, record.lease = version.createRevision, version.version, version.lease

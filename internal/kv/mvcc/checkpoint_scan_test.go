@@ -69,7 +69,7 @@ func TestCheckpointScanMatchesScanVersionsWhileStoreChanges(t *testing.T) {
 			if version == nil {
 				break
 			}
-			actual = append(actual, describeVersion(key, version, version.getValueLength()))
+			actual = append(actual, describeVersion(key, &version.record, version.record.getValueLength()))
 			if len(actual)%10 == 0 {
 				writeSkewedHistory(t, store, random, 3)
 				store.mustApply(t, makePut("revision", ""))

@@ -57,7 +57,7 @@ func (t *trimmer) countBoundary(x *index, version *versionRecord) {
 
 // TrimStep frees one batch of compacted history and reports whether it did work.
 func (s *Store) TrimStep() bool {
-	if !s.needsTrim() {
+	if !s.NeedsTrim() {
 		return false
 	}
 	s.markMutex.Lock()
@@ -102,7 +102,8 @@ func (s *Store) TrimStep() bool {
 	return true
 }
 
-func (s *Store) needsTrim() bool {
+// NeedsTrim reports whether TrimStep has work.
+func (s *Store) NeedsTrim() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.trimmer.isActive || s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision

@@ -31,7 +31,7 @@ type CheckpointWriter struct {
 
 // NewCheckpointWriter captures the current state in constant time. visitValue
 // is as in mvcc.View.NewCheckpointWriter. The caller closes the writer.
-func (m *Machine) NewCheckpointWriter(visitValue func(address uint64, length int)) *CheckpointWriter {
+func (m *Machine) NewCheckpointWriter(visitValue mvcc.ValueVisitor) *CheckpointWriter {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	view := m.store.OpenView()

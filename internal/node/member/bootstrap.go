@@ -39,6 +39,7 @@ func (m *Member) run() {
 		store.CloseWithoutFlush()
 		return
 	}
+	store.SetTurn(n.newMaintenanceTurn())
 	m.node.Store(n)
 	close(m.started)
 	n.run()

@@ -17,6 +17,7 @@ type Environment struct {
 	historyGap         health.HistoryGap
 	IsDiskFull         bool
 	IsCPUCongested     bool
+	ClaimsMaintenance  bool
 	// IsStopping keeps leadership and forwarded requests away from this member.
 	IsStopping bool
 	CatchUp    health.CatchUp
