@@ -92,7 +92,7 @@ func (o *matrixOptions) newCommand(name, summary, example string) *cobra.Command
 func (o *matrixOptions) registerMatrix(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringSliceVar(&o.faultNames, "faults", o.faultNames, `faults to inject, one per measurement, or "all"`)
-	flags.StringSliceVar(&o.roleNames, "roles", o.roleNames, "roles of the victim: leader, follower, leader+follower, follower+follower")
+	flags.StringSliceVar(&o.roleNames, "roles", o.roleNames, fmt.Sprint("roles of the victim, from ", scenario.Roles))
 	flags.DurationVar(&o.matrix.Cooldown, "cooldown", 5*time.Second, "unmeasured load after the recovery from a fault, at whose end the spread of the watch streams is read")
 	if flags.Lookup("server") != nil {
 		flags.BoolVar(&o.matrix.UseFreshClusters, "fresh-clusters", o.matrix.UseFreshClusters,

@@ -62,8 +62,10 @@ type Scenario struct {
 type injection struct {
 	*Session
 	victims []int
-	leader  int
-	fault   testbed.Fault
+	// killedMembers are killed at the onset, and are not among the victims.
+	killedMembers []int
+	leader        int
+	fault         testbed.Fault
 	// repeatedWrites is the result of repeatRequest.
 	repeatedWrites *latency.Summary
 }
@@ -141,6 +143,9 @@ func (s Scenario) newInjection(ctx context.Context, session *Session, role Role)
 		if i.victims, i.leader, err = session.selectVictims(ctx, role); err != nil {
 			return nil, err
 		}
+		if role == RoleLeaderBesideDead || role == RoleFollowerBesideDead {
+			i.victims, i.killedMembers = i.victims[:1], i.victims[1:]
+		}
 	}
 	if s.adjust != nil {
 		s.adjust(i, &i.fault.Link)
@@ -149,7 +154,7 @@ func (s Scenario) newInjection(ctx context.Context, session *Session, role Role)
 }
 
 func (s Scenario) getMechanism(i *injection) (string, error) {
-	if s.needsTestbed && i.testbed == nil {
+	if (s.needsTestbed || len(i.killedMembers) > 0) && i.testbed == nil {
 		return "", testbed.ErrNeedsTestbed
 	}
 	if s.mechanism != "" {
@@ -171,6 +176,9 @@ func (s Scenario) ConfigureTestbed(config *testbed.Config) {
 }
 
 func (s Scenario) inject(ctx context.Context, i *injection) error {
+	for _, index := range i.killedMembers {
+		i.testbed.Kill(index)
+	}
 	if s.run != nil {
 		return s.run(ctx, i)
 	}
@@ -182,6 +190,11 @@ func (s Scenario) inject(ctx context.Context, i *injection) error {
 
 // restore ends the fault and waits until every member serves again.
 func (s Scenario) restore(ctx context.Context, i *injection) error {
+	if len(i.killedMembers) > 0 {
+		if err := i.restoreMembers(ctx, i.killedMembers, false); err != nil {
+			return err
+		}
+	}
 	if s.cleanUp != nil {
 		return s.cleanUp(ctx, i)
 	}
@@ -209,7 +222,9 @@ func cutLeaderLink(i *injection, link *transport.LinkFault) {
 }
 
 func killVictim(_ context.Context, i *injection) error {
-	i.testbed.Kill(i.victims[0])
+	for _, index := range i.victims {
+		i.testbed.Kill(index)
+	}
 	return nil
 }
 

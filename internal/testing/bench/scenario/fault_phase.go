@@ -41,6 +41,9 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 	if err == nil && scenario.IsPassive && !s.isPassive {
 		err = fmt.Errorf("the members did not turn off their routing policy: %w", errors.ErrUnsupported)
 	}
+	if err == nil && f.Role == RoleLeaderZone && !scenario.IsClusterWide {
+		err = s.moveLeaderToLargestZone(ctx)
+	}
 	if err == nil && s.target.UseSingleEndpoint && !scenario.IsClusterWide {
 		err = s.assignSingleEndpointRole(ctx, f.Role)
 	}

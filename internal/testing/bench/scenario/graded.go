@@ -56,6 +56,8 @@ func listGradedScenarios() []Scenario {
 			}),
 		newGradedScenario("delay-all", "200ms", delaySweep, "round trip to the peers and the clients", parseDuration,
 			func(roundTrip time.Duration) Scenario { return Scenario{fault: newDistanceFault(roundTrip, roundTrip)} }),
+		newGradedScenario("delay-rotating", "2s", "1s 2s 5s", "time after which a delay of 200 ms moves to the next member", parseDuration, newRotatingDelayScenario),
+		newGradedScenario("delay-leaders", "5s", "2s 5s 15s", "time after which a delay of 200 ms moves to the current leader", parseDuration, newLeaderDelayScenario),
 		newGradedScenario("far-site", "70ms", delaySweep, "round trip from the victim and all clients to the other members", parseDuration, newFarSiteScenario),
 		newGradedScenario("all-links-delay", "250ms", "10ms 70ms 250ms 500ms", "round trip between all members", parseDuration,
 			func(roundTrip time.Duration) Scenario {

@@ -23,12 +23,23 @@ const (
 	RoleFollower          Role = "follower"
 	RoleLeaderAndFollower Role = "leader+follower"
 	RoleTwoFollowers      Role = "follower+follower"
+	// RoleLeaderBesideDead and RoleFollowerBesideDead also kill a follower at the onset.
+	RoleLeaderBesideDead   Role = "leader+dead"
+	RoleFollowerBesideDead Role = "follower+dead"
+	// RoleLeaderZone and RoleFollowerZone select every member of a zone.
+	RoleLeaderZone   Role = "leader-zone"
+	RoleFollowerZone Role = "follower-zone"
 )
+
+// Roles lists every role.
+var Roles = []Role{
+	RoleLeader, RoleFollower, RoleLeaderAndFollower, RoleTwoFollowers, RoleLeaderBesideDead, RoleFollowerBesideDead, RoleLeaderZone, RoleFollowerZone,
+}
 
 // ParseRole returns the role with the given name.
 func ParseRole(name string) (Role, error) {
-	if roles := []Role{RoleLeader, RoleFollower, RoleLeaderAndFollower, RoleTwoFollowers}; !slices.Contains(roles, Role(name)) {
-		return "", fmt.Errorf("role=%q, expected one of %v", name, roles)
+	if !slices.Contains(Roles, Role(name)) {
+		return "", fmt.Errorf("role=%q, expected one of %v", name, Roles)
 	}
 	return Role(name), nil
 }
@@ -39,6 +50,8 @@ var scenarioGroups = map[string]string{
 		"bandwidth-all bandwidth-all=100Mbit loss-client-port repeated-request loss-all",
 	"dead-member": "kill freeze=45s loss-all=100%",
 	"fluctuating": "cpu-quota@2s/10s delay-all@1s/3s delay-all@5s/20s bandwidth-all@2s/10s loss-all@1s/5s",
+	"slow-zone":   "disk-stall:leader-zone disk-stall:follower-zone loss:leader-zone loss:follower-zone delay:leader-zone delay:follower-zone",
+	"two-faults":  "disk-stall:leader+follower loss:leader+follower disk-stall:leader+dead loss:leader+dead disk-stall:follower+dead loss:follower+dead",
 	"harmless":    "bulk-load all-links-delay far-site:follower",
 }
 
@@ -47,7 +60,8 @@ func DescribeSelection() string {
 	var text strings.Builder
 	text.WriteString(`A fault is NAME[=SEVERITY][@DURATION/PERIOD][:ROLE][:compare]. The severity "sweep" stands for a series
 from harmless to total. With @, the fault is active only for that part of every period. The roles are
-leader, follower, leader+follower and follower+follower. "compare" repeats each measurement with
+leader, follower, leader+follower and follower+follower; leader+dead and follower+dead, which also kill a
+follower; and with --zones, leader-zone and follower-zone. "compare" repeats each measurement with
 steadykv's routing policy turned off, as NAME+passive. "all" and these groups are names too:
 `)
 	for _, name := range slices.Sorted(maps.Keys(scenarioGroups)) {

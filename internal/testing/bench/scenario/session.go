@@ -188,8 +188,11 @@ func (s *Session) restoreMembers(ctx context.Context, memberIndexes []int, hasFa
 	return s.setFaults(ctx, memberIndexes, testbed.Fault{})
 }
 
-// selectVictims is selectVictim for a role that may name a second victim, which is a follower.
+// selectVictims is selectVictim for a role that may name a zone, or a second victim, which is a follower.
 func (s *Session) selectVictims(ctx context.Context, role Role) (victims []int, leader int, err error) {
+	if role == RoleLeaderZone || role == RoleFollowerZone {
+		return s.selectZoneVictims(ctx, role)
+	}
 	firstRole, _, hasSecond := strings.Cut(string(role), "+")
 	first, leader, err := s.selectVictim(ctx, Role(firstRole))
 	if err != nil || !hasSecond {

@@ -37,7 +37,7 @@ type delayedFrame struct {
 }
 
 // startDelayRelay records in lag by how much each frame is late.
-func startDelayRelay(device *os.File, lag *atomic.Pointer[latency.Histogram]) *delayRelay {
+func startDelayRelay(device *os.File, zoneDelay zoneDelay, lag *atomic.Pointer[latency.Histogram]) *delayRelay {
 	r := &delayRelay{device: device}
 	var queues [relayWriterCount]chan delayedFrame
 	for i := range queues {
@@ -48,7 +48,7 @@ func startDelayRelay(device *os.File, lag *atomic.Pointer[latency.Histogram]) *d
 		frame := make([]byte, maxFrameBytes)
 		for length, err := device.Read(frame); err == nil; length, err = device.Read(frame) {
 			queue := queues[crc32.ChecksumIEEE(frame[flowOffset:][:flowBytes])%relayWriterCount]
-			queue <- delayedFrame{pool.Clone(frame[:length]), time.Now().Add(time.Duration(r.delay.Load()))}
+			queue <- delayedFrame{pool.Clone(frame[:length]), time.Now().Add(time.Duration(r.delay.Load()) + zoneDelay.getFrameDelay(frame))}
 		}
 		for _, queue := range queues {
 			close(queue)

@@ -20,6 +20,7 @@ type MachineConfig struct {
 	// PeerRoundTrips and ClientRoundTrips hold, by member, what its link adds to every
 	// round trip from its start on. They need UseNamespaces.
 	PeerRoundTrips, ClientRoundTrips []time.Duration
+	Zones                            Zones
 }
 
 // Machines injects the faults that lie outside the members' processes, and so work
@@ -41,6 +42,9 @@ func NewMachines(members []*localcluster.Member, config MachineConfig) (m *Machi
 	}
 	if count := max(len(config.PeerRoundTrips), len(config.ClientRoundTrips)); count > len(members) || count > 0 && !config.UseNamespaces {
 		return m, fmt.Errorf("round trips for %d members, expected network namespaces and at most %d", count, len(members))
+	}
+	if err == nil {
+		err = m.assignZones(members)
 	}
 	for i, member := range members {
 		if err == nil && config.UseNamespaces {

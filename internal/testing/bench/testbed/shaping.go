@@ -40,6 +40,7 @@ type device struct {
 	shape         deviceShape
 	// baseDelay is added to the delay of every shape.
 	baseDelay time.Duration
+	zoneDelay zoneDelay
 }
 
 // linkEnds holds both ends of a member's veth pair.
@@ -90,15 +91,17 @@ func buildDropRules(addressField string, loss, burstLength float64, blockedIDs, 
 }
 
 func (n *network) setShape(d *device, shape deviceShape) error {
-	if shape.delay += d.baseDelay; shape == d.shape {
+	shape.delay += d.baseDelay
+	needsRelay := d.relay == nil && shape.delay+d.zoneDelay.delay > 0
+	if shape == d.shape && !needsRelay {
 		return nil
 	}
-	if shape.delay > 0 && d.relay == nil {
+	if needsRelay {
 		if err := n.startRelay(d); err != nil {
 			return err
 		}
 	}
-	if d.shape = shape; shape.delay > 0 {
+	if d.shape = shape; shape.delay+d.zoneDelay.delay > 0 {
 		d.relay.delay.Store(int64(shape.delay))
 	}
 	return runScript(buildCommandPrefix(d.namespacePath), d.buildScript())
@@ -109,7 +112,7 @@ func (n *network) startRelay(d *device) error {
 	if err != nil {
 		return err
 	}
-	d.relay = startDelayRelay(tap, &n.relayLag)
+	d.relay = startDelayRelay(tap, d.zoneDelay, &n.relayLag)
 	if d.namespacePath != "" {
 		if err := runScript(nil, `ip link set dev "$1" netns "$2"`, d.relayName, d.namespacePath); err != nil {
 			return err
@@ -135,6 +138,8 @@ func (d *device) buildScript() string {
 	}
 	if d.shape.delay > 0 {
 		addChain("to_relay", "egress", d.name, fmt.Sprintf("meta protocol ip meta mark != %d fwd to %q;", delayedMark, d.relayName))
+	} else if d.zoneDelay.delay > 0 {
+		addChain("to_relay", "egress", d.name, d.zoneDelay.buildRelayRules(d.relayName))
 	}
 	if d.relay != nil { // The frames in the relay arrive even after the fault has ended.
 		addChain("from_relay", "ingress", d.relayName, fmt.Sprintf("meta mark set %d fwd to %q;", delayedMark, d.name))
