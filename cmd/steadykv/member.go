@@ -49,11 +49,11 @@ cluster version 3 all others do too.`,
 	accept.Flags().StringSliceVar(&flags.ignoredMembers, "ignore-members", nil, "names of members outside --endpoints that count as stopped, which gives up the writes that only they have")
 	command := &cobra.Command{
 		Use:   "member",
-		Short: "Recovery operations (use etcdctl to add, list and remove members)",
+		Short: "Maintenance and recovery (use etcdctl to add, list and remove members)",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(accept, newDiskCopiesCommand())
+	command.AddCommand(accept, newDiskCopiesCommand(), newMemberSetCommand(), newCordonCommand(true), newCordonCommand(false), newCanStopCommand())
 	return command
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,36 +35,13 @@ A higher count covers the copies that are taken after every voter shows it. Sett
 	return command
 }
 
-// findDiskCopiesEndpoints returns the answers of the running members, whose status has the setting. It fails if there is none.
-func findDiskCopiesEndpoints(ctx context.Context, flags *clientFlags, client *http.Client) (running []endpointStatus, err error) {
-	answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
-	var problems strings.Builder
-	for _, answer := range answers {
-		problem := answer.Error
-		switch {
-		case answer.Status == nil:
-		case isStarting(answer):
-			problem = "still " + answer.Status.Phase
-		case answer.Status.DiskCopies == "":
-			problem = "release " + answer.Status.Release + " has no such setting"
-		default:
-			running = append(running, answer)
-		}
-		fmt.Fprintf(&problems, "\n%s: %s", escapeText(answer.Endpoint), escapeText(problem))
-	}
-	if len(running) == 0 {
-		return nil, fmt.Errorf("no endpoint has the number of disk copies:%s", &problems)
-	}
-	return running, checkSingleCluster(answers)
-}
-
 // runDiskCopies sets the count in arguments. Without one it prints the value of each endpoint, because a member that lags can have an earlier one.
 func runDiskCopies(ctx context.Context, flags *clientFlags, arguments []string, output io.Writer) error {
 	client, err := flags.newHTTPClient()
 	if err != nil {
 		return err
 	}
-	running, err := findDiskCopiesEndpoints(ctx, flags, client)
+	running, err := findRunningEndpoints(ctx, flags, client)
 	if err != nil {
 		return err
 	}
@@ -80,25 +55,10 @@ func runDiskCopies(ctx context.Context, flags *clientFlags, arguments []string, 
 	if err != nil {
 		return err
 	}
-	if err := setDiskCopies(ctx, flags, client, running, limit); err != nil {
-		return err
+	path := fmt.Sprintf("%s?%s=%v", api.DiskCopiesPath, api.CopyCountParameter, limit)
+	if err := commitThroughAny(ctx, flags, client, running, path); err != nil {
+		return fmt.Errorf("%v as the number of disk copies: %w", limit, err)
 	}
 	fmt.Fprintf(output, "disk copies: %v\n", limit)
 	return nil
-}
-
-// setDiskCopies asks one of running after the other, until one has committed limit.
-func setDiskCopies(ctx context.Context, flags *clientFlags, client *http.Client, running []endpointStatus, limit raft.CopyLimit) error {
-	path := fmt.Sprintf("%s?%s=%v", api.DiskCopiesPath, api.CopyCountParameter, limit)
-	var problems strings.Builder
-	for _, candidate := range running {
-		single := *flags
-		single.endpoints = []string{candidate.Endpoint}
-		answer := single.requestAll(ctx, client, http.MethodPost, path)[0]
-		if answer.Status != nil {
-			return nil
-		}
-		fmt.Fprintf(&problems, "\n%s: %s", escapeText(answer.Endpoint), escapeText(answer.Error))
-	}
-	return fmt.Errorf("no endpoint confirmed %v as the number of disk copies:%s", limit, &problems)
 }

@@ -144,10 +144,14 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 	for _, known := range view.Members {
 		if known.RiseBlocker != "" {
 			fmt.Fprintf(output, "the cluster version stays %d: %s %s\n", view.ClusterVersion,
-				escapeText(cmp.Or(known.Name, fmt.Sprintf("%x", known.ID))), describeRiseBlocker(known))
+				formatMemberName(known), describeRiseBlocker(known))
 		}
 	}
 	fmt.Fprintln(output)
+}
+
+func formatMemberName(known member.MemberStatus) string {
+	return escapeText(cmp.Or(known.Name, fmt.Sprintf("%x", known.ID)))
 }
 
 func describeRiseBlocker(known member.MemberStatus) string {
@@ -182,10 +186,13 @@ func writeMembers(output io.Writer, view *member.Status, answers []endpointStatu
 		latestRevision = max(latestRevision, known.Health.Report.Revision)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP\tRELEASE\tZONE")
+	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP\tRELEASE\tZONE\tPRIORITY")
 	byName := func(a, b member.MemberStatus) int { return cmp.Compare(a.Name, b.Name) }
 	for _, known := range slices.SortedFunc(slices.Values(view.Members), byName) {
-		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", findRelease(known, answers), cmp.Or(known.Zone, "-")}
+		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", findRelease(known, answers), cmp.Or(known.Zone, "-"), fmt.Sprint(known.LeaderPriority)}
+		if known.IsCordoned {
+			cells[2] += ",cordoned"
+		}
 		if known.Link != nil {
 			cells[7] = formatLink(known.Link)
 		}

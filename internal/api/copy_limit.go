@@ -20,21 +20,29 @@ func (s *Server) handleDiskCopies(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
+	if s.commitOperatorChange(writer, request, raft.Change{Type: raft.ChangeCopyLimit, CopyLimit: limit}) {
+		s.logger.Warn("an operator set how many disks may come from copies", "disk_copies", limit.String(), "address", request.RemoteAddr)
+	}
+}
+
+// commitOperatorChange answers request, and reports whether it has committed change.
+func (s *Server) commitOperatorChange(writer http.ResponseWriter, request *http.Request, change raft.Change) bool {
 	// The credentials of a lagging member may have been revoked.
 	if err := s.reader.WaitLinearizable(request.Context()); err != nil {
 		http.Error(writer, "the member has no current leader; run `steadykv status`", http.StatusServiceUnavailable)
-		return
+		return false
 	}
 	if !s.admitOperator(writer, request) {
-		return
+		return false
 	}
-	switch err := s.admin.ChangeMembership(request.Context(), raft.Change{Type: raft.ChangeCopyLimit, CopyLimit: limit}); {
-	case errors.Is(err, raft.ErrInvalidChange):
+	err := s.admin.ChangeMembership(request.Context(), change)
+	switch {
+	case errors.Is(err, raft.ErrInvalidChange), errors.Is(err, raft.ErrMemberNotFound):
 		http.Error(writer, err.Error(), http.StatusConflict)
 	case err != nil:
 		writeStatusError(writer, err)
 	default:
-		s.logger.Warn("an operator set how many disks may come from copies", "disk_copies", limit.String(), "address", request.RemoteAddr)
 		serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 	}
+	return err == nil
 }

@@ -54,6 +54,7 @@ func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 	})
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
 	mux.HandleFunc("POST "+DiskCopiesPath, s.handleDiskCopies)
+	mux.HandleFunc("POST "+PlacementPath, s.handlePlacement)
 	if options.FaultyDisk != nil {
 		mux.HandleFunc("PUT "+FaultsPath, func(writer http.ResponseWriter, request *http.Request) {
 			s.handleFaults(writer, request, options.FaultyDisk)

@@ -20,6 +20,8 @@ const (
 	// roundTripPeriod is half the span of a link's recent minimum round trip. It covers
 	// the time from the first slow sample to the routing policy's decision.
 	roundTripPeriod = 300 * time.Millisecond
+	// minOvertakingTime is the fall of a link's delay from which a gap in its probes is no loss.
+	minOvertakingTime = 50 * time.Millisecond
 	// diskPeriod is half the span over which the longest and the slow syncs are kept.
 	diskPeriod = 5 * time.Second
 	// syncMeanWeight is the inverse weight of a sample in the mean sync duration.

@@ -320,8 +320,9 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 	if p.incarnation != decoded.incarnation {
 		p.roundTrip = roundTripMeter{}
 	}
-	// An outage is reported as silence while it lasts, and not as loss afterwards.
-	if now-p.heardAt >= m.getSilenceTimeout() || p.incarnation != decoded.incarnation {
+	// An outage is reported as silence while it lasts, and not as loss afterwards. Neither are the probes that this one overtakes when a delay ends.
+	isOvertaking := decoded.sentAt-p.sentAt >= now-p.heardAt+minOvertakingTime
+	if isOvertaking || now-p.heardAt >= m.getSilenceTimeout() || p.incarnation != decoded.incarnation {
 		p.received = sequenceWindow{}
 	}
 	if !p.received.add(decoded.sequence) {

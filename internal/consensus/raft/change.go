@@ -145,6 +145,8 @@ func (c Change) Validate(configuration *Configuration) error {
 		return fmt.Errorf("%w: the cluster has the maximum of %d members", ErrInvalidChange, maxMembers)
 	case c.Type == ChangePromote && !member.IsPermanentLearner():
 		return fmt.Errorf("%w: %x", ErrMemberNotLearner, id)
+	case c.Type == ChangeCordon && c.Member.IsCordoned && !member.IsLearner:
+		return c.validateCordon(configuration)
 	case c.Type == ChangeAdd || c.Type == ChangeUpdate:
 		return c.validatePeerURLs(configuration)
 	default:

@@ -52,3 +52,17 @@ func (c Change) applyToPlacement(placement Placement) Placement {
 	}
 	return placement
 }
+
+// validateCordon requires that the voters without a cordon remain a majority, because only they take clients and leadership.
+func (c Change) validateCordon(configuration *Configuration) error {
+	cordonedCount := 0
+	for _, member := range configuration.Members {
+		if !member.IsLearner && (member.IsCordoned || member.ID == c.Member.ID) {
+			cordonedCount++
+		}
+	}
+	if voterCount := configuration.CountVoters(); 2*cordonedCount >= voterCount {
+		return fmt.Errorf("%w: %d of %d voters would be cordoned, and the others must be a majority", ErrInvalidChange, cordonedCount, voterCount)
+	}
+	return nil
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // The simulation advances in steps of one millisecond.
@@ -68,16 +69,19 @@ type simulatedMember struct {
 // cluster runs monitors and policies under seeded faults. Member 1 leads at first, and a
 // handoff takes effect at once.
 type cluster struct {
-	t              testing.TB
-	random         *rand.Rand
-	now            time.Duration
-	members        []*simulatedMember // member i has the ID i+1
-	voterCount     int
-	configuration  []health.Member
-	term, leaderID uint64
-	handoffs       []Handoff
-	handoffTimes   []time.Duration
-	ignoresHandoff bool
+	t             testing.TB
+	random        *rand.Rand
+	now           time.Duration
+	members       []*simulatedMember // member i has the ID i+1
+	voterCount    int
+	configuration []health.Member
+	// placements has the members of configuration.
+	placements      raft.Configuration
+	hasOverdueLease bool
+	term, leaderID  uint64
+	handoffs        []Handoff
+	handoffTimes    []time.Duration
+	ignoresHandoff  bool
 	// byteRate is the number of bytes committed per second.
 	byteRate, committedBytes uint64
 }
@@ -90,6 +94,7 @@ func newCluster(t testing.TB, seed uint64, voterCount, learnerCount int, initial
 	}
 	for _, member := range c.configuration {
 		c.members = append(c.members, &simulatedMember{id: member.ID, inbox: map[time.Duration][]packet{}})
+		c.placements.Members = append(c.placements.Members, raft.Member{ID: member.ID, IsLearner: member.IsLearner})
 		c.restartMember(member.ID)
 	}
 	for i, initial := range initialFaults {
@@ -201,7 +206,7 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 	s.Self, s.Peers = m.monitor.GetSelf(), m.monitor.ListPeers(c.now, s.Peers)
 	s.Clients.ConnectionCount, s.Clients.SampledCount, s.Clients.SlowShare, s.Clients.RoundTrip = 1000, 64, m.fault.slowClientShare, m.fault.clientDelay
 	s.Self.Report = health.Report{
-		Term: c.term, LeaderID: c.leaderID, Mode: uint8(previous.Mode), IsServing: previous.Mode <= ModeRedirectCalls, IsPromoted: true,
+		Term: c.term, LeaderID: c.leaderID, Mode: uint8(previous.Mode), IsServing: previous.Mode <= ModeRedirectCalls, IsPromoted: true, HasCompleteHistory: true,
 		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, IsCPUCongested: m.fault.isCPUCongested, RequestsDrain: m.output.RequestsDrain,
 		Clients: health.ClientReport{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount, RoundTrip: s.Clients.RoundTrip},
 	}
@@ -212,6 +217,7 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 		s.QuorumSilence = 0
 	}
 	s.HasQuorum, s.Lag, s.CommittedBytes, s.IsDiskBehindQuorum = isQuorum(time.Hour), m.fault.lag, c.committedBytes, !m.fault.isDiskCurrent
+	s.Configuration, s.HasOverdueLease = &c.placements, c.hasOverdueLease
 	s.IsSendingLargeWrite, s.PauseHasLargeCopy = m.fault.isSendingLargeWrite, m.fault.pauseHasLargeCopy
 	if s.PauseHasLargeCopy {
 		s.Lateness = 0 // A member reports none for a tick that becomes due during a Step.

@@ -28,13 +28,17 @@ const (
 	diskKind, cpuKind = 1 << 0, 1 << 1
 	// saturationKinds has the bits of getFaultKinds for loss and slow links.
 	saturationKinds = 1<<2 | 1<<3
+	// operatorKind is the bit of health.HandoffRecord.FaultKinds which says that an operator chose the successor.
+	operatorKind = 1 << 7
 )
 
 // Handoff is a decision to give up leadership.
 type Handoff struct {
 	// Successors lists the eligible voters, best first. It shares the array of Signals.Successors.
 	Successors []uint64
-	Reason     health.Verdict
+	// Either Reason is a fault, or Cause is set.
+	Reason health.Verdict
+	Cause  string
 	// Record is the next Signals.LastHandoff.
 	Record health.HandoffRecord
 }
@@ -53,9 +57,55 @@ func getFaultKinds(verdict health.Verdict) (kinds uint8) {
 	return kinds
 }
 
-// decideHandoff hands off for a current fault, at most once per hold-down for each kind.
+// RecordOperatorHandoff returns the record that follows last if an operator ends term. The hold-down of last continues.
+func RecordOperatorHandoff(last health.HandoffRecord, term uint64) health.HandoffRecord {
+	last.Term, last.FaultKinds = term, last.FaultKinds|operatorKind
+	return last
+}
+
+// isChosenLeader reports whether an operator has moved the leadership here, and has changed no priority since.
+func (p *Policy) isChosenLeader(s *Signals) bool {
+	last := &s.LastHandoff
+	return last.FaultKinds&operatorKind != 0 && last.Term+1 == s.Self.Report.Term && p.followerTime >= p.preference.changeTime
+}
+
 func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
+	isRetry := s.LastHandoff.Term == s.Self.Report.Term
+	if len(s.Successors) == 0 || isRetry && s.Now-s.LastHandoff.Time < retryInterval<<min(p.handoffRetryCount, maxDoublings) {
+		return Handoff{}
+	}
+	handoff := p.decideFaultHandoff(s, slowness)
+	if len(handoff.Successors) == 0 {
+		handoff = p.decidePlannedHandoff(s)
+	}
+	if len(handoff.Successors) == 0 {
+		return Handoff{}
+	}
+	p.handoffRetryCount++
+	if !isRetry {
+		p.handoffRetryCount = 0
+	}
+	return handoff
+}
+
+// decidePlannedHandoff hands off for a cordon or a priority. It starts no hold-down, so that a fault of the successor is masked at once.
+func (p *Policy) decidePlannedHandoff(s *Signals) Handoff {
+	handoff := Handoff{Cause: "the member is cordoned", Record: health.HandoffRecord{Term: s.Self.Report.Term, Time: s.Now}}
+	if !s.getPlacement(s.Self.ID).IsCordoned {
+		if s.Now-p.followerTime < p.config.HoldDown || p.isChosenLeader(s) || p.surges.isSurging {
+			return Handoff{}
+		}
+		handoff.Cause = "a healthy voter has a higher leader priority"
+		s.Successors = slices.DeleteFunc(s.Successors, func(id uint64) bool { return !p.preference.isPreferred(s, id, p.config.HoldDown) })
+	}
+	handoff.Successors = s.OrderSuccessors(s.Successors, false)
+	return handoff
+}
+
+// decideFaultHandoff hands off for a current fault, at most once per hold-down for each kind.
+func (p *Policy) decideFaultHandoff(s *Signals, slowness health.Slowness) Handoff {
 	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentVerdict
+	last.FaultKinds &^= operatorKind
 	isResidualLoss := (reason.Code == health.CodeSendLoss || reason.Code == health.CodeReceiveLoss) && reason.Value < maxResidualLoss &&
 		p.slow.largeWriteUntil != 0 && s.Now < p.slow.largeWriteUntil+residualLossPeriod
 	if isResidualLoss || p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
@@ -73,9 +123,10 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 	// A drain does not help while every write passes through its member, and has a budget of its own. But pauses
 	// that follow the leadership drain each leader in turn, and the handoffs would keep every lease from expiring.
 	ignoresHoldDown := p.isDrained && (!p.isDrainedAsLeader || reason.Code != health.CodeCPUStarved)
+	if p.hasIndependentDelay(s, reason) && !s.HasOverdueLease {
+		isRepeatedFault = false
+	}
 	switch {
-	case isRetry && age < retryInterval<<min(p.handoffRetryCount, maxDoublings):
-		return Handoff{}
 	case report.BufferFill >= handoffBufferFill && s.IsDiskBehindQuorum:
 		reason = health.Verdict{Code: health.CodeBufferFilling, Value: report.BufferFill, Threshold: handoffBufferFill}
 		maxSuccessorFill, isRepeatedFault = report.BufferFill/2, false
@@ -92,23 +143,18 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 		// The probes that announce the previous leader's handoff may be in flight.
 		return Handoff{}
 	}
-	successors := slices.DeleteFunc(s.Successors, func(id uint64) bool {
+	s.Successors = slices.DeleteFunc(s.Successors, func(id uint64) bool {
 		return s.countPeers(func(peer *health.MemberStatus) bool {
-			isFaster := reason.Code != health.CodeLinkDelay || getExcess(s.Delays.RoundTrip, peer.QuorumRoundTrip, roundTripTolerance) > 0
-			return peer.ID == id && isFaster && peer.Report.BufferFill <= maxSuccessorFill
+			return peer.ID == id && (reason.Code != health.CodeLinkDelay || s.isFasterVoter(peer)) && peer.Report.BufferFill <= maxSuccessorFill
 		}) == 0
 	})
 	record := health.HandoffRecord{Term: report.Term, FaultKinds: kinds, Time: s.Now}
-	if len(successors) == 0 {
-		return Handoff{}
-	} else if p.handoffRetryCount++; !isRetry {
-		p.handoffRetryCount = 0
-	}
 	if age < holdDown+repeatResetFactor*p.config.HoldDown {
 		record.RepeatCount, record.FaultKinds = last.RepeatCount, kinds|last.FaultKinds
 		if isRepeatedFault && !isRetry {
 			record.RepeatCount = min(last.RepeatCount, maxDoublings-1) + 1
 		}
 	}
-	return Handoff{successors, reason, record}
+	s.Successors = s.OrderSuccessors(s.Successors, true)
+	return Handoff{Successors: s.Successors, Reason: reason, Record: record}
 }

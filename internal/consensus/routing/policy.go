@@ -33,6 +33,8 @@ const (
 	// A drain lasts for drainHoldDowns times Config.HoldDown, doubled for up to maxDrainDoublings recent drains.
 	drainHoldDowns    = 3
 	maxDrainDoublings = 3
+	// maxDrainTime bounds the time in which a drain moves its streams. A lease of 30 s that is renewed every 10 s has 20 s left.
+	maxDrainTime = 10 * time.Second
 	// A drained connection costs about 20 packets, so urgentGoAwayRate can overflow the interface and delay
 	// calls by seconds. That is worth it from a severeTime of urgentSevereTime. A second drain leaves
 	// clients with two endpoints on a member that it slows, and needs secondDrainSevereTime.
@@ -80,10 +82,11 @@ type Output struct {
 
 // Policy is one member's routing state. All times are those of Signals.Now.
 type Policy struct {
-	config Config
-	slow   slowTime
-	surges surgeDetector
-	mode   Mode
+	config     Config
+	slow       slowTime
+	surges     surgeDetector
+	preference preference
+	mode       Mode
 	// meanGain is the recent mean of the link delay that a client avoids on another member.
 	meanGain time.Duration
 
@@ -101,11 +104,14 @@ type Policy struct {
 	isDrainedForPauses bool
 	// drainChangedAt is when isDrained last changed.
 	drainChangedAt, drainDuration time.Duration
-	goAwayRate                    float64
+	// minDrainRate is the least Decision.MoveRate of a drain. It is constant during one.
+	goAwayRate, minDrainRate float64
 
 	// longPauseUntil is slowTimePeriod after the last pause above maxMildPause.
 	longPauseUntil time.Duration
 
+	// followerTime is the last time at which the member did not lead.
+	followerTime      time.Duration
 	handoffRetryCount int
 	servingPeerCount  int
 	rebalanceUntil    time.Duration
@@ -114,13 +120,14 @@ type Policy struct {
 // NewPolicy returns the Policy of a member that starts at now.
 func NewPolicy(config Config, now time.Duration) *Policy {
 	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
-	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now}
+	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now, followerTime: now}
 }
 
 // Reset discards all symptoms and hold-downs, and keeps the measurements of the load.
 func (p *Policy) Reset() {
 	fresh := NewPolicy(p.config, p.updatedAt)
 	fresh.mode, fresh.surges, fresh.slow.throughput, fresh.servingPeerCount = p.mode, p.surges, p.slow.throughput, p.servingPeerCount
+	fresh.followerTime = p.followerTime
 	*p = *fresh
 }
 
@@ -130,7 +137,11 @@ func (p *Policy) Update(s *Signals) Output {
 	if p.updatedAt = s.Now; s.isLeader() || p.leaderUntil > s.Now-s.Pause && s.Pause >= slowDelay {
 		p.leaderUntil = s.Now + recoveryDelay
 	}
-	p.slow.update(s, elapsed, s.Now < p.leaderUntil)
+	if !s.isLeader() {
+		p.followerTime = s.Now
+	}
+	p.preference.update(s, p.config.HoldDown)
+	p.slow.update(s, elapsed, s.Now < p.leaderUntil, p.isChosenLeader(s))
 	p.updateSymptoms(s)
 	var cause string
 	if p.mode, cause = p.selectMode(s); p.mode != ModeUnavailable {
@@ -162,6 +173,9 @@ func (p *Policy) Update(s *Signals) Output {
 	decision.ExpectsDrain, decision.MayRefuse = !p.isDrained && budget.mayDrain && p.slow.isRising(s.Now), isDraining && budget.mayRefuse
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
+	}
+	if isDraining {
+		decision.MoveRate = max(decision.MoveRate, p.minDrainRate)
 	}
 	slowness := health.Slowness{Share: float64(p.slow.total) / float64(slowTimePeriod), Time: p.slow.total, Threshold: p.slow.threshold}
 	if p.slow.isSlow() {
@@ -264,8 +278,16 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 	} else if s.Clients.RoundTrip >= severeDelay || s.Clients.SlowShare >= minSlowShare {
 		p.severeTime += elapsed
 	}
-	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil)) {
+	isCordoned := s.hasEffectiveCordon()
+	if p.isDrained && (s.Now >= p.drainPermittedUntil || s.Now >= max(p.drainChangedAt+p.drainDuration, p.faultUntil) && !isCordoned) {
 		p.isDrained, p.drainChangedAt, p.goAwayRate = false, s.Now, 0
+	}
+	if !p.isDrained { // The client of each watch stream may have a keepalive stream too.
+		p.minDrainRate = 2 * float64(s.Clients.WatchStreamCount) / maxDrainTime.Seconds()
+	}
+	if isCordoned && !p.isDrained && budget.mayDrain {
+		p.isDrained, p.drainChangedAt, p.drainDuration, p.goAwayRate = true, s.Now, 0, gradualGoAwayRate
+		p.isDrainedForPauses, p.isDrainedAsLeader = false, false
 	}
 	isSecondDrain := s.Clients.ConnectionCount > MoveBurst && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.RequestsDrain }) > 0
 	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime && (!isSecondDrain || p.severeTime >= secondDrainSevereTime)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // Signals is what a member knows at one tick. The policy does not retain it.
@@ -14,6 +15,8 @@ type Signals struct {
 	Pause, Lateness time.Duration
 	// PauseHasLargeCopy means that this leader copied a large request during Pause, unless that is 0.
 	PauseHasLargeCopy bool
+	// Configuration has the placement of each member. It may be nil.
+	Configuration *raft.Configuration
 	// Self is the member's own status as of its last probe.
 	Self   health.MemberStatus
 	Peers  []health.MemberStatus
@@ -44,6 +47,8 @@ type Signals struct {
 	// the member leads and is not handing off.
 	Successors  []uint64
 	LastHandoff health.HandoffRecord
+	// HasOverdueLease means that changes of the leader have long kept a lease from expiring.
+	HasOverdueLease bool
 }
 
 func (s *Signals) isLeader() bool { return s.Self.Report.LeaderID == s.Self.ID }
@@ -56,6 +61,11 @@ func (s *Signals) countPeers(isCounted func(*health.MemberStatus) bool) (count i
 		}
 	}
 	return count
+}
+
+// isFasterVoter reports whether peer is a voter whose round trip to a quorum is clearly below this member's.
+func (s *Signals) isFasterVoter(peer *health.MemberStatus) bool {
+	return !peer.IsLearner && getExcess(s.Delays.RoundTrip, peer.QuorumRoundTrip, roundTripTolerance) > 0
 }
 
 // GetWindowGrowthTime returns the backlog that growing congestion windows would cause on any member's links.

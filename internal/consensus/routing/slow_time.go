@@ -15,6 +15,9 @@ const (
 	latenessTolerance  = 2 * time.Millisecond
 	roundTripTolerance = 10 * time.Millisecond
 	backlogTolerance   = 100 * time.Millisecond
+	// maxLeaderDistance bounds the distance that is expected of a leader that no operator chose. A write through a follower crosses it
+	// twice, so with the tolerance, at 47.5 ms, it would break the promise of 100 ms.
+	maxLeaderDistance = 25 * time.Millisecond
 	// windowGrowthRoundTrips is the backlog that a congestion window causes while it grows.
 	windowGrowthRoundTrips = 6
 	// congestionFactor multiplies the tolerances of links while their ends queue for a processor.
@@ -50,6 +53,8 @@ type slowTime struct {
 	linkDelay, backlog time.Duration
 	// These are recoveryDelay after the last addition to total and to clientTime.
 	symptomUntil, clientSymptomUntil time.Duration
+	// delayUntil is recoveryDelay after the last addition for the round trip.
+	delayUntil time.Duration
 	// resumedAt is the end of the last pause. Until silenceUntil, a backlog may be a delay that the peers have not measured yet.
 	resumedAt, silenceUntil time.Duration
 	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
@@ -118,8 +123,8 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 	return t.largeWriteTime < largeWriteBudget
 }
 
-// update adds the tick that lasted for elapsed, without pauses.
-func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
+// update adds the tick that lasted for elapsed, without pauses. isChosenLeader says that an operator has moved the leadership here.
+func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLeader bool) {
 	delays, factor := &s.Delays, time.Duration(1)
 	heardCount := s.countPeers(func(*health.MemberStatus) bool { return true })
 	// A peer that stops periodically must not excuse the leader's links all the time.
@@ -134,8 +139,11 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 	t.linkDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*roundTripTolerance)
 	t.backlog = getExcess(delays.UnacknowledgedAge-delays.RoundTrip, windowGrowthRoundTrips*max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*backlogTolerance)
 	commitDelay := t.linkDelay
-	if s.isLeader() { // Its distance delays every member's calls.
-		commitDelay = getExcess(delays.RoundTrip, delays.BestRoundTrip, factor*roundTripTolerance)
+	if s.isLeader() && !isChosenLeader && s.hasNearerSuccessor() {
+		commitDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, min(delays.BaseRoundTrip, maxLeaderDistance)), factor*roundTripTolerance)
+	}
+	if 2*s.countPeers(s.isFasterVoter) <= s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner }) { // A majority has the delay.
+		t.linkDelay, commitDelay = 0, 0
 	}
 	slowShare, isSeveral := 0.0, math.Round(s.Clients.SlowShare*float64(s.Clients.SampledCount)) > 1
 	peersShare := getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.Report.Clients.SlowShare })
@@ -163,6 +171,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed bool) {
 		t.backlog = 0
 	}
 
+	t.discardMovedDelay(s, commitDelay)
 	weigh := func(delay time.Duration) time.Duration { return elapsed * min(delay, redirectAllDelay) / slowDelay }
 	additions := [...]time.Duration{max(pause, s.Lateness-latenessTolerance), weigh(commitDelay), weigh(t.backlog / 2), scaleDuration(elapsed, slowShare)}
 	decay, addition := getDecay(elapsed, slowTimePeriod), time.Duration(0)

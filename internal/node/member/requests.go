@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
@@ -197,10 +199,15 @@ func (m *Member) MoveLeader(ctx context.Context, target uint64) error {
 		return nil
 	case !m.GetConfiguration().IsVoter(target):
 		return rpctypes.ErrGRPCBadLeaderTransferee
-	case !m.node.Load().handOff(ctx, target, "MoveLeader was called") || m.GetView().Leader != target:
-		return rpctypes.ErrGRPCTimeoutDueToLeaderFail
 	}
-	return nil
+	n := m.node.Load()
+	if n.handOff(ctx, target, "MoveLeader was called") && m.GetView().Leader == target {
+		return nil
+	}
+	if err := n.replica.CheckSuccessor(target); err != nil {
+		return status.Errorf(codes.FailedPrecondition, "steadykv: leader transfer refused: %v", err)
+	}
+	return rpctypes.ErrGRPCTimeoutDueToLeaderFail
 }
 
 // Resign prepares a shutdown: the member declines leadership from now on, and

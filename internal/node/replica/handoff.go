@@ -1,10 +1,27 @@
 package replica
 
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+)
+
+// maxLeaseOverdueTime is how long handoffs for a moving delay may keep a lease beyond its TTL. Each one restarts every TTL.
+const maxLeaseOverdueTime = time.Minute
+
 // updateHealth exchanges probes, and hands off leadership if the policy has decided so.
 func (r *Replica) updateHealth() {
+	previous := r.monitor.GetVerdict()
 	r.monitor.Tick(r.now, r.buildReport(), r.serving.output.Slowness, r.outbox.sendProbe)
+	r.logVerdictChange(previous)
 	r.clocks.update()
-	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping)
+	r.updateHandoffSignals()
+	self := r.peers.FindMember(r.id)
+	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping || self != nil && self.IsCordoned)
 	r.core.SetQuorumSyncDuration(r.monitor.MeasureQuorumSyncDuration(r.now))
 	if r.environment.IsStopping {
 		r.core.AnnounceStop()
@@ -13,21 +30,69 @@ func (r *Replica) updateHealth() {
 	r.core.SetLeaderCongested(leader.Report.IsCPUCongested || r.isLeader() && r.environment.IsCPUCongested)
 	if handoff := r.serving.output.Handoff; len(handoff.Successors) > 0 {
 		r.monitor.SetLastHandoff(handoff.Record)
-		r.startHandoff(handoff.Successors, handoff.Reason.String())
+		r.startHandoff(handoff.Successors, cmp.Or(handoff.Cause, handoff.Reason.String()))
 	}
 }
 
-// HandOff passes leadership to successor, or to the healthiest peer if successor
+func (r *Replica) logVerdictChange(previous health.Verdict) {
+	switch verdict := r.monitor.GetVerdict(); {
+	case verdict.Code == previous.Code:
+	case verdict.IsHealthy():
+		r.logger.Info("member is healthy again", "previous_verdict", previous.String(), "duration", previous.Duration)
+	default:
+		r.logger.Warn("member is degraded", "verdict", verdict.String())
+	}
+}
+
+// updateHandoffSignals sets the signals that only the decision to hand off needs, for the next tick.
+func (r *Replica) updateHandoffSignals() {
+	signals, slowness := &r.serving.signals, r.serving.output.Slowness
+	signals.Configuration = r.peers
+	// The count visits each queue of leases, so only a leader that may soon be slow takes it.
+	signals.HasOverdueLease = r.isLeader() && slowness.Time > slowness.Threshold/4 && r.leases.keeper.CountOverdue(r.leases.clock.Now()-maxLeaseOverdueTime) > 0
+}
+
+// CheckSuccessor returns the reason why the voter with id would decline the leadership, or nil.
+func (r *Replica) CheckSuccessor(id uint64) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	member := r.peers.FindMember(id)
+	peer, isKnown := r.monitor.GetPeer(r.now, id)
+	switch {
+	case member == nil || !isKnown:
+		return raft.ErrMemberNotFound
+	case member.IsCordoned:
+		return fmt.Errorf("member %q is cordoned", member.Name)
+	case !peer.Verdict.IsHealthy():
+		return fmt.Errorf("member %q is degraded: %v", member.Name, peer.Verdict)
+	case !peer.Report.IsPromoted || !peer.Report.IsServing:
+		return fmt.Errorf("member %q is catching up or stopping", member.Name)
+	default:
+		return nil
+	}
+}
+
+// HandOff passes leadership to successor, which then keeps it whatever its priority and distance, or to the best peer if successor
 // is 0. It reports whether a handoff is in progress.
 func (r *Replica) HandOff(successor uint64, reason string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	successors := []uint64{successor}
 	if successor == 0 {
-		successors = r.monitor.RankSuccessors(r.now, nil)
+		successors = r.serving.signals.OrderSuccessors(r.monitor.RankSuccessors(r.now, nil), false)
 	}
 	r.inbox.wake.notify()
-	return r.isLeader() && len(successors) > 0 && (r.status.IsHandingOff || r.startHandoff(successors, reason))
+	switch {
+	case !r.isLeader() || len(successors) == 0:
+		return false
+	case r.status.IsHandingOff:
+		return true
+	case !r.startHandoff(successors, reason):
+		return false
+	case successor != 0:
+		r.monitor.SetLastHandoff(routing.RecordOperatorHandoff(r.monitor.GetLastHandoff(), r.status.Term))
+	}
+	return true
 }
 
 // BeginStop ends this member's part in consensus. The caller keeps the Replica and the

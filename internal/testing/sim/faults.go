@@ -64,6 +64,7 @@ func listFaults() []fault {
 		{"replaced machine returns", (*host).injectMachineReplacement},
 		{"cold copy of all", (*host).injectColdCopy},
 		{"handoff", (*host).injectHandoff},
+		{"placement change", (*host).injectPlacementChange},
 		{transferResetFault, (*host).injectTransferReset},
 		{membershipFault, (*host).injectMembershipChange},
 	}

@@ -97,7 +97,7 @@ func (s *simulation) moveLeader(successor *host) {
 		}
 		return leader != nil && leader.host == successor
 	})
-	s.runFor(time.Second)
+	s.runFor(500 * time.Millisecond) // A sudden delay that begins after a second would not wait for the hold-down.
 }
 
 func (s *simulation) waitForSelfDemotion(former *host) {

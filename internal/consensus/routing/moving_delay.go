@@ -1,0 +1,33 @@
+package routing
+
+import (
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+// minUndelayedLeadership is the time for which a leader must have had no delay, to show that one has not followed the leadership.
+const minUndelayedLeadership = time.Second
+
+// discardMovedDelay ends the slow time of a link delay once another voter has one instead. Otherwise a delay that
+// moves would leave a majority slow, so that no member is slow by comparison and none can take over.
+func (t *slowTime) discardMovedDelay(s *Signals, delay time.Duration) {
+	if delay > 0 {
+		t.delayUntil = s.Now + recoveryDelay
+	}
+	own := &s.Self.Verdict
+	hasLaterDelay := func(peer *health.MemberStatus) bool {
+		return !peer.IsLearner && peer.Verdict.Code == health.CodeLinkDelay && peer.Verdict.Duration+recoveryDelay < own.Duration
+	}
+	if own.Code == health.CodeLinkDelay && s.Now >= t.delayUntil && s.countPeers(hasLaterDelay) > 0 {
+		t.total, t.sums[1] = max(t.total-t.sums[1], 0), 0
+	}
+}
+
+// hasIndependentDelay reports whether reason is a severe delay that neither the leadership nor the load
+// explains: it began suddenly and without a queue, after the member had led without one.
+func (p *Policy) hasIndependentDelay(s *Signals, reason health.Verdict) bool {
+	duration := s.Self.Verdict.Duration
+	return reason.Code == health.CodeLinkDelay && p.slow.linkDelay >= severeDelay && p.slow.backlog == 0 && !p.surges.isSurging &&
+		duration < recoveryDelay && s.Now-duration-p.followerTime >= minUndelayedLeadership
+}
