@@ -28,6 +28,8 @@ type Request struct {
 	Method string
 	// Message is released by the client.
 	Message *pool.Buffer
+	// SharedMessage replaces a nil Message. It must not change.
+	SharedMessage []byte
 	// Deadline takes effect only after those of all earlier calls on the loop.
 	Deadline time.Time
 	// IsRead allows a repetition after any Unavailable error.
@@ -66,7 +68,11 @@ func (c *call) startAttempt() {
 		c.delayAttempt()
 		return
 	}
-	c.stream = c.connection.grpc.StartCall(newHeader(c.Method, c.Deadline), nil, c.Message.Data, nil)
+	message := c.SharedMessage
+	if c.Message != nil {
+		message = c.Message.Data
+	}
+	c.stream = c.connection.grpc.StartCall(newHeader(c.Method, c.Deadline), nil, message, nil)
 	c.stream.SetObserver(c)
 	c.connection.markUnflushed()
 }

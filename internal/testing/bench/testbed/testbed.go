@@ -51,6 +51,8 @@ type Config struct {
 	DataRoot string
 	// LogDirectory, if set, retains the members' logs.
 	LogDirectory string
+	// MemberCPUs, if set, has the CPU lists of taskset that the members use in rotation.
+	MemberCPUs []string
 	MachineConfig
 	// UseFaults prepares the members for SetFault.
 	UseFaults bool
@@ -146,8 +148,11 @@ func (t *Testbed) configureMembers() error {
 		}
 	}
 	server := t.config.Server
-	for _, member := range t.Cluster.Members {
+	for index, member := range t.Cluster.Members {
 		member.InitialCluster = localcluster.FormatInitialCluster(t.Cluster.Members)
+		if cpus := t.config.MemberCPUs; len(cpus) > 0 {
+			member.CommandPrefix = append(member.CommandPrefix, "taskset", "--cpu-list", cpus[index%len(cpus)])
+		}
 		if t.config.configureMember != nil {
 			if err := t.config.configureMember(member); err != nil {
 				return err

@@ -1,0 +1,198 @@
+package scenario
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/bench/latency"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
+)
+
+const (
+	// The capacity is measured for capacityDuration, after capacityWarmup.
+	capacityWarmup   = time.Second
+	capacityDuration = 3 * time.Second
+	// One lease of abandonedTTL is abandoned in each second of a flood.
+	abandonedTTL = 5 * time.Second
+)
+
+// Flood measures a target's workload, which is verified as usual, beside a runaway client.
+type Flood struct {
+	Timing
+	Kinds            []string
+	ConnectionCounts []int
+	// Prefix is that of the flood's keys. With a PrefixCount above 1, the flood invents that many top-level prefixes instead.
+	Prefix      string
+	PrefixCount int
+	// Factor times the capacity is offered. The capacity is what a closed loop gets beside the workload, unless Capacity is positive.
+	Factor, Capacity float64
+	// PeerBytesPerSecond, if positive, limits what each member sends to its peers.
+	PeerBytesPerSecond int64
+}
+
+// FloodResult describes one flood.
+type FloodResult struct {
+	Server          string     `json:"server"`
+	Kind            string     `json:"kind"`
+	ConnectionCount int        `json:"connections"`
+	Capacity        float64    `json:"capacity"`
+	Rates           FloodRates `json:"rates"`
+	// Protected is the workload from the first instant of the flood.
+	Protected *load.Result `json:"protected"`
+	// ExpiryDelay is the time from the end of an abandoned lease's TTL until a watch saw its key deleted.
+	ExpiryDelay latency.Summary `json:"expiry_delay"`
+}
+
+// Validate reports a parameter that is out of range.
+func (f Flood) Validate() error {
+	for _, kind := range f.Kinds {
+		if _, isKnown := floodKinds[kind]; !isKnown {
+			return fmt.Errorf("flood kind %q, expected one of %v", kind, ListFloodKinds())
+		}
+	}
+	if f.PrefixCount < 1 || f.Factor <= 0 {
+		return fmt.Errorf("prefix count=%d, factor=%g, expected positive values", f.PrefixCount, f.Factor)
+	}
+	return nil
+}
+
+// Run starts a session of target for each flood, so that none inherits the data of another.
+func (f Flood) Run(ctx context.Context, target Target, addResult func(FloodResult) error) error {
+	for _, kind := range f.Kinds {
+		for _, connectionCount := range f.ConnectionCounts {
+			result := FloodResult{Server: target.Label, Kind: kind, ConnectionCount: connectionCount, Capacity: f.Capacity}
+			err := RunSession(ctx, target, func(ctx context.Context, session *Session) error { return f.measure(ctx, session, &result) })
+			if err == nil {
+				err = addResult(result)
+			}
+			if err != nil {
+				return fmt.Errorf("%s over %d connections: %w", kind, connectionCount, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (f Flood) listPrefixes() []string {
+	if f.PrefixCount == 1 {
+		return []string{f.Prefix}
+	}
+	prefixes := make([]string, f.PrefixCount)
+	for index := range prefixes {
+		prefixes[index] = fmt.Sprintf("/%.4x/", sha256.Sum256(fmt.Append(nil, index)))
+	}
+	return prefixes
+}
+
+func (f Flood) measure(ctx context.Context, session *Session, result *FloodResult) error {
+	generator, kind := session.Generator, floodKinds[result.Kind]
+	traffic, err := startFloodTraffic(ctx, generator.GetClient(), kind, f.listPrefixes(), generator.GetLoadEndpoints(), result.ConnectionCount)
+	if err != nil {
+		return err
+	}
+	defer traffic.close()
+	if f.PeerBytesPerSecond > 0 {
+		if err := session.setFaults(ctx, session.getAllMembers(), testbed.Fault{Link: transport.LinkFault{BytesPerSecond: f.PeerBytesPerSecond}}); err != nil {
+			return err
+		}
+	}
+	if result.Capacity <= 0 {
+		phase := session.NewPhase("capacity", Timing{f.Warmup, capacityDuration})
+		phase.OnStart = func(ctx context.Context) (err error) {
+			result.Capacity, err = traffic.measureCapacity(ctx)
+			return err
+		}
+		if _, err := generator.RunPhase(ctx, phase); err != nil {
+			return err
+		}
+	}
+
+	var expiries sync.WaitGroup
+	var expiryDelays latency.Histogram
+	phase := session.NewPhase(result.Kind, f.Timing)
+	phase.OnStart = func(ctx context.Context) error {
+		generator.SetPhaseDuration(f.Duration)
+		traffic.setLoad(maxFloodCalls, f.Factor*result.Capacity)
+		getRates := traffic.startMeasurement()
+		for remaining := f.Duration; remaining > 0; remaining -= time.Second {
+			if remaining > abandonedTTL {
+				expiries.Go(func() {
+					expiryDelays.Record(measureExpiryDelay(ctx, generator.GetClient(), fmt.Sprint(generator.GetConfig().Prefix, "abandoned/", remaining)))
+				})
+			}
+			if err := wait.Sleep(ctx, time.Second); err != nil {
+				return err
+			}
+		}
+		result.Rates = getRates()
+		return nil
+	}
+	phase.OnEnd = func(context.Context) error {
+		expiries.Wait()
+		traffic.setLoad(0, 0)
+		return nil
+	}
+	result.Protected, err = generator.RunPhase(ctx, phase)
+	result.ExpiryDelay = latency.Summarize(&expiryDelays)
+	return err
+}
+
+func (f *floodTraffic) measureCapacity(ctx context.Context) (float64, error) {
+	f.setLoad(f.kind.concurrency, 0)
+	defer f.setLoad(0, 0)
+	if err := wait.Sleep(ctx, capacityWarmup); err != nil {
+		return 0, err
+	}
+	getRates := f.startMeasurement()
+	if err := wait.Sleep(ctx, capacityDuration); err != nil {
+		return 0, err
+	}
+	if getRates().Served == 0 {
+		return 0, fmt.Errorf("no call of a closed loop succeeded in %s: %+v", capacityDuration, getRates())
+	}
+	return getRates().Served, nil
+}
+
+// measureExpiryDelay abandons a lease with key. The TTL counts from the answer to the grant.
+func measureExpiryDelay(ctx context.Context, client *clientv3.Client, key string) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*abandonedTTL)
+	defer cancel()
+	grant, err := client.Grant(ctx, int64(abandonedTTL.Seconds()))
+	if err != nil {
+		return 0, err
+	}
+	dueTime := time.Now().Add(abandonedTTL)
+	put, err := client.Put(ctx, key, "", clientv3.WithLease(grant.ID))
+	if err != nil {
+		return 0, err
+	}
+	for response := range client.Watch(ctx, key, clientv3.WithRev(put.Header.Revision+1)) {
+		if len(response.Events) > 0 {
+			return max(time.Since(dueTime), 0), nil
+		}
+	}
+	return 0, fmt.Errorf("the watch of %q ended without its deletion", key)
+}
+
+// FormatFloodTable has one row for each flood.
+func FormatFloodTable(results []FloodResult) string {
+	table := NewTable("Server", "Flood", "Connections", "Capacity/s", "Offered / capacity", "Served / capacity", "Flood's other errors/s", "Write p50 ms", "Write p99",
+		"Watch p99", "Read p99", "List p99", "Renewal p99", "Failed calls", "Lost leases", "Expiry delay, max", "Leader changes", "Schedule lag p99")
+	for _, result := range results {
+		p := result.Protected
+		table.AddRow(result.Server, result.Kind, result.ConnectionCount, math.Round(result.Capacity), fmt.Sprintf("%.1f", result.Rates.Offered/result.Capacity),
+			fmt.Sprintf("%.2f", result.Rates.Served/result.Capacity), math.Round(result.Rates.Failed), p.Writes.P50, p.Writes.P99, p.WatchDelivery.P99,
+			p.Reads.P99, p.Lists.P99, p.Renewals.P99, p.CountFailedCalls(), p.LostLeases, result.ExpiryDelay.Max,
+			len(p.LeaderChanges)+p.RecoveryLeaderChanges, p.ScheduleLag.P99)
+	}
+	return table.String()
+}
