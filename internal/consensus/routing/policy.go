@@ -92,8 +92,8 @@ type Policy struct {
 
 	updatedAt, quorumAt, availableAt time.Duration
 	// Each of these ends a period that a symptom, or the leadership, started.
-	lagUntil                                                                       [ModeUnavailable + 1]time.Duration
-	linkUntil, lossUntil, pauseUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
+	lagUntil                                                                                    [ModeUnavailable + 1]time.Duration
+	linkUntil, lossUntil, pauseUntil, freezeUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
 
 	requestsDrain, isDrained bool
 	// severeTime sums the time in which clients lose packets, or are delayed by severeDelay.
@@ -192,6 +192,9 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	}
 	// A retransmission, or the growth of a window, takes a few round trips.
 	lag := s.Lag - peerFactor*s.Delays.BestRoundTrip
+	if s.Now-p.slow.resumedAt < confirmationTime && lag < redirectAllLag { // The member has had no time to catch up.
+		lag = 0
+	}
 	for mode, threshold := range [...]time.Duration{ModeRedirectCalls: redirectCallsLag, ModeRedirectAll: redirectAllLag, ModeUnavailable: unavailableLag} {
 		// Once a mode applies, it stays until the member is nearly current.
 		if threshold != 0 && (lag >= threshold || lag >= redirectCallsLag && s.Now-s.Pause < p.lagUntil[mode]) {
@@ -216,6 +219,9 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	// The backlog of calls arrives before the probes that reveal the lag.
 	if s.Pause >= redirectAllLag {
 		p.pauseUntil = s.Now + recoveryDelay
+	}
+	if s.Pause >= unavailableLag {
+		p.freezeUntil = s.Now + recoveryDelay
 	}
 	// A member with lossy links will lag again, and each episode delays the calls that it has accepted.
 	if s.Self.Verdict.HasLoss() && (s.Lag >= redirectCallsLag || s.Self.Report.LeaderID != 0 && s.IsCommitPathStalled) {
@@ -254,7 +260,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return ModeUnavailable, "catching up"
 	case s.Self.Verdict.Has(health.CodeSendBlocked) || s.Now < p.linkUntil && p.meanGain >= redirectAllDelay:
 		return max(lagMode, ModeRedirectAll), "slow peer links"
-	case lagMode != ModeServe || s.Now < p.pauseUntil:
+	case lagMode != ModeServe || s.Now < p.freezeUntil:
 		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
 	case s.Now < p.linkUntil:
 		return ModeRedirectCalls, "slow peer links"

@@ -100,7 +100,7 @@ func TestSelectMode(t *testing.T) {
 			"election on long links":   {runTick(setLeaderSilence(1100*millisecond), func(s *Signals) { s.Delays.BestRoundTrip = 250 * millisecond })},
 			"emptied buffer":           {runTick(setFill(0.8)), runTick(setFill(0.3))},
 			"no forward target":        {runTick(setFill(0.8), func(s *Signals) { s.Peers = nil })},
-			"short pause":              {runTick(setPause(redirectAllLag / 2))},
+			"short pause":              {runTick(setPause(unavailableLag/2), setLag(100*millisecond))},
 			"past pause":               {runTick(setPause(redirectAllLag)), runFor(recoveryDelay)},
 			"30 ms of lag":             {runTick(setLag(30 * millisecond))},
 			"past lag":                 {runTick(setLag(2 * time.Second)), runFor(time.Second)},
@@ -114,7 +114,8 @@ func TestSelectMode(t *testing.T) {
 		ModeRedirectCalls: {
 			"recent lag":           {runTick(setLag(40 * millisecond)), runFor(300 * millisecond)},
 			"pause":                {runTick(setPause(2*time.Second), blockLeaderLink)},
-			"recent pause":         {runTick(setPause(redirectAllLag)), runFor(recoveryDelay - health.DefaultProbeInterval)},
+			"recent pause":         {runTick(setPause(unavailableLag)), runFor(recoveryDelay - health.DefaultProbeInterval)},
+			"lag after a pause":    {runTick(setPause(300 * millisecond)), runFor(50*millisecond, setLag(100*millisecond))},
 			"stall without probes": {runTick(stallCommits, silenceQuorum)},
 			"loss with a stall":    {runTick(addLoss, stallCommits), runFor(9*time.Second, addLoss)},
 			"loss with lag":        {runTick(addLoss, setLag(40*millisecond)), runFor(9*time.Second, addLoss)},

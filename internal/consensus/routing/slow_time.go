@@ -76,7 +76,7 @@ func (t *slowTime) isUnconfirmed() bool { return t.total > t.threshold && !t.isS
 
 // isRising reports whether clientTime has begun to grow, and total is near its threshold.
 func (t *slowTime) isRising(now time.Duration) bool {
-	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/2 && t.total+minSlowTime/2 > t.threshold
+	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/3 && t.total+minSlowTime*2/3 > t.threshold
 }
 
 // getCode returns the cause with the largest part of total.
