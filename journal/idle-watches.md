@@ -75,10 +75,11 @@ Five members served 1.5 million watches of distinct ranges and 1,000 writes/s, w
 |---|---|---|
 | First design | 992, 1,490 | 8.5 |
 | Entries in place, with Go's map as the index | 987, 1,260 | 6.5 |
+| **The same with a chained table** | 987, 1,250 | 6.0 |
 | Without `RecordIdleWatches` | 987, 1,000 | |
 
 In `BenchmarkExchangeAfterCompaction`, a holder receives 20 MB for that compaction, which is 0.34 MB/s at one each minute, and the exchange takes 0.5 to 0.7 s of CPU.
-The records took 98 MB of heap with the map, and take 59 MB in a chained table of their own. The garbage collector's headroom can double that.
+The records took 98 MB of heap with the map, and take 59 MB in a chained table of their own. That hardly lowered the RSS. The rest is probably garbage from pages and the file, within the collector's headroom; no profile has confirmed it.
 
 | Option for members that are no holders | Result |
 |---|---|
