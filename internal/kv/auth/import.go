@@ -50,7 +50,7 @@ func (s *State) ExportRecords() (users []*authpb.User, roles []*authpb.Role) {
 		exported := &authpb.Role{Name: []byte(role.Name)}
 		for _, permission := range role.Permissions {
 			exported.KeyPermission = append(exported.KeyPermission,
-				&authpb.Permission{PermType: permission.Type, Key: permission.Range.Key, RangeEnd: permission.Range.End})
+				&authpb.Permission{PermType: permission.Type, Key: permission.Key, RangeEnd: permission.End})
 		}
 		roles = append(roles, exported)
 	}
