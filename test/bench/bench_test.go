@@ -100,6 +100,29 @@ func TestFaultsIsolatesTheLeader(t *testing.T) {
 	}
 }
 
+func TestFaultsSelectAZone(t *testing.T) {
+	t.Parallel()
+	if err := testbed.CheckNamespaceSupport(); err != nil {
+		t.Skip(err)
+	}
+	type zonedRun struct {
+		Victims []int
+		Result  struct {
+			Writes struct {
+				P50 float64 `json:"p50_ms"`
+			}
+		}
+	}
+	const commandLine = "faults --zones=2,2,1 --zone-round-trip=20ms --faults=fsync-slow=1ms:leader-zone --cooldown=0s"
+	runs, output := runBench[zonedRun](t, commandLine, "--server="+harness.BuildSteadykv(t))
+	if len(runs) != 1 || len(runs[0].Victims) != 2 || runs[0].Victims[0]/2 != runs[0].Victims[1]/2 {
+		t.Fatalf("runs=%+v, expected the two members of a zone as victims", runs)
+	}
+	if runs[0].Result.Writes.P50 < 20 {
+		t.Errorf("runs=%+v, output=%q, expected writes to take the round trip between zones", runs, output)
+	}
+}
+
 func TestMaxRateConfirmsTheRateCap(t *testing.T) {
 	t.Parallel()
 	results, _ := runBench[struct {

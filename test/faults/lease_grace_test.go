@@ -23,17 +23,30 @@ func grantRenewedLease(t *testing.T, cluster *harness.Cluster, carrier *harness.
 	return granted.ID, renewedAt
 }
 
+func startPermanentLearner(t *testing.T, cluster *harness.Cluster) *harness.Member {
+	client := cluster.NewClient()
+	learner, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	_, err = client.MemberAddAsLearner(harness.NewContext(t), []string{learner.PeerURL})
+	harness.RequireNoError(t, err)
+	cluster.StartMembers(learner)
+	return learner
+}
+
 // A slow machine only delays the expiry.
 func TestLeaseOfAFrozenMemberGetsOneMoreTTL(t *testing.T) {
 	const ttl = 5 * time.Second
 	t.Parallel()
-	for _, role := range []string{"leader", "follower"} {
+	for _, role := range []string{"leader", "follower", "learner"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 			carrier := cluster.WaitForLeader()
-			if role == "follower" {
+			switch role {
+			case "follower":
 				carrier = cluster.ListOthers(carrier)[0]
+			case "learner":
+				carrier = startPermanentLearner(t, cluster)
 			}
 			id, renewedAt := grantRenewedLease(t, cluster, carrier, ttl)
 			harness.RequireNoError(t, carrier.Pause())
