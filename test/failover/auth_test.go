@@ -6,11 +6,15 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/credentials"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/failover"
 	"steadykv.example/steadykv/test/harness"
@@ -48,6 +52,12 @@ func TestStreamsMoveAfterTheirTokenHasExpired(t *testing.T) {
 	}
 }
 
+type secureCredentials struct {
+	grpccredentials.PerRPCCredentials
+}
+
+func (secureCredentials) RequireTransportSecurity() bool { return true }
+
 func TestCallsActAsTheConfiguredUser(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Arguments: []string{formatJWTFlag(t, "1h")}})
 	ctx := harness.NewContext(t)
@@ -76,6 +86,10 @@ func TestCallsActAsTheConfiguredUser(t *testing.T) {
 	}
 	if _, err := anonymous.Get(ctx, "agent/key"); !errors.Is(err, rpctypes.ErrUserEmpty) {
 		t.Errorf("a client without a user got %v, expected %v", err, rpctypes.ErrUserEmpty)
+	}
+	secureOnly := grpc.PerRPCCredentials(secureCredentials{bundle.PerRPCCredentials()})
+	if _, err := pb.NewKVClient(anonymous.ActiveConnection()).Put(ctx, &pb.PutRequest{Key: []byte("agent/key")}, secureOnly); status.Code(err) != codes.Unauthenticated {
+		t.Errorf("a call without TLS, whose credentials require it, returned %v", err)
 	}
 	if _, err := failover.New(clientv3.Config{Endpoints: cluster.Endpoints(), Username: "agent", Password: "wrong"}); !errors.Is(err, rpctypes.ErrAuthFailed) {
 		t.Errorf("New with a wrong password returned %v, expected %v", err, rpctypes.ErrAuthFailed)

@@ -42,6 +42,9 @@ func (t *transport) newCall(ctx context.Context, method string, options []grpc.C
 		case grpc.MaxRecvMsgSizeCallOption:
 			c.maxReceiveBytes = option.MaxRecvMsgSize
 		case grpc.PerRPCCredsCallOption:
+			if option.Creds.RequireTransportSecurity() && !t.usesTLS {
+				return c, status.Error(codes.Unauthenticated, "transport: cannot send secure credentials on an insecure connection")
+			}
 			added, err := option.Creds.GetRequestMetadata(ctx)
 			if err != nil {
 				return c, status.Errorf(codes.Unauthenticated, "transport: per-RPC creds failed due to error: %v", err)

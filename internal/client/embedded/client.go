@@ -28,8 +28,9 @@ var clusterServices = []string{
 type transport struct {
 	cluster *upstream.Cluster
 	// client is nil until clientv3.New has returned.
-	client atomic.Pointer[clientv3.Client]
-	login  login
+	client  atomic.Pointer[clientv3.Client]
+	login   login
+	usesTLS bool
 	// closed ends after the client's grpc.ClientConn is closed, and before cluster is.
 	closed context.Context
 }
@@ -44,11 +45,11 @@ func NewClient(config clientv3.Config, zone string) (*clientv3.Client, *upstream
 		return nil, nil, err
 	}
 	closed, markClosed := context.WithCancel(context.Background())
-	t := &transport{closed: closed}
+	t := &transport{closed: closed, usesTLS: usesTLS}
 	t.login.initialize(&config)
 	settings.Zone = zone
 	settings.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, nil))
-	settings.GetEndpoints = t.newEndpointReader(config.Endpoints, usesTLS)
+	settings.GetEndpoints = t.newEndpointReader(config.Endpoints)
 	if t.cluster, err = upstream.New(settings); err != nil {
 		markClosed()
 		return nil, nil, err
@@ -89,7 +90,7 @@ func (t *transport) isCarried(conn *grpc.ClientConn, method string) bool {
 }
 
 // newEndpointReader returns upstream.Config.GetEndpoints, because Client.SetEndpoints notifies only a connected grpc.ClientConn.
-func (t *transport) newEndpointReader(endpoints []string, usesTLS bool) func() ([]string, bool) {
+func (t *transport) newEndpointReader(endpoints []string) func() ([]string, bool) {
 	endpoints = slices.Clone(endpoints)
 	return func() (urls []string, hasChanged bool) {
 		client := t.client.Load()
@@ -101,7 +102,7 @@ func (t *transport) newEndpointReader(endpoints []string, usesTLS bool) func() (
 			return nil, false
 		}
 		endpoints = current
-		return convertEndpoints(current, usesTLS), true
+		return convertEndpoints(current, t.usesTLS), true
 	}
 }
 

@@ -100,6 +100,12 @@ func (p *Policy) ListMembers() []*Member {
 	return slices.SortedFunc(slices.Values(p.members), compareMembers)
 }
 
+// IsDisplaced reports whether calls go to another member than they would if none had failed.
+func (p *Policy) IsDisplaced() bool {
+	m := p.SelectMember()
+	return m == nil || m.Endpoint != slices.MinFunc(p.endpoints, compareRanks)
+}
+
 // IsReady reports whether a member is connected and has not failed.
 func (p *Policy) IsReady() bool { return p.countUsableMembers() > 0 }
 

@@ -113,6 +113,8 @@ type Statistics struct {
 	StreamMoves uint64
 	// HasRequestIDs is false while the cluster is known to lack request IDs.
 	HasRequestIDs bool
+	// IsDisplaced is hedging.Policy.IsDisplaced.
+	IsDisplaced bool
 	// Endpoints are those of the established connections, starting with the one that gets the calls.
 	Endpoints []string
 }

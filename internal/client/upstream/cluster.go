@@ -165,7 +165,7 @@ func (c *Cluster) GetStatistics() Statistics {
 	statistics := Statistics{
 		Calls: counts.Calls, HedgedCopies: counts.HedgedCopies, FailoverCopies: counts.FailoverCopies, Dials: counts.Dials, Switches: counts.Switches,
 		UnknownOutcomes: c.unknownOutcomeCount, SessionsOpened: c.sessions.openedCount, HasRequestIDs: c.sessions.unsupportedTime.IsZero(),
-		StreamMoves: c.streamMoveCount.Load(),
+		StreamMoves: c.streamMoveCount.Load(), IsDisplaced: c.policy.IsDisplaced() && c.ctx.Err() == nil,
 	}
 	for _, m := range c.policy.ListMembers() {
 		statistics.Endpoints = append(statistics.Endpoints, m.Endpoint.URL)

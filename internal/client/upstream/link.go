@@ -45,6 +45,7 @@ type link struct {
 	idleReadCount uint64
 	idleTimer     *time.Timer
 	idleTimeout   atomic.Int64
+	isProbing     atomic.Bool
 
 	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
 	responseTimer *time.Timer

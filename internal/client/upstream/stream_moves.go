@@ -69,17 +69,23 @@ func (r *Route) SetIdleTimeout(timeout time.Duration) {
 }
 
 func (l *link) checkIdle() {
-	c := l.cluster
-	c.update(func(now time.Time) {
+	l.cluster.update(func(time.Time) {
 		timeout, readCount := time.Duration(l.idleTimeout.Load()), l.CountReads()
 		if timeout == 0 || len(l.routes) == 0 {
 			l.idleTimeout.Store(0)
 			return
 		}
-		if readCount == l.idleReadCount {
-			c.startPings(c.policy.StartPings(timeout, now))
+		if readCount == l.idleReadCount && !l.isProbing.Swap(true) {
+			go l.probe()
 		}
 		l.idleReadCount = readCount
 		l.idleTimer.Reset(timeout)
 	})
+}
+
+// probe pings only l's member. The other is pinged, for comparison, if the answer is late.
+func (l *link) probe() {
+	defer l.isProbing.Store(false)
+	l.expectResponse()
+	pingConnection(l.Connection)
 }

@@ -19,32 +19,47 @@ var ErrFinished = errors.New("all renewals are answered")
 type Renewals struct {
 	requestQueue
 	send func(response []byte) error
-	// pendingIDs has the lease of each unanswered renewal.
-	pendingIDs []int64
-	hasEOF     bool
+	// pending has an element for each request to the upstream. Together they stand for pendingCount renewals of the client.
+	pending      []pendingRenewal
+	pendingCount int
+	hasEOF       bool
+}
+
+// pendingRenewal is count consecutive renewals of one lease.
+type pendingRenewal struct {
+	leaseID int64
+	count   int
 }
 
 // NewRenewals returns Renewals that pass the client's responses to send.
 func NewRenewals(send func(response []byte) error) *Renewals { return &Renewals{send: send} }
 
-// Restart repeats the unanswered renewals.
+// Restart repeats the unanswered renewals. clientv3 adds one every 500 ms of an outage, so one
+// request replaces consecutive ones of a lease. It is later than all of them, and so answers them all.
 func (r *Renewals) Restart() {
-	r.requests = nil
-	for _, id := range r.pendingIDs {
-		r.queueRequest(&pb.LeaseKeepAliveRequest{ID: id})
+	previous := r.pending
+	r.requests, r.pending = nil, nil
+	for _, renewal := range previous {
+		if last := len(r.pending) - 1; last >= 0 && r.pending[last].leaseID == renewal.leaseID {
+			r.pending[last].count += renewal.count
+			continue
+		}
+		r.pending = append(r.pending, renewal)
+		r.queueRequest(&pb.LeaseKeepAliveRequest{ID: renewal.leaseID})
 	}
 }
 
 // HandleRequest implements Protocol.
 func (r *Renewals) HandleRequest(data []byte) (bool, error) {
-	if len(r.pendingIDs) == maxPendingRenewals {
+	if r.pendingCount == maxPendingRenewals {
 		return false, nil
 	}
 	var request pb.LeaseKeepAliveRequest
 	if err := decodeMessage(data, &request); err != nil {
 		return false, err
 	}
-	r.pendingIDs = append(r.pendingIDs, request.ID)
+	r.pending = append(r.pending, pendingRenewal{request.ID, 1})
+	r.pendingCount++
 	r.queueRequest(&request)
 	return true, nil
 }
@@ -56,7 +71,7 @@ func (r *Renewals) HandleEOF() error {
 }
 
 func (r *Renewals) checkFinished() error {
-	if r.hasEOF && len(r.pendingIDs) == 0 {
+	if r.hasEOF && r.pendingCount == 0 {
 		return ErrFinished
 	}
 	return nil
@@ -64,13 +79,17 @@ func (r *Renewals) checkFinished() error {
 
 // HandleResponse implements Protocol.
 func (r *Renewals) HandleResponse(data []byte) error {
-	index := slices.Index(r.pendingIDs, int64(wire.FindField(data, leaseIDField).Varint))
+	leaseID := int64(wire.FindField(data, leaseIDField).Varint)
+	index := slices.IndexFunc(r.pending, func(renewal pendingRenewal) bool { return renewal.leaseID == leaseID })
 	if index < 0 {
 		return errUnexpectedResponse
 	}
-	r.pendingIDs = slices.Delete(r.pendingIDs, index, index+1)
-	if err := r.send(data); err != nil {
-		return err
+	count := r.pending[index].count
+	r.pending, r.pendingCount = slices.Delete(r.pending, index, index+1), r.pendingCount-count
+	for range count {
+		if err := r.send(data); err != nil {
+			return err
+		}
 	}
 	return r.checkFinished()
 }

@@ -51,7 +51,7 @@ func (r *WindowResult) buildRun(server string) scenario.Run {
 		Writes: r.Writes, Reads: r.Reads, Lists: r.Lists, WorstSecondP99: r.WorstSecondP99, LostLeases: r.LostLeases, WrongAnswers: r.WrongAnswers,
 		HungWatchStreams: r.HungWatchStreams, WatchStreamRestarts: r.WatchStreamRestarts, KeepAliveStreamRestarts: r.KeepAliveStreamRestarts,
 		LeaderChanges: r.LeaderChanges, RecoveryLeaderChanges: r.RecoveryLeaderChanges, StealShare: r.Generator.StealShare,
-		LongestCommitGap: r.LongestCommitGap, Proxies: r.Proxies,
+		LongestCommitGap: r.LongestCommitGap, Proxies: r.Proxies, WatchDelivery: r.WatchDelivery,
 	}}
 }
 

@@ -9,6 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/internal/client/upstream"
 )
 
 // connectWorkerCount paces the first connection of the agents, which is not measured.
@@ -35,6 +37,9 @@ type agent struct {
 	watches   []agentWatch
 	renewer   *agentRenewer
 	placement clientPlacement
+	// sidecar is replaced with client, if usesSidecar is set.
+	sidecar     *upstream.Cluster
+	usesSidecar bool
 
 	// clientMutex is held for reading by each request, so that a reconnection fails
 	// no request in flight and delays the later ones.
@@ -66,11 +71,7 @@ func (g *Generator) StartAgents(ctx context.Context, config AgentConfig) error {
 		if err := config.ConfigureClient(i, &a.config); err != nil {
 			return err
 		}
-		if config.UseSidecars {
-			if err := g.proxies.addSidecar(&a.config); err != nil {
-				return err
-			}
-		}
+		a.usesSidecar = config.UseSidecars
 		return a.connect(ctx)
 	})
 }
@@ -93,6 +94,9 @@ func (a *agent) disconnect() {
 	if a.client != nil {
 		a.client.Close()
 		a.goroutines.Wait()
+	}
+	if a.sidecar != nil {
+		a.sidecar.Close()
 	}
 }
 
@@ -126,6 +130,12 @@ func (a *agent) replaceClient(ctx context.Context) error {
 	defer a.clientMutex.Unlock()
 	a.disconnect()
 	config := a.config
+	if a.usesSidecar {
+		var err error
+		if a.sidecar, err = a.generator.proxies.addSidecar(&config); err != nil {
+			return err
+		}
+	}
 	config.DialOptions = append([]grpc.DialOption{grpc.WithChainStreamInterceptor(a.newStreamObserver(), a.placement.newObserver())}, config.DialOptions...)
 	client, err := Retry(ctx, func(context.Context) (*clientv3.Client, error) { return a.generator.newLoadClient(config) })
 	if err == nil {

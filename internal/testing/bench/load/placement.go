@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	placementTimeout      = 30 * time.Second
+	placementTimeout = 30 * time.Second
+	// returnTimeout covers the hold-down of a member after a fault of a minute.
+	returnTimeout         = 3 * time.Minute
 	placementRetryDelay   = 10 * time.Millisecond
 	restoreAttemptTimeout = time.Second
 	// restoreWorkerCount paces the handshakes and the new streams of a fleet.
@@ -108,8 +110,12 @@ func (p *streamPlacement) getCancelIfMoved() context.CancelFunc {
 // backoff, and moves each watch and keepalive stream back to its initial member.
 // No phase may be running, and every member must serve.
 func (g *Generator) RestoreStreams(ctx context.Context) error {
+	if len(g.fleet) > 0 && (g.config.UsesPackage || g.fleet[0].usesSidecar) {
+		// That is much faster than the end of the clients' hold-down.
+		return g.ReconnectAgents(ctx)
+	}
 	if g.config.UsesPackage {
-		return nil // Its streams return by themselves.
+		return g.proxies.waitUntilReturned(ctx)
 	}
 	watchCount := g.counters.createdWatches.Load()
 	restoreContext, cancel := context.WithTimeout(ctx, placementTimeout)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -12,6 +13,7 @@ import (
 
 	"steadykv.example/steadykv/internal/app/proxy"
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/client/embedded"
 	"steadykv.example/steadykv/internal/client/upstream"
 )
@@ -87,10 +89,10 @@ func (p *proxySet) readCounters(endpoints []string) (total ProxyCounters) {
 }
 
 // addSidecar starts a proxy with the endpoints and the certificate of config, and makes config use it.
-func (p *proxySet) addSidecar(config *clientv3.Config) error {
+func (p *proxySet) addSidecar(config *clientv3.Config) (*upstream.Cluster, error) {
 	sidecar, err := upstream.New(upstream.Config{Endpoints: config.Endpoints, TLS: config.TLS})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -98,8 +100,8 @@ func (p *proxySet) addSidecar(config *clientv3.Config) error {
 		p.server = proxy.NewSidecars()
 	}
 	config.Endpoints, config.TLS = []string{"http://localhost"}, nil
-	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return p.server.Connect(sidecar), nil }))
-	return nil
+	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return p.server.Connect(sidecar), nil }))
+	return sidecar, nil
 }
 
 // newPackageClient is failover.New, and counts the client's copies.
@@ -112,6 +114,15 @@ func (p *proxySet) newPackageClient(config clientv3.Config) (*clientv3.Client, e
 	defer p.mutex.Unlock()
 	p.clusters = append(p.clusters, cluster)
 	return client, nil
+}
+
+// waitUntilReturned waits until each client uses the member that it did before any fault.
+func (p *proxySet) waitUntilReturned(ctx context.Context) error {
+	return wait.Until(ctx, returnTimeout, "the clients have returned to their members", func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return !slices.ContainsFunc(p.clusters, func(cluster *upstream.Cluster) bool { return cluster.GetStatistics().IsDisplaced })
+	})
 }
 
 func (p *proxySet) close() {

@@ -30,7 +30,7 @@ func FormatRow(run Run) string {
 		r.HungWatchStreams, r.WatchStreamRestarts+r.KeepAliveStreamRestarts, len(r.LeaderChanges), r.RecoveryLeaderChanges,
 		formatDelay(reaction.HandoffDelay), formatDelay(reaction.DrainDelay), reaction.VictimDrains, reaction.HealthyDrains, reaction.formatSpread(), 100*r.StealShare)
 	if r.Proxies.Calls > 0 {
-		row += fmt.Sprintf(" gap=%s copies=%.1f%% load=%s", formatDelay(r.LongestCommitGap), r.Proxies.GetCopyPercentage(), reaction.formatLoadSpread(run.Victims))
+		row += fmt.Sprintf(" watch=%s gap=%s copies=%.1f%% load=%s", r.WatchDelivery.Max, formatDelay(r.LongestCommitGap), r.Proxies.GetCopyPercentage(), reaction.formatLoadSpread(run.Victims))
 	}
 	if r.ProxyCPUPerWrite > 0 {
 		row += fmt.Sprintf(" cpu=%.3f", float64(r.ProxyCPUPerWrite))
