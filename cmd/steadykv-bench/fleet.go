@@ -63,7 +63,6 @@ and reads. All windows of a server run on one connected fleet.
 	flags.StringVar(&o.shape, "shape", "19000x5", "AGENTSxENDPOINTS: the number of agents before --scale, and the endpoints of each")
 	flags.StringSliceVar(&p.Windows, "windows", []string{scenario.HealthyScenario}, "faults and triggers, one per measurement; the victim is the leader unless the name ends with :follower")
 	flags.BoolVar(&p.UseSidecars, "sidecars", false, "give each agent a proxy with all endpoints, inside its generator process")
-	flags.BoolVar(&o.workload.UsesPackage, "package", false, "connect with the Go package failover instead of clientv3.New")
 	flags.BoolVar(&p.UseAuth, "auth", false, "enable auth, with a user and a password for each agent")
 	flags.IntVar(&p.SharedKeyCount, "shared-keys", 0, "size of a prefix that every agent watches")
 	flags.DurationVar(&p.UpdateInterval, "update-interval", 20*time.Second, "time between changes of the common key, and of the shared prefix")

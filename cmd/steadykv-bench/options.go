@@ -95,6 +95,7 @@ func (o *options) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.testbed.HasBaselineFsync, "baseline-fsync", o.testbed.HasBaselineFsync, "add p50 2 ms, p99 8 ms to every member's syncs")
 	flags.BoolVar(&o.useSingleEndpoint, "single-endpoint", false, "send all load to the first member, and make it the victim of each fault")
 	flags.IntVar(&o.proxyCount, "proxies", 0, "number of proxies to start; each client then uses one of them")
+	flags.BoolVar(&w.UsesPackage, "package", false, "connect with the Go package failover instead of clientv3.New")
 	flags.StringVar(&o.proxy, "proxy", "steadykv", "executable of the proxies, in the form of --server")
 	flags.StringSliceVar(&w.ProxyEndpoints, "proxy-endpoints", nil, "with --endpoints, the http:// URLs of running proxies that carry the load")
 	flags.StringVar(&o.jsonPath, "json", "", `file for all figures as JSON, or "-" for one line on standard output`)

@@ -37,3 +37,9 @@ func TestFleetRunsWithThePackage(t *testing.T) {
 	results, _ := runBench[struct{ Window proxiedResult }](t, "fleet --members=3 --package --windows=kill:follower", "--server="+harness.BuildSteadykv(t))
 	results[0].Window.requireMaskedFault(t)
 }
+
+func TestFaultsRunWithThePackage(t *testing.T) {
+	t.Parallel()
+	runs, _ := runBench[struct{ Result proxiedResult }](t, "faults --members=3 --network=loopback --faults=kill:follower --cooldown=0s --package", "--server="+harness.BuildSteadykv(t))
+	runs[0].Result.requireMaskedFault(t)
+}
