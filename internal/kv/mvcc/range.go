@@ -249,12 +249,20 @@ func (s *Store) Range(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 
 // RangeInto is Range with the response in the memory of scratch.
 func (s *Store) RangeInto(scratch *Scratch, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	query := makeRangeQuery(request)
+	if query.isPoint() {
+		read := s.readPoint(scratch, &query, false)
+		defer read.release()
+		if read.err != nil {
+			return nil, read.err
+		}
+		return s.makeRangeResponse(scratch, &query, read.items, read.count, read.baseRevision)
+	}
 	x, err := s.beginRead(scratch)
 	defer x.end()
 	if err != nil {
 		return nil, err
 	}
-	query := makeRangeQuery(request)
 	items, count, err := x.collectRange(&query, x.baseRevision)
 	if err != nil {
 		return nil, err

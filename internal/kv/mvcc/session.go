@@ -54,6 +54,8 @@ type session struct {
 	isLocked, isPinned  bool
 	work                int
 	buffer              byteBuffer
+	// isPoint marks the session of a pointRead, which does not own the lock and never yields.
+	isPoint bool
 	// hasUncopiedValues is set once the session has left a value to makeKeyValues.
 	hasUncopiedValues bool
 	// firstHidden, unless it is zero, hides that change and the later ones of its revision.
@@ -64,8 +66,13 @@ type session struct {
 func (s *Store) beginSession(mode sessionMode) (session, error) {
 	x := session{Store: s, mode: mode}
 	x.lock()
-	x.baseRevision, x.baseCompactRevision, x.baseEpoch = s.Revision(), s.CompactRevision(), s.epoch
-	return x, x.checkStore()
+	err := x.captureBase()
+	return x, err
+}
+
+func (x *session) captureBase() error {
+	x.baseRevision, x.baseCompactRevision, x.baseEpoch = x.Revision(), x.CompactRevision(), x.epoch
+	return x.checkStore()
 }
 
 func (x *session) checkStore() error {
@@ -160,7 +167,7 @@ func (x *session) yield() error {
 
 // yieldIfDue counts one unit of work and yields if the batch is complete.
 func (x *session) yieldIfDue() error {
-	if x.addWork() {
+	if x.addWork() && !x.isPoint {
 		return x.yield()
 	}
 	return nil
@@ -303,6 +310,8 @@ func (x *session) copyResponseItem(version *versionRecord, includeValue bool) it
 	canCopy := x.buffer.totalBytes <= maxReadCopyBytes
 	if x.mode == modeApply {
 		canCopy = x.canCopyIntoResult(version)
+	} else if x.isPoint {
+		canCopy = version.length <= maxReadCopyBytes
 	}
 	result := x.copyItem(version, includeValue && canCopy)
 	if !includeValue || !result.needsFetch() {

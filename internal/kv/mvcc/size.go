@@ -147,12 +147,17 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	if request.CountOnly && !m.isWrite {
 		return Cost{}
 	}
+	query := makeRangeQuery(request)
+	if query.isPoint() && !m.isWrite {
+		read := m.store.readPoint(m.scratch, &query, true)
+		defer read.release()
+		return read.cost
+	}
 	x, err := m.store.beginRead(m.scratch)
 	defer x.end()
 	if err != nil {
 		return Cost{}
 	}
-	query := makeRangeQuery(request)
 	revision, err := x.resolveRevision(query.revision, x.baseRevision)
 	if err != nil {
 		return Cost{}

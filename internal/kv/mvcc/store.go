@@ -133,7 +133,7 @@ type Store struct {
 	// read them under layoutMutex alone. It is locked after markMutex and before mutex.
 	layoutMutex sync.Mutex
 
-	mutex sync.RWMutex
+	mutex storeMutex
 	index
 	// pendingChanges counts the versions of revision+1. A large transaction
 	// releases mutex before it publishes them; reads at revision ignore them.

@@ -25,7 +25,7 @@ const (
 	stageStreamCount = 256
 	// stageReaderCount stands for concurrent calls: each read can wait for one hold of the applier.
 	stageReaderCount = 32
-	// Each stageKeysPerWatch keys have one watch, alternately of their prefix and of the first key.
+	// Each stageKeysPerWatch keys have one watch, in turn of their prefix, their range and the first key.
 	stageKeysPerWatch   = 10
 	stageWritesPerEntry = 64
 	stageWritesPerRead  = 5
@@ -69,7 +69,10 @@ func (f *stageFixture) encodeEntries(writeCount int, getKeyIndex func(writeIndex
 
 func (f *stageFixture) applyEntry(b *testing.B, entry [][]byte) {
 	defer f.store.ReleaseLock()
-	for _, encoded := range entry {
+	for i, encoded := range entry {
+		if i%mvcc.PrefetchGroupTxns == 0 {
+			f.store.PrefetchTxns(entry[i:min(i+mvcc.PrefetchGroupTxns, len(entry))])
+		}
 		if _, err := f.store.ApplyTxn(encoded, 0, mvcc.ApplyOptions{KeepsLock: true}); err != nil {
 			b.Error(err)
 		}
@@ -83,7 +86,10 @@ func (f *stageFixture) createWatches(hub *Hub) (streams []*Stream) {
 		}
 		key, stream := formatStageKey(i*stageKeysPerWatch), streams[i%stageStreamCount]
 		request := &pb.WatchCreateRequest{Key: key, PrevKv: true}
-		if i%2 == 0 {
+		switch i % 3 {
+		case 0:
+			request.RangeEnd = formatStageKey((i + 1) * stageKeysPerWatch)
+		case 1:
 			request.Key = key[:len(key)-1]
 			request.RangeEnd = bytes.Clone(request.Key)
 			request.RangeEnd[len(request.RangeEnd)-1]++
@@ -143,6 +149,22 @@ func (f *stageFixture) runStages(b *testing.B, hub *Hub, streams []*Stream) {
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "writes/s")
 }
 
+// measureDispatcher reports the times of the applier and the dispatcher for b.N puts, when they take turns.
+func (f *stageFixture) measureDispatcher(b *testing.B, hub *Hub, streams []*Stream) {
+	var applyDuration, dispatchDuration time.Duration
+	for entry := range f.encodeEntries(b.N, func(int) int { return rand.IntN(*stageKeyCount) }) {
+		startedAt := time.Now()
+		f.applyEntry(b, entry)
+		appliedAt := time.Now()
+		for hub.Dispatch() {
+		}
+		applyDuration, dispatchDuration = applyDuration+appliedAt.Sub(startedAt), dispatchDuration+time.Since(appliedAt)
+		drainStreams(streams)
+	}
+	b.ReportMetric(float64(applyDuration)/float64(b.N), "apply-ns/write")
+	b.ReportMetric(float64(dispatchDuration)/float64(b.N), "dispatch-ns/write")
+}
+
 // BenchmarkStages measures the serial stages of a member on one store. Use it with -benchtime=1000000x.
 func BenchmarkStages(b *testing.B) {
 	f := &stageFixture{store: mvcc.New(mvcc.Config{Values: absentDisk{}}), noise: make([]byte, 1<<20)}
@@ -154,6 +176,7 @@ func BenchmarkStages(b *testing.B) {
 	b.Run("applier", func(b *testing.B) { f.runStages(b, nil, nil) })
 	hub := NewHub(Config{Source: f.store})
 	streams := f.createWatches(hub)
+	b.Run("dispatcher", func(b *testing.B) { f.measureDispatcher(b, hub, streams) })
 	b.Run("together", func(b *testing.B) {
 		before := hub.Stats()
 		f.runStages(b, hub, streams)
