@@ -117,7 +117,7 @@ func (b *Builder) indexVersions(versions []builtVersion) error {
 			for i := range prefetched {
 				keys = append(keys, prefetched[i].key)
 			}
-			s.prefetchPuts(keys)
+			s.prefetchPuts(keys, false)
 			s.prefetchNewVersions(len(keys))
 			s.prefetchTimeline(prefetched)
 		}

@@ -29,6 +29,8 @@ const (
 	// ringRevisionDivisor limits one revision to this fraction of the ring, which bounds the copies that are wasted on a larger one.
 	ringRevisionDivisor = 8
 	cacheLineBytes      = 64
+	// PrefetchGroupKeys is the largest number of keys for one ChangeQuery.Prefetch.
+	PrefetchGroupKeys = 32
 )
 
 // ringEntry is one change. Its bytes are the key, the stored value of version and that of
@@ -63,9 +65,10 @@ type changeRing struct {
 	obsoleteCount, publishedCount atomic.Uint64
 	_                             [cacheLineBytes]byte
 
-	// readMutex admits one reader, and guards the writes to releasedCount and releasedBytes.
+	// readMutex admits one reader, and guards keyGroup and the writes to releasedCount and releasedBytes.
 	readMutex                    sync.Mutex
 	releasedCount, releasedBytes atomic.Uint64
+	keyGroup                     [PrefetchGroupKeys][]byte
 }
 
 // getChangeRing creates the ring for its first reader, so a store without watches copies nothing.
@@ -93,6 +96,9 @@ func (c *changeRing) getReleased() ringPosition {
 func (c *changeRing) fitsFraction(start, end ringPosition, divisor uint64) bool {
 	return (end.entryCount-start.entryCount)*divisor <= uint64(len(c.entries)) && (end.byteCount-start.byteCount)*divisor <= uint64(len(c.data))
 }
+
+// isRecording reports whether the writer probably copies the next changes. c may be nil.
+func (c *changeRing) isRecording() bool { return c != nil && !c.hasOverflowed }
 
 // acceptsChange reports whether the ring may have room, and has the changes of the revision before sequence.
 func (c *changeRing) acceptsChange(sequence uint32) bool {
@@ -181,6 +187,16 @@ func (c *changeRing) releaseBelow(revision int64) (first, end uint64) {
 	return released.entryCount, end
 }
 
+// listKeys returns the unverified keys of at most PrefetchGroupKeys entries. The caller holds readMutex.
+func (c *changeRing) listKeys(first, end uint64) [][]byte {
+	keys := c.keyGroup[:0]
+	for index := first; index < end; index++ {
+		entry := c.getEntry(index)
+		keys = append(keys, c.getBytes(entry)[:entry.keyBytes])
+	}
+	return keys
+}
+
 func (e *ringEntry) getRevision() int64 {
 	e.version.verifyChecksum()
 	return e.version.modRevision
@@ -188,7 +204,7 @@ func (e *ringEntry) getRevision() int64 {
 
 // collectFromRing is collect without the store's lock, and reports whether the ring has nextRevision.
 // If not, it lowers lastRevision to the end of what the ring lacks.
-func (r *changeReader) collectFromRing() (isCollected bool) {
+func (r *changeReader) collectFromRing(prefetch func(keys [][]byte)) (isCollected bool) {
 	ring := r.getChangeRing()
 	ring.readMutex.Lock()
 	defer ring.readMutex.Unlock()
@@ -201,7 +217,10 @@ func (r *changeReader) collectFromRing() (isCollected bool) {
 		r.lastRevision = min(r.lastRevision, firstRevision-1)
 		return false
 	}
-	for ; index < end; index++ {
+	for first := index; index < end; index++ {
+		if prefetch != nil && (index-first)%PrefetchGroupKeys == 0 {
+			prefetch(ring.listKeys(index, min(index+PrefetchGroupKeys, end)))
+		}
 		entry := ring.getEntry(index)
 		if revision := entry.getRevision(); entry.version.sequence == 0 {
 			if revision != r.nextRevision || revision > r.lastRevision || r.remainingChanges <= 0 {

@@ -41,6 +41,8 @@ type ChangeQuery struct {
 	// Select may run under the store's read lock. It runs once per change in order, and
 	// must not retain key or call the store. Nil selects all, without PrevKv.
 	Select func(key []byte) (isSelected, needsPrevious bool)
+	// Prefetch, unless nil, may receive up to PrefetchGroupKeys keys before Select does. It must not retain them.
+	Prefetch func(keys [][]byte)
 	// Ranges, which may overlap, is an optional promise that Select accepts only
 	// keys in them. If they hold few keys, the changes of others are not scanned.
 	Ranges []keyrange.Range
@@ -87,7 +89,7 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 	reader.session = session{Store: s, buffer: byteBuffer{unused: reader.recycle()}}
 	defer reader.end()
 	reader.lastRevision = min(s.Revision(), cmp.Or(query.ToRevision, latestRevision))
-	if !query.IsTail || !reader.collectFromRing() {
+	if !query.IsTail || !reader.collectFromRing(query.Prefetch) {
 		err = reader.collect(&query)
 	}
 	if err == nil {

@@ -70,7 +70,7 @@ type pointRead struct {
 	items         []item
 	count         int64
 	err           error
-	finished sync.WaitGroup
+	finished      sync.WaitGroup
 }
 
 var pointReads = sync.Pool{New: func() any { return new(pointRead) }}

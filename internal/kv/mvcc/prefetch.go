@@ -17,6 +17,8 @@ const (
 	PrefetchGroupTxns = 32
 	// maxPrefetchedBucketKeys covers nearly all lookups, because a bucket has one key on average.
 	maxPrefetchedBucketKeys = 4
+	// The processor itself prefetches what follows maxPrefetchedValueBytes of a value.
+	maxPrefetchedValueBytes = 512
 	// trimGroupVersions is the number of records that one prefetchTrim covers, and maxTrimLevels the depth of their chains.
 	trimGroupVersions = 64
 	maxTrimLevels     = 4
@@ -71,7 +73,7 @@ func (s *Store) PrefetchTxns(transactions [][]byte) {
 	if err != nil || x.keyIndex.count == 0 {
 		return
 	}
-	x.prefetchPuts(keys)
+	x.prefetchPuts(keys, s.changeRing.Load().isRecording())
 	x.prefetchNewVersions(len(keys))
 	if x.work < maxKeptLockWork {
 		s.keptLockWork, x.isLocked = x.work+1, false
@@ -79,9 +81,10 @@ func (s *Store) PrefetchTxns(transactions [][]byte) {
 }
 
 // prefetchPuts loads the records and the latest versions of keys, and the tree's paths to the absent ones. It overwrites keys.
+// If copiesPrevious, it also loads the start of the latest values.
 //
 //go:noinline
-func (x *index) prefetchPuts(keys [][]byte) (sum uint32) {
+func (x *index) prefetchPuts(keys [][]byte, copiesPrevious bool) (sum uint32) {
 	var hashes, idBuffer [PrefetchGroupTxns]uint32
 	keyIDs := idBuffer[:len(keys)]
 	for i, key := range keys {
@@ -114,7 +117,14 @@ func (x *index) prefetchPuts(keys [][]byte) (sum uint32) {
 	for _, keyID := range presentIDs {
 		sum += x.getLatest(keyID).prefetch()
 	}
-	return sum + x.prefetchKeyBytes(presentIDs) + x.prefetchInserts(absentKeys)
+	sum += x.prefetchKeyBytes(presentIDs)
+	for i := 0; i < len(presentIDs) && copiesPrevious; i++ {
+		stored := x.getResidentValue(x.getLatest(presentIDs[i]))
+		for offset := 0; offset < min(len(stored), maxPrefetchedValueBytes); offset += cacheLineBytes {
+			sum += uint32(stored[offset])
+		}
+	}
+	return sum + x.prefetchInserts(absentKeys)
 }
 
 //go:noinline

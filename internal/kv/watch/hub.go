@@ -232,7 +232,7 @@ func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 	}
 	h.storage.selector.reset(&h.live)
 	query := h.buildQuery(&h.storage, h.storage.selector.selectKey, from, to)
-	query.IsTail = true
+	query.IsTail, query.Prefetch = true, h.prefetchWatchers
 	page, err := h.readChanges(query)
 	if err == nil {
 		h.storage.selector.truncatePage(&page)
