@@ -208,7 +208,7 @@ func (s *Storage) getReplayShare() float64 {
 	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
 	replayRevisions := store.RevisionGaps().CountRevisions(s.maintenance.checkpointRevision, store.Revision())
 	byteLimit := max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load())
-	revisionLimit := min(max(minReplayRevisions, store.Stats().Versions/replayVersionDivisor), maxReplayRevisions)
+	revisionLimit := min(max(minReplayRevisions, store.EstimateVersionCount()/replayVersionDivisor), maxReplayRevisions)
 	return max(float64(replayBytes)/float64(byteLimit), float64(replayRevisions)/float64(revisionLimit))
 }
 

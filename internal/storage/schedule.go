@@ -57,7 +57,7 @@ func (s *Storage) canAwaitCompaction() bool {
 }
 
 func (s *Storage) isScheduled() bool {
-	return s.schedule.turn != nil && s.machine.Store().Stats().Versions >= s.config.MinScheduledVersions
+	return s.schedule.turn != nil && s.machine.Store().EstimateVersionCount() >= s.config.MinScheduledVersions
 }
 
 // needsSpaceNow reports whether a delay of maintenance could fill the disk.

@@ -32,7 +32,6 @@ func (x *session) scanTable(nextID *uint32, visit func(id uint32, version *versi
 
 // trimmer is the position of a pass over the version table.
 type trimmer struct {
-	isActive bool
 	// isRequested forces a pass although the compact revision is unchanged.
 	isRequested bool
 	floor       int64
@@ -68,8 +67,8 @@ func (s *Store) TrimStep() bool {
 		return false
 	}
 	pass := &s.trimmer
-	if !pass.isActive {
-		*pass = trimmer{isActive: true, floor: s.retention.claimFloor(s.CompactRevision())}
+	if !s.isTrimming.Swap(true) {
+		*pass = trimmer{floor: s.retention.claimFloor(s.CompactRevision())}
 	}
 	isDone := x.scanTable(&pass.nextID, func(id uint32, version *versionRecord) bool {
 		if version.modRevision == pass.floor {
@@ -96,7 +95,9 @@ func (s *Store) TrimStep() bool {
 		return true
 	})
 	if isDone {
-		pass.isActive, s.stats.BoundaryBytes, s.stats.BoundaryIndexBytes = false, pass.boundaryBytes, pass.boundaryIndexBytes
+		s.isTrimming.Store(false)
+		s.versionCount.Store(s.stats.Versions)
+		s.stats.BoundaryBytes, s.stats.BoundaryIndexBytes = pass.boundaryBytes, pass.boundaryIndexBytes
 		s.stats.TrimmedRevision = max(s.stats.TrimmedRevision, pass.floor)
 	}
 	return true
@@ -104,9 +105,12 @@ func (s *Store) TrimStep() bool {
 
 // NeedsTrim reports whether TrimStep has work.
 func (s *Store) NeedsTrim() bool {
+	if s.isTrimming.Load() {
+		return true
+	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.trimmer.isActive || s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
+	return s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
 }
 
 // valueLoader lists the keys whose current values are not resident, then reads
@@ -152,7 +156,10 @@ func (s *Store) LoadValuesStep() (bool, error) {
 			isBatchComplete = x.addWork()
 		}
 		loader.isListed = loader.nextKeyID == x.keys.length
-		if x.unlock(); loader.isListed {
+		x.unlock()
+		// The next step must not copy the list under the lock.
+		loader.pending = slices.Grow(loader.pending, s.config.BatchKeys)
+		if loader.isListed {
 			slices.SortFunc(loader.pending, func(a, b pendingValue) int { return cmp.Compare(a.address, b.address) })
 		}
 		return true, nil

@@ -228,7 +228,7 @@ func (n *treeNode) prefetchEntries() (sum uint32) {
 //
 //go:noinline
 func (x *index) prefetchNewVersions(count int) (sum uint32) {
-	for _, id := range x.versions.freeIDs[max(len(x.versions.freeIDs)-count, 0):] {
+	for _, id := range x.versions.freeIDs.peek(count) {
 		sum += x.versions.get(id).prefetch()
 	}
 	splitIDs := make([]uint32, 0, deleteGroupKeys)

@@ -114,6 +114,10 @@ type Store struct {
 	revision        atomic.Int64
 	compactRevision atomic.Int64
 	revisionGaps    atomic.Pointer[RevisionGaps]
+	// isTrimming is true during a pass of trimmer. versionCount is Stats.Versions as of the last revision or pass.
+	// Both change under mutex, and spare each maintenance step a wait for it.
+	isTrimming   atomic.Bool
+	versionCount atomic.Int64
 	// isApplyWaiting makes scans release mutex early. Without it the applier
 	// would wait for one whole batch per write.
 	isApplyWaiting atomic.Bool
@@ -187,6 +191,7 @@ func (s *Store) Close() {
 	x, _ := s.beginSession(modeMaintain) // The store may be closed already.
 	defer x.end()
 	s.isClosed, s.needsReload = true, false
+	s.isTrimming.Store(false)
 	s.changeRing.Load().invalidate()
 	s.memory.release()
 	s.keyBytes.release()
@@ -200,6 +205,9 @@ func (s *Store) Revision() int64 { return s.revision.Load() }
 
 // CompactRevision returns the revision of the last Compact, or -1. It does not lock.
 func (s *Store) CompactRevision() int64 { return s.compactRevision.Load() }
+
+// EstimateVersionCount returns a recent Stats.Versions. It does not lock.
+func (s *Store) EstimateVersionCount() int64 { return s.versionCount.Load() }
 
 // Stats returns the store's size in constant time.
 func (s *Store) Stats() Stats {
@@ -247,5 +255,6 @@ func (s *Store) publish(revision int64) {
 	s.changeRing.Load().endRevision(s.pendingChanges)
 	s.pendingChanges = 0
 	s.publishedHash = s.liveHash
+	s.versionCount.Store(s.stats.Versions)
 	s.revision.Store(revision)
 }

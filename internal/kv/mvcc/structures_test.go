@@ -127,3 +127,22 @@ func TestRangeMapIsBoundedAndNeverOverstates(t *testing.T) {
 		t.Fatalf("%d ranges", len(ranges))
 	}
 }
+
+func TestIDStackIsLastInFirstOutAcrossChunks(t *testing.T) {
+	var stack idStack
+	var expected []uint32
+	for round, count := range []int{3 * stackChunkIDs, -stackChunkIDs, 1, -2, stackChunkIDs, 1 - 3*stackChunkIDs} {
+		for i := range count {
+			stack.push(uint32(round + i))
+			expected = append(expected, uint32(round+i))
+		}
+		for range -count {
+			if id, expectedID := stack.pop(), pop(&expected); id != expectedID {
+				t.Fatalf("round %d: popped %d, expected %d", round, id, expectedID)
+			}
+		}
+		if stack.isEmpty() != (len(expected) == 0) {
+			t.Fatalf("round %d: isEmpty=%t with %d IDs", round, stack.isEmpty(), len(expected))
+		}
+	}
+}

@@ -18,7 +18,7 @@ type table[T any] struct {
 	blocks     []block
 	usedCounts []uint16
 	length     uint32
-	freeIDs    []uint32
+	freeIDs    idStack
 }
 
 // get does not index the page, because that checks for nil by loading the page's first byte, which is a second cache miss.
@@ -48,8 +48,8 @@ func (t *table[T]) allocatePage(memory *arena, pageIndex uint32) {
 
 // allocate returns the ID of a zero record. It never returns ID 0.
 func (t *table[T]) allocate(memory *arena) uint32 {
-	if len(t.freeIDs) > 0 {
-		id := pop(&t.freeIDs)
+	if !t.freeIDs.isEmpty() {
+		id := t.freeIDs.pop()
 		if t.usedCounts[id/pageRecords]++; t.usedCounts[id/pageRecords] == 1 {
 			t.allocatePage(memory, id/pageRecords)
 		}
@@ -64,7 +64,7 @@ func (t *table[T]) allocate(memory *arena) uint32 {
 func (t *table[T]) free(memory *arena, id uint32) {
 	var zero T
 	*t.get(id) = zero
-	t.freeIDs = append(t.freeIDs, id)
+	t.freeIDs.push(id)
 	pageIndex := id / pageRecords
 	if t.usedCounts[pageIndex]--; t.usedCounts[pageIndex] > 0 {
 		return
