@@ -24,10 +24,13 @@ func (t *slowTime) discardMovedDelay(s *Signals, delay time.Duration) {
 	}
 }
 
+// hasSevereDelay reports a delay without a backlog. A surge does not explain that, and may only be the calls that slow members redirect.
+func (t *slowTime) hasSevereDelay() bool { return t.linkDelay >= severeDelay && t.backlog == 0 }
+
 // hasIndependentDelay reports whether reason is a severe delay that neither the leadership nor the load
 // explains: it began suddenly and without a queue, after the member had led without one.
 func (p *Policy) hasIndependentDelay(s *Signals, reason health.Verdict) bool {
 	duration := s.Self.Verdict.Duration
-	return reason.Code == health.CodeLinkDelay && p.slow.linkDelay >= severeDelay && p.slow.backlog == 0 && !p.surges.isSurging &&
+	return reason.Code == health.CodeLinkDelay && p.slow.hasSevereDelay() &&
 		duration < recoveryDelay && s.Now-duration-p.followerTime >= minUndelayedLeadership
 }

@@ -81,6 +81,23 @@ func TestSlowZoneOfFollowersMovesNoLeadership(t *testing.T) {
 	}
 }
 
+// The calls that two members redirect to each other can look like a surge too.
+func TestDelayedZoneLeavesItsClientsDuringASurge(t *testing.T) {
+	c := newZonedCluster(t)
+	for _, m := range c.members {
+		m.signals.Clients.Arrivals.RequestCount = 10_000
+	}
+	c.run(100 * millisecond)
+	c.setFault(3, delayAllTraffic(200*millisecond))
+	c.setFault(4, delayAllTraffic(200*millisecond))
+	c.run(2 * time.Second)
+	for _, m := range c.members[2:4] {
+		if decision := m.output.Decision; !m.policy.surges.isSurging || !decision.MayRedirect || decision.MoveRate == 0 {
+			t.Errorf("member %d has the decision %+v, expected it to redirect and drain in a surge", m.id, decision)
+		}
+	}
+}
+
 func TestSlowMajorityOfZonesMovesNothing(t *testing.T) {
 	for name, slow := range zoneFaults {
 		t.Run(name, func(t *testing.T) {
@@ -239,6 +256,7 @@ func (c *cluster) moveDelay(period time.Duration, selectVictim func(previous uin
 	victim := c.leaderID
 	for range duration / period {
 		c.setFault(victim, fault{sendDelay: 200 * millisecond})
+		c.members[victim-1].signals.Clients.Arrivals.RequestCount += 10_000 // The previous victim's redirects look like a surge.
 		for end := c.now + period; c.now < end; c.run(step) {
 			if decision := c.getDecision(victim); c.leaderID == victim || decision.Mode == ModeServe || !decision.MayRedirect {
 				exposedTime += step

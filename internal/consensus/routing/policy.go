@@ -156,6 +156,7 @@ func (p *Policy) Update(s *Signals) Output {
 	if s.Now >= p.pauseUntil { // The requests that arrived during a pause are no surge.
 		own.isSurging = p.surges.update(s.Now, s.Clients.Arrivals, own.hasSymptom)
 	}
+	own.isSurging = own.isSurging && !p.slow.hasSevereDelay()
 	if p.requestsDrain && !p.isDrained && s.Now >= p.slow.clientSymptomUntil { // The symptom has ended while the budget deferred the drain.
 		p.slow.clientTime = 0
 	}
