@@ -34,18 +34,18 @@ type link struct {
 	*grpcclient.Connection
 	cluster *Cluster
 	member  *hedging.Member
-	// The cluster's mutex guards the fields up to idleReadCount.
+	// The cluster's mutex guards the fields up to idleProbe.
 	routes    map[*Route]struct{}
 	isRetired bool
 	// hasMovableRoutes is false only if no route satisfies Metadata.isMovable.
 	hasMovableRoutes bool
 	// hasFinalRoutes is false only if all routes without a JWT accept a redirect.
 	hasFinalRoutes bool
-	// idleReadCount is the result of CountReads when idleTimer last fired. That runs while idleTimeout is not 0.
-	idleReadCount uint64
-	idleTimer     *time.Timer
-	idleTimeout   atomic.Int64
-	isProbing     atomic.Bool
+	idleProbe      hedging.IdleProbe
+	// idleTimer runs while idleTimeout is not 0.
+	idleTimer   *time.Timer
+	idleTimeout atomic.Int64
+	isProbing   atomic.Bool
 
 	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
 	responseTimer *time.Timer
@@ -127,7 +127,7 @@ func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) 
 	l := &link{Connection: connection, cluster: c, member: m, overflowLock: semaphore.NewWeighted(1)}
 	l.responseTimer = time.AfterFunc(streamResponseTimeout, l.checkResponse)
 	l.responseTimer.Stop()
-	l.idleTimer = time.AfterFunc(maxIdleTimeout, l.checkIdle)
+	l.idleTimer = time.AfterFunc(deadTimeout, l.checkIdle)
 	l.idleTimer.Stop()
 	c.links = append(c.links, l)
 	context.AfterFunc(connection.Context(), func() {

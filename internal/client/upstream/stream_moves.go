@@ -10,9 +10,6 @@ import (
 const (
 	// A member opens a stream, and creates a watch, in about these times.
 	streamMoveDuration, watchMoveDuration = 50 * time.Microsecond, 5 * time.Microsecond
-	// minIdleTimeout bounds the pings of a proxy whose clients only watch. From
-	// maxIdleTimeout on, their progress requests reveal a silent member as soon.
-	minIdleTimeout, maxIdleTimeout = 50 * time.Millisecond, 500 * time.Millisecond
 	// jwtPrefix is the encoding of the `{"` and the letter with which a JWT's header begins.
 	jwtPrefix = "eyJ"
 	// minTokenLifetime is the time for which a JWT must remain valid, so that a move can create its watches again.
@@ -58,28 +55,24 @@ func (l *link) moveRoutesWhere(isSelected func(*Route) bool) {
 	}
 }
 
-// SetIdleTimeout makes the proxy ping r's member whenever it has sent nothing for timeout, as long as it has a route.
+// SetIdleTimeout starts the hedging.IdleProbe of r's member, whose quiet interval is timeout. It runs as long as the member has a route.
 func (r *Route) SetIdleTimeout(timeout time.Duration) {
-	if timeout = max(timeout, minIdleTimeout); timeout >= maxIdleTimeout {
-		timeout = 0
-	}
-	if r.link.idleTimeout.Swap(int64(timeout)) == 0 && timeout > 0 {
-		r.link.idleTimer.Reset(timeout)
+	if r.link.idleTimeout.Swap(int64(timeout)) == 0 {
+		r.link.idleTimer.Reset(0)
 	}
 }
 
 func (l *link) checkIdle() {
 	l.cluster.update(func(time.Time) {
-		timeout, readCount := time.Duration(l.idleTimeout.Load()), l.CountReads()
-		if timeout == 0 || len(l.routes) == 0 {
+		if len(l.routes) == 0 {
 			l.idleTimeout.Store(0)
 			return
 		}
-		if readCount == l.idleReadCount && !l.isProbing.Swap(true) {
+		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), time.Duration(l.idleTimeout.Load()))
+		if shouldPing && !l.isProbing.Swap(true) {
 			go l.probe()
 		}
-		l.idleReadCount = readCount
-		l.idleTimer.Reset(timeout)
+		l.idleTimer.Reset(interval)
 	})
 }
 
