@@ -36,6 +36,9 @@ func (m *model) checkImports(s *state) finding {
 				if found := m.checkImport(s, c, imported); found != findingNone {
 					return found
 				}
+				if found := m.checkLearner(s, c, imported); found != findingNone {
+					return found
+				}
 			}
 		}
 	}

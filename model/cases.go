@@ -64,6 +64,8 @@ const (
 	trimForgetsRecoveries
 	onlyLatestRecovery
 	importerForgetsRecoveries
+	learnerTrustsReadIndex
+	sourceFeedsEarlierTerms
 	keptRecoveriesExcludeLaterTerms
 
 	copiesBeyondLimit
@@ -235,6 +237,8 @@ var weakenedCases = []checkCase{
 		"m0.0 acknowledges entry 1 of L0",
 	}}},
 	{"an import is compared with no recovery entry", findingUndetectedImport, parameters{weakened: importIsNotCompared, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"a learner trusts every read index of its source", findingLostRead, parameters{weakened: learnerTrustsReadIndex, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
+	{"a learner is fed before its source commits in the term", findingUndetectedLoss, parameters{weakened: sourceFeedsEarlierTerms, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"a source is rejected by its term alone", findingRejectedImport, parameters{weakened: sourceRejectedByTerm, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"an importer's vote counts by the end of the log alone", findingUnusableVote, parameters{weakened: importerVotesByLogEnd, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"a leader forgets the recovery entries that it trims", findingUndetectedImport, parameters{weakened: trimForgetsRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},

@@ -14,6 +14,7 @@ const (
 	findingUndetectedImport finding = "an import of writes that the operator gave up would pass the comparison"
 	findingRejectedImport   finding = "an import of committed writes would fail the comparison"
 	findingUnusableVote     finding = "an importer would elect a log under which its import cannot end"
+	findingLostRead         finding = "a learner would answer a read from writes that the operator gave up"
 	// findingRecovered is the goal of parameters.checksRecovery.
 	findingRecovered finding = "every member is promoted again"
 )

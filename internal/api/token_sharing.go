@@ -58,7 +58,7 @@ func (a *authorizer) waitForTokenImport(ctx context.Context) error {
 }
 
 func (a *authorizer) hasTokenUses(minRequestTime time.Time) bool {
-	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.member.ListHeardPeers(), minRequestTime)
+	return a.hasLoadedTokenFile.Load() && a.imports.areCurrent(a.member.ListGossipPeers(), minRequestTime)
 }
 
 // shareTokens makes a use of a simple token on any member extend it on all, until ctx ends.
@@ -85,7 +85,7 @@ func (s *Server) shareTokens(ctx context.Context) {
 		imports.recordRound(decision.Mode == routing.ModeUnavailable)
 		return s.isAuthEnabled()
 	}
-	s.pollPeers(ctx, s.member.ListHeardPeers, imports.roundRequests, beginRound, func(id uint64) error {
+	s.pollPeers(ctx, s.member.ListGossipPeers, imports.roundRequests, beginRound, func(id uint64) error {
 		return imports.importFromPeer(id, tokens, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) })
 	})
 }

@@ -42,6 +42,8 @@ type subscription struct {
 // feedSource is a member's state as a source.
 type feedSource struct {
 	subscriptions []*subscription
+	// resetCount counts the calls of ReportUpstreamReset.
+	resetCount uint64
 	// firstOffset rotates the order in which subscriptions get entries.
 	firstOffset int
 }
@@ -138,7 +140,7 @@ func (c *Core) sendFeeds() {
 
 func (c *Core) newFeedMessage(s *subscription, index uint64, entries []*Entry) Message {
 	message := Message{
-		Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Reason: c.changeReason,
+		Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Round: c.source.resetCount, Reason: c.changeReason,
 		LeaderID: c.leaderID, LeaderIncarnation: c.stall.lastTerm.leaderIncarnation,
 		Index: index, LogTerm: c.log.getTerm(index), Entries: entries, CommitIndex: c.log.commitIndex, ReplicatedIndex: c.log.replicatedIndex,
 	}
@@ -146,6 +148,14 @@ func (c *Core) newFeedMessage(s *subscription, index uint64, entries []*Entry) M
 		c.markLogStart(&message)
 	}
 	return message
+}
+
+// ReportUpstreamReset tells the subscribers that requests which this member has passed toward the leader may be lost.
+func (c *Core) ReportUpstreamReset() {
+	c.source.resetCount++
+	for _, s := range c.source.subscriptions {
+		s.sendTime = 0
+	}
 }
 
 // ListSubscribers returns the IDs of the learners that this member feeds.

@@ -16,6 +16,8 @@ type feedSubscriber struct {
 	unreportedBytes int
 	// term is the latest one in which a source was heard.
 	term uint64
+	// sourceRound is the Round of the source's last message plus one, or 0 before the first. routeCount counts its changes.
+	sourceRound, routeCount uint64
 	// hasTrimmedSource is set while one source has lacked the next entry. A second one starts an import.
 	hasTrimmedSource bool
 	isApplierFull    bool
@@ -106,7 +108,7 @@ func (c *Core) changeSource(id uint64) {
 		c.send(Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Flags: FlagRejected})
 	}
 	c.config.Logger.Info("source of entries changed", "from", formatID(f.sourceID), "to", formatID(id), "commit_index", c.log.commitIndex)
-	f.sourceID = id
+	f.sourceID, f.sourceRound = id, 0
 	f.restartStream()
 }
 
@@ -137,7 +139,8 @@ func (c *Core) handleFeed(message *Message) {
 		}
 		return
 	}
-	message.From, message.Incarnation = message.LeaderID, message.LeaderIncarnation
+	sourceRound := message.Round + 1
+	message.From, message.Incarnation, message.Round = message.LeaderID, message.LeaderIncarnation, 0
 	if !c.reconcileTerm(message) || !c.followLeader(message) {
 		return
 	}
@@ -147,6 +150,9 @@ func (c *Core) handleFeed(message *Message) {
 	}
 	if isCurrent {
 		f.selector.contactTime, f.selector.sourceIndex, f.selector.doublingCount = c.clock, message.CommitIndex, 0
+	}
+	if isCurrent && sourceRound != f.sourceRound {
+		f.sourceRound, f.routeCount = sourceRound, f.routeCount+1
 	}
 	previousIndex := c.log.commitIndex
 	if c.acceptEntries(message) {

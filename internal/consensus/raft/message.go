@@ -57,7 +57,8 @@ const (
 	MessageRedeemResponse
 	// MessageFeedRequest subscribes to the committed entries after Index, or ends the subscription with FlagRejected. It needs cluster version 4.
 	MessageFeedRequest
-	// MessageFeed is a source's MessageAppend on behalf of LeaderID, and is no datagram. With FlagRejected it refuses a subscription.
+	// MessageFeed is a source's MessageAppend on behalf of LeaderID, and is no datagram. Round counts the resets of the source's
+	// route to the leader. With FlagRejected it refuses a subscription.
 	MessageFeed
 	messageTypeCount
 )

@@ -72,8 +72,8 @@ type Status struct {
 	CommittedConfiguration *Configuration
 	// FeedConfiguration is nil unless this member is a fed learner. It is newer than Configuration while a new learner replays the log.
 	FeedConfiguration *Configuration
-	// FeedSource is the member to which it subscribes, or 0. FeedTerm is the latest term in which it has heard a source.
-	FeedSource, FeedTerm uint64
+	// FeedSource is the member to which it subscribes, or 0. FeedRoute rises when a new source answers, or when its route to the leader is reset.
+	FeedSource, FeedRoute uint64
 
 	// IsPromoted is true once this incarnation is a founder or is named by a
 	// committed promotion entry. Permanent learners are promoted in this sense too.
@@ -127,7 +127,7 @@ func (c *Core) Status() Status {
 		DurableIndex: c.log.disk.durableIndex, CommitIndex: c.log.commitIndex,
 		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.log.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
 		Configuration: c.members.getLatest(), CommittedConfiguration: c.members.getCommitted(),
-		FeedConfiguration: c.subscriber.configuration, FeedSource: c.subscriber.sourceID, FeedTerm: c.subscriber.term,
+		FeedConfiguration: c.subscriber.configuration, FeedSource: c.subscriber.sourceID, FeedRoute: c.subscriber.routeCount,
 
 		IsPromoted: c.trust.isPromoted, DiskStatus: c.trust.status,
 		Recovery: c.getRecoveryAction(), IsStopped: c.isStopped(), IsRemoved: c.isRemoved, Failure: c.failure,

@@ -65,7 +65,7 @@ func computeBudget(s *Signals, own condition) budget {
 	isOverdue := own.unavailableDuration >= maxUnavailableDuration && movingCount < presentCount
 	// Moving a few clients costs less than waiting for the end of a surge.
 	isDeferred := own.isSurging && s.Clients.ConnectionCount > MoveBurst
-	mayStayDrained := !isShared && 2*drainedCount < len(s.Peers)+1
+	mayStayDrained := !isShared && 2*drainedCount < len(s.Peers)+1 && hasGroupCapacity(s)
 	return budget{
 		// A client whose endpoints all redirect repeats each call up to 100 times. A second
 		// member therefore needs a symptom, and capacity for those repetitions.

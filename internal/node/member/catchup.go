@@ -119,7 +119,7 @@ func (n *node) describeCatchUp() string {
 }
 
 func (n *node) serveCatchUp(ctx context.Context) error {
-	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, Logger: n.logger}
+	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, IsFromLearner: n.isFromFedLearner, Logger: n.logger}
 	var tunnelServer sync.WaitGroup
 	defer tunnelServer.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -46,3 +46,9 @@ func (c *lossCheckingConnection) Read(destination []byte) (int, error) {
 	}
 	return c.Conn.Read(destination)
 }
+
+// isFromFedLearner takes a connection of the transport or of a tunnel.
+func (n *node) isFromFedLearner(connection net.Conn) bool {
+	peerID := connection.(interface{ GetPeerID() uint64 }).GetPeerID()
+	return n.replica.GetRaftStatus().Configuration.IsFedLearner(peerID)
+}

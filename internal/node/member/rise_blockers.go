@@ -46,9 +46,11 @@ func (n *node) estimateRiseBlocker(member MemberStatus) raft.RiseBlocker {
 	}
 	maxVersion, hasAnswered := (*maxVersions)[member.ID]
 	switch {
+	case member.Role == "learner" && (!member.Health.IsHeard || !hasAnswered):
+		// The leader waits only briefly for it.
 	case !member.Health.IsHeard:
 		return raft.BlockerSilent
-	case !member.Health.Report.IsPromoted:
+	case !member.Health.Report.IsPromoted && member.Role != "learner":
 		return raft.BlockerNotPromoted
 	case hasAnswered && maxVersion < version.MaxCluster:
 		return raft.BlockerHeld

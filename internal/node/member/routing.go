@@ -1,6 +1,7 @@
 package member
 
 import (
+	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/replica"
 )
@@ -29,10 +30,18 @@ func (m *Member) ListServingPeers() []uint64 {
 	return nil
 }
 
-// ListHeardPeers is replica.Replica.ListExchangePeers. The peers need not serve.
-func (m *Member) ListHeardPeers() []uint64 {
+// ListHeardPeers returns the peers that this member hears, whether or not they serve.
+func (m *Member) ListHeardPeers() (ids []uint64) {
 	if n := m.node.Load(); n != nil {
-		return n.replica.ListExchangePeers()
+		n.replica.VisitPeerReports(func(id uint64, _ health.Report) { ids = append(ids, id) })
+	}
+	return ids
+}
+
+// ListGossipPeers is described in package replica.
+func (m *Member) ListGossipPeers() []uint64 {
+	if n := m.node.Load(); n != nil {
+		return n.replica.ListGossipPeers()
 	}
 	return nil
 }

@@ -62,6 +62,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameCommandDeadlines, 0), 1, 0, 0, 0, 0, 0, 0, 0, 1, 9, 0, 0, 0, 0, 0, 0, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, []state.Command{state.SkippedCommand})))
 	f.Add(sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), raft.NewConfiguration([]raft.Member{{ID: 2}}))))
 	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
+	f.Add(sealFrame(appendQueryResponse(append(newFrame(frameRelayedAnswer, 0), 1), queryResponse{id: 1, index: 2})))
 	f.Add(sealFrame(append(newFrame(frameRenewals, 0), make([]byte, renewalNoticeBytes)...)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Fuzz(func(t *testing.T, message []byte) {
@@ -75,6 +76,7 @@ func FuzzHandleMessage(f *testing.F) {
 }
 
 func FuzzQueryEncodings(f *testing.F) {
+	f.Add(appendQueryRequest(nil, queryRequest{kind: queryRenewLease, leaseIDs: []int64{1, 2}, carriers: []leaseCarrier{{3, 1}, {4, 1}}}))
 	f.Add(appendQueryRequest(nil, queryRequest{id: 1, kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}}))
 	f.Add(appendQueryRequest(nil, queryRequest{kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}, scope: changeScope{1, 2}, deadline: PeerDeadline{3, 4}}))
 	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, answers: []Answer{{3, 4}}, refusal: raft.ErrQuorumLoss}))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // A fed learner sends its proposals, reads and renewals to its source, which passes them toward the leader. The invariants are:
@@ -14,7 +15,7 @@ import (
 //   - A source merges queries only into a batch that it has not sent. So the leader confirms each with a round that begins after it arrived.
 //   - A read index says nothing about a log with entries that a recovery gave up. The leader checks the member that asks it, and each
 //     learner checks itself against the term of its source. That term is not before any recovery in the leader's log.
-//   - The learner repeats what is lost, and everything when its source or the leader changes.
+//   - The learner repeats what is lost, and everything when its route to the leader changes at any hop.
 
 const (
 	// minRelayInterval is the time between two batches of a kind while earlier ones are unanswered.
@@ -42,6 +43,7 @@ func (b *relayBatch) countQueries() int { return len(b.parts) + len(b.request.le
 // feedRelay carries the requests of subscribers while this member does not lead.
 type feedRelay struct {
 	*stepState
+	core   *raft.Core
 	outbox *outbox
 	route  *leaderRoute
 
@@ -98,6 +100,9 @@ func (f *feedRelay) send() {
 	}
 	if f.status.Leader == 0 {
 		return
+	}
+	if f.resendsAll {
+		f.core.ReportUpstreamReset()
 	}
 	var isWaiting [len(f.sentAt)]bool
 	for _, batch := range f.batches {
@@ -182,9 +187,9 @@ func (r *Replica) updateFeed() {
 	}
 }
 
-// ListExchangePeers returns the heard peers whose token extensions and idle records this member reads. Across the
+// ListGossipPeers returns the heard peers from which this member reads data that every member passes on. Across the
 // boundary of a group of learners, those are only its source and its subscribers.
-func (r *Replica) ListExchangePeers() (ids []uint64) {
+func (r *Replica) ListGossipPeers() (ids []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	subscribers := r.core.ListSubscribers()

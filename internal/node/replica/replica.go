@@ -195,7 +195,7 @@ func (r *Replica) initializeParts() {
 		stepState: step, inbox: &r.inbox, serving: &r.serving, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, route: &r.route,
 		nextSequence: 1,
 	}
-	r.relay = feedRelay{stepState: step, outbox: &r.outbox, route: &r.route}
+	r.relay = feedRelay{stepState: step, core: r.core, outbox: &r.outbox, route: &r.route}
 	r.queries = queries{stepState: step, inbox: &r.inbox, applier: r.applier, serving: &r.serving, clocks: &r.clocks, route: &r.route}
 }
 
@@ -303,8 +303,7 @@ func (r *Replica) refreshStatus() {
 	if r.status.LastLeaderContact != previous.LastLeaderContact {
 		r.serving.leaderContactAt = r.runningTime
 	}
-	// A source that had no leader has dropped the proposals.
-	if r.status.FeedSource != previous.FeedSource || r.status.FeedTerm != previous.FeedTerm {
+	if r.status.FeedRoute != previous.FeedRoute {
 		r.resendsAll, r.links.isCommitPathStalled = true, r.links.detectCommitPathStall()
 	}
 	if r.status.Term == previous.Term && r.status.Leader == previous.Leader {

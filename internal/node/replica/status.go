@@ -107,13 +107,23 @@ func (r *Replica) VisitPeerReports(visit func(id uint64, report health.Report)) 
 }
 
 // ListServingPeers returns the peers that are heard, answer calls themselves and are not drained. A voter omits the fed learners.
+// One of those omits the voters if there are several groups, and two members of its own serve.
 func (r *Replica) ListServingPeers() (ids []uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, peer := range r.monitor.ListRoutingPeers(r.now, nil) {
-		if peer.IsHeard && peer.Report.IsServing && !peer.Report.RequestsDrain {
-			ids = append(ids, peer.ID)
+	var learnerIDs []uint64
+	peers := r.monitor.ListRoutingPeers(r.now, nil)
+	for _, peer := range peers {
+		if !peer.IsHeard || !peer.Report.IsServing || peer.Report.RequestsDrain {
+			continue
 		}
+		ids = append(ids, peer.ID)
+		if peer.IsFed {
+			learnerIDs = append(learnerIDs, peer.ID)
+		}
+	}
+	if len(learnerIDs) >= 2 && len(peers)+1 < len(r.peers.Members) {
+		return learnerIDs
 	}
 	return ids
 }
@@ -131,9 +141,16 @@ func (r *Replica) AcceptUnverifiedDisks() {
 func (r *Replica) ListSources() []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	peers := r.rankPeers(false)
+	// Learners that join at once wait for each other's streams, and must not all turn to the leader then.
+	sparesLeader := r.isFed() && slices.ContainsFunc(peers, func(peer health.MemberStatus) bool {
+		return peer.ID != r.status.Leader && peer.Report.IsServing && peer.Verdict.IsHealthy() && peer.Report.HasCompleteHistory && !r.monitor.IsSilentFor(peer.ID)
+	})
 	var ids []uint64
-	for _, peer := range r.rankPeers(false) {
-		ids = append(ids, peer.ID)
+	for _, peer := range peers {
+		if !sparesLeader || peer.ID != r.status.Leader && peer.Report.IsPromoted {
+			ids = append(ids, peer.ID)
+		}
 	}
 	return ids
 }

@@ -209,3 +209,6 @@ func (c *serviceConn) Close() error {
 	c.stopClosing()
 	return c.Conn.Close()
 }
+
+// GetPeerID returns the member at the other end.
+func (c *serviceConn) GetPeerID() uint64 { return c.link.peer }

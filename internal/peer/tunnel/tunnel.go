@@ -188,6 +188,9 @@ func (c *connection) Close() error {
 }
 
 // sendMessage ends the connection if it fails.
+// GetPeerID returns the member at the other end.
+func (c *connection) GetPeerID() uint64 { return c.key.peer }
+
 func (c *connection) sendMessage(kind byte, payload []byte) (isSent bool) {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()

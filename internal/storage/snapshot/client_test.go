@@ -99,3 +99,25 @@ func TestImportEndsWithItsContext(t *testing.T) {
 		t.Fatalf("error = %v, expected %v", err, context.Canceled)
 	}
 }
+
+func TestLearnersTakeNoStreamFromAVoter(t *testing.T) {
+	const learnerCount = 2 * maxStreams
+	log := newTestLog(t, 1)
+	log.commit(state.NewPutCommand(&pb.PutRequest{Key: makeKey(0)}))
+	acceptedCount := 0
+	listener := startSource(t, &Source{Machine: log.machine, IsFromLearner: func(net.Conn) bool {
+		acceptedCount++
+		return acceptedCount <= learnerCount
+	}})
+	// The learners send no request, so each one that gets a stream holds it for receiverTimeout.
+	var connection net.Conn
+	for range learnerCount + 1 {
+		var err error
+		connection, err = net.Dial("tcp", listener.Addr().String())
+		requireNoError(t, err)
+		defer connection.Close()
+	}
+	requireNoError(t, writeFrame(connection, NewReceiver(ReceiverConfig{Machine: newMachine(t)}).NextRequest()))
+	_, err := readFrame(connection, maxMessageBytes)
+	requireNoError(t, err)
+}

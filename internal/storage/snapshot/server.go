@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 )
 
 // A connection carries one request and its responses, each framed by a 4-byte
@@ -30,6 +30,8 @@ const (
 
 	// maxStreams bounds the source's memory. Further connections wait.
 	maxStreams = 8
+	// maxLearnerStreams further streams are for fed learners, which therefore delay no voter's catch-up, and take a bounded share of the source.
+	maxLearnerStreams = 2
 	// receiverTimeout ends a stream whose receiver makes no progress.
 	receiverTimeout = 30 * time.Second
 )
@@ -57,7 +59,7 @@ func readFrame(reader io.Reader, maxBytes uint32) ([]byte, error) {
 // Serve answers the connections of listener, which it closes. It returns nil
 // once ctx has ended and every stream is closed.
 func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
-	listener = netutil.LimitListener(listener, maxStreams)
+	voterSlots, learnerSlots := semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxLearnerStreams)
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -70,8 +72,24 @@ func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
 		} else if err != nil {
 			return fmt.Errorf("accept a catch-up connection: %w", err)
 		}
-		streams.Go(func() { s.serveConnection(ctx, connection) })
+		slots := voterSlots
+		if s.IsFromLearner != nil && s.IsFromLearner(connection) {
+			slots = learnerSlots
+		}
+		streams.Go(func() { s.serveInSlot(ctx, connection, slots) })
 	}
+}
+
+// serveInSlot waits for a slot no longer than the receiver waits for its first response.
+func (s *Source) serveInSlot(ctx context.Context, connection net.Conn, slots *semaphore.Weighted) {
+	waitContext, cancel := context.WithTimeout(ctx, defaultSourceTimeout)
+	defer cancel()
+	if slots.Acquire(waitContext, 1) != nil {
+		_ = connection.Close()
+		return
+	}
+	defer slots.Release(1)
+	s.serveConnection(ctx, connection)
 }
 
 // serveConnection logs only an unreadable request: the receiver knows the cause of every other failure.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -33,6 +34,8 @@ type Source struct {
 	// ObserveCommitted, unless nil, is told the newest entry that a receiver has
 	// imported. This member cannot serve it before applying that far.
 	ObserveCommitted func(index, term uint64)
+	// IsFromLearner, unless nil, reports whether a fed learner has opened connection.
+	IsFromLearner func(connection net.Conn) bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -34,6 +34,11 @@ func (h *host) injectMembershipChange() bool {
 		added := s.addJoiner()
 		added.downUntil = s.drawEnd()
 		change.Member.ID, change.Member.Name, change.Member.PeerURLs = added.id, "", added.describeMember().PeerURLs
+	case raft.ChangePromote:
+		// injectCopyLimitChange relies on this bound, which the learners of a run could exceed.
+		if configuration.CountVoters()+s.countOpenChanges() > maxVoters {
+			return false
+		}
 	case raft.ChangeUpdate:
 		change.Member.PeerURLs = []string{change.Member.PeerURLs[0] + "0"}
 	}

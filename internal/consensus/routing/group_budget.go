@@ -1,0 +1,21 @@
+package routing
+
+// minBudgetedGroupSize is the smallest group of learners that has a minority.
+const minBudgetedGroupSize = 3
+
+// hasGroupCapacity reports whether a fed learner's drain leaves most of its group to their clients, which may not list the voters.
+// It holds on every other member, whose Signals.Peers has no fed learner.
+func hasGroupCapacity(s *Signals) bool {
+	groupSize, drainedCount := 1, 1
+	for i := range s.Peers {
+		peer := &s.Peers[i]
+		if !peer.IsFed {
+			continue
+		}
+		groupSize++
+		if !peer.IsHeard || !peer.Report.IsPromoted || peer.Report.RequestsDrain && peer.ID < s.Self.ID {
+			drainedCount++
+		}
+	}
+	return groupSize < minBudgetedGroupSize || 2*drainedCount < groupSize
+}
