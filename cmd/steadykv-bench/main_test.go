@@ -39,6 +39,7 @@ func TestInvalidFlagsAreNamed(t *testing.T) {
 		"fleet --endpoints=127.0.0.1:1":  "needs --authority",
 		"fleet --leases=5":               "--leases does not apply",
 		"catch-up --control-run":         "needs --empty-disk",
+		"replicas --replicas=4":          "--joining=16",
 	} {
 		command := newRootCommand()
 		command.SetArgs(strings.Fields(commandLine))

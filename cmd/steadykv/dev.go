@@ -20,10 +20,12 @@ import (
 
 const (
 	devStartTimeout = time.Minute
+	// maxDevReplicas and nine voters are the most members that a cluster can have.
+	maxDevReplicas = 55
 )
 
 func newDevCommand() *cobra.Command {
-	var memberCount int
+	var memberCount, replicaCount int
 	command := &cobra.Command{
 		Use:   "dev [-- MEMBER_FLAGS]",
 		Short: "Run a temporary local cluster, one process per member",
@@ -35,14 +37,18 @@ func newDevCommand() *cobra.Command {
 			if memberCount < 1 || memberCount > 9 {
 				return fmt.Errorf("--members is %d, expected a value from 1 to 9", memberCount)
 			}
-			return runDevCluster(command.Context(), command.OutOrStdout(), memberCount, memberFlags)
+			if replicaCount < 0 || replicaCount > maxDevReplicas {
+				return fmt.Errorf("--replicas is %d, expected a value from 0 to %d", replicaCount, maxDevReplicas)
+			}
+			return runDevCluster(command.Context(), command.OutOrStdout(), memberCount, replicaCount, memberFlags)
 		},
 	}
-	command.Flags().IntVar(&memberCount, "members", 5, "number of members")
+	command.Flags().IntVar(&memberCount, "members", 5, "number of voting members")
+	command.Flags().IntVar(&replicaCount, "replicas", 0, "number of replicas, which serve clients but do not vote")
 	return command
 }
 
-func runDevCluster(ctx context.Context, output io.Writer, memberCount int, memberFlags []string) error {
+func runDevCluster(ctx context.Context, output io.Writer, memberCount, replicaCount int, memberFlags []string) error {
 	binary, err := os.Executable()
 	if err != nil {
 		return err
@@ -62,7 +68,7 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 	defer cluster.Close()
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
 	defer cancel()
-	if err := startDevProxy(startCtx, cluster); err != nil {
+	if err := startDevProxy(startCtx, cluster, replicaCount); err != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -70,14 +76,14 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 	}
 	printDevInstructions(output, cluster, findLeaderURL(ctx, cluster.Endpoints()))
 
-	exits := make(chan *localcluster.Member, memberCount)
-	for _, member := range cluster.Members {
+	exits := make(chan *localcluster.Member, memberCount+replicaCount)
+	for _, member := range slices.Concat(cluster.Members, cluster.Replicas) {
 		go func() {
 			<-member.Exited()
 			exits <- member
 		}()
 	}
-	for range memberCount {
+	for range memberCount + replicaCount {
 		select {
 		case <-ctx.Done():
 			fmt.Fprintln(output, "\nStopping the members and deleting their data.")
@@ -94,9 +100,12 @@ func runDevCluster(ctx context.Context, output io.Writer, memberCount int, membe
 	return errors.New("all members have exited")
 }
 
-// startDevProxy waits for the members, and then for a new proxy.
-func startDevProxy(ctx context.Context, cluster *localcluster.Cluster) error {
+// startDevProxy waits for the members, then for replicaCount new replicas, and then for a new proxy.
+func startDevProxy(ctx context.Context, cluster *localcluster.Cluster, replicaCount int) error {
 	if err := cluster.WaitReady(ctx); err != nil {
+		return err
+	}
+	if err := cluster.StartReplicas(ctx, replicaCount, nil); err != nil {
 		return err
 	}
 	proxy, err := cluster.NewProxy(cluster.Endpoints(), "--log-format=console")
@@ -122,8 +131,8 @@ func findLeaderURL(ctx context.Context, endpoints []string) string {
 
 func printDevInstructions(output io.Writer, cluster *localcluster.Cluster, leaderURL string) {
 	fmt.Fprintf(output, "A cluster of %d is ready. Ctrl-C stops it and deletes its data.\n\n", len(cluster.Members))
-	for _, member := range slices.Concat(cluster.Members, cluster.Proxies) {
-		fmt.Fprintf(output, "  %-7s  %s  pid %d  log %s\n", member.Name, member.ClientURL, member.PID(), member.LogPath)
+	for _, member := range slices.Concat(cluster.Members, cluster.Replicas, cluster.Proxies) {
+		fmt.Fprintf(output, "  %-9s  %s  pid %d  log %s\n", member.Name, member.ClientURL, member.PID(), member.LogPath)
 	}
 	fmt.Fprintf(output, `
 In another terminal, write and read a key (the JSON API uses base64; this is hello=world):

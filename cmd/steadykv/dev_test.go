@@ -31,11 +31,12 @@ func TestDevRunsItsSuggestedCommandsAndCleansUp(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(runDevCluster(ctx, writer, 3, nil)) }()
+	go func() { writer.CloseWithError(runDevCluster(ctx, writer, 3, 2, nil)) }()
 
 	pattern := regexp.MustCompile(`curl (\S+) -d '(.*)'`)
 	var endpoint, lastResponse string
 	var proxyResponse []byte
+	replicaCount := 0
 	lines := bufio.NewScanner(reader)
 	for lines.Scan() {
 		if match := pattern.FindStringSubmatch(lines.Text()); match != nil {
@@ -48,6 +49,11 @@ func TestDevRunsItsSuggestedCommandsAndCleansUp(t *testing.T) {
 		if match := regexp.MustCompile(`=(\S+) etcdctl get hello`).FindStringSubmatch(lines.Text()); match != nil {
 			proxyResponse, _ = localcluster.SendRequest(ctx, http.DefaultClient, http.MethodPost, match[1]+"/v3/kv/range", strings.NewReader(`{"key":"aGVsbG8="}`))
 		}
+		if match := regexp.MustCompile(`^ +replica\d +(\S+)`).FindStringSubmatch(lines.Text()); match != nil {
+			if _, err := localcluster.SendRequest(ctx, http.DefaultClient, http.MethodGet, match[1]+"/readyz", nil); err == nil {
+				replicaCount++
+			}
+		}
 		if strings.Contains(lines.Text(), "--watch") {
 			cancel()
 		}
@@ -57,6 +63,9 @@ func TestDevRunsItsSuggestedCommandsAndCleansUp(t *testing.T) {
 	}
 	if !strings.Contains(string(proxyResponse), `"value":"d29ybGQ="`) {
 		t.Errorf("the proxy answered %q", proxyResponse)
+	}
+	if replicaCount != 2 {
+		t.Errorf("dev listed %d ready replicas, expected 2", replicaCount)
 	}
 	if remaining, _ := os.ReadDir(directory); len(remaining) > 0 {
 		t.Errorf("dev left %v behind", remaining)

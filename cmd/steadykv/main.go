@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDevCommand(),
 		newProxyCommand(),
+		newReplicaCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
 		newSnapshotCommand(),

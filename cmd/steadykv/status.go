@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show each member's role, lag, disk, links and catch-up progress",
 		Long: `Show each member's role, lag, disk, links and catch-up progress, and why leadership last
-moved. One endpoint describes the whole cluster; more add each member's own details.
+moved. One voter describes the whole cluster; more add each member's own details.
 
 LAG is revisions behind the most advanced member. FSYNC is the mean and the recent peak.
 LOSS is the median over the member's links, inbound and outbound.`,
@@ -107,6 +107,10 @@ func printStatus(output io.Writer, answers []endpointStatus, isJSON, shouldClear
 func selectView(answers []endpointStatus) *member.Status {
 	getRank := func(status *member.Status) int {
 		if status.Leader != 0 && status.Leader == status.ID {
+			return 3
+		}
+		// A replica hears only the voters and its group.
+		if status.Leader != 0 && status.Source == 0 {
 			return 2
 		}
 		return int(min(status.Leader, 1))
@@ -195,6 +199,9 @@ func writeMembers(output io.Writer, view *member.Status, answers []endpointStatu
 		}
 		if known.Link != nil {
 			cells[7] = formatLink(known.Link)
+		}
+		if known.IsUnlinked {
+			cells[8] = "unknown (ask a voter)"
 		}
 		if measured := known.Health; measured.IsHeard {
 			cells[3] = known.Mode

@@ -15,6 +15,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/zone"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -70,7 +71,8 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 	if err != nil {
 		return nil, err
 	}
-	if request.IsLearner {
+	isReplica := isReplicaAddRequest(request) && s.getCommittedConfiguration().GetVersion() >= version.Cluster4
+	if request.IsLearner && !isReplica {
 		if err := s.reader.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
@@ -80,7 +82,7 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 		}
 	}
 	added := raft.Member{ID: 1 + rand.Uint64N(math.MaxUint64), PeerURLs: peerURLs, IsLearner: request.IsLearner}
-	members, err := s.changeMembership(ctx, raft.ChangeAdd, added)
+	members, err := s.applyChange(ctx, raft.Change{Type: raft.ChangeAdd, Member: added, IsReplica: isReplica})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +147,11 @@ var membershipErrors = map[error]error{
 
 // changeMembership commits one change and returns the resulting members.
 func (s clusterService) changeMembership(ctx context.Context, changeType raft.ChangeType, target raft.Member) ([]*pb.Member, error) {
-	err := s.admin.ChangeMembership(ctx, raft.Change{Type: changeType, Member: target})
+	return s.applyChange(ctx, raft.Change{Type: changeType, Member: target})
+}
+
+func (s clusterService) applyChange(ctx context.Context, change raft.Change) ([]*pb.Member, error) {
+	err := s.admin.ChangeMembership(ctx, change)
 	if err == nil {
 		return convertMembers(s.getCommittedConfiguration()), nil
 	}

@@ -138,14 +138,14 @@ func getMarkerDirectory(member *Member) string {
 }
 
 func (c *Cluster) reportLogs() {
-	for _, member := range slices.Concat(c.Members, c.Proxies) {
+	for _, member := range slices.Concat(c.Members, c.Replicas, c.Proxies) {
 		log, _ := os.ReadFile(member.LogPath) // A member that never started has no log.
 		if match := crashPattern.FindIndex(log); match != nil {
 			c.t.Errorf("%s crashed or raced:\n%s", member.Name, log[match[0]:min(match[0]+logTailBytes, len(log))])
 		}
 	}
 	if c.t.Failed() {
-		for _, member := range slices.Concat(c.Members, c.Proxies) {
+		for _, member := range slices.Concat(c.Members, c.Replicas, c.Proxies) {
 			c.t.Logf("end of the log of %s (%s):\n%s", member.Name, member.ClientURL, member.ReadLogTail(logTailBytes))
 			log, _ := os.ReadFile(member.LogPath)
 			c.SaveArtifact(member.Name+".log", log)

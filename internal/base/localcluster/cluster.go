@@ -49,8 +49,8 @@ type Config struct {
 type Cluster struct {
 	// Members includes stopped members, so that Members[i].Index is always i.
 	Members []*Member
-	// Proxies has the results of NewProxy.
-	Proxies []*Member
+	// Proxies has the results of NewProxy, and Replicas those of NewReplica.
+	Proxies, Replicas []*Member
 
 	config           Config
 	token            string
@@ -105,6 +105,16 @@ func New(config Config) (*Cluster, error) {
 // cluster. The caller announces its PeerURL with the MemberAdd call, then starts
 // it. If members were removed, the caller also corrects InitialCluster.
 func (c *Cluster) NewMember() (*Member, error) {
+	member, err := c.createMember(fmt.Sprintf("member%d", len(c.Members)), len(c.Members))
+	if err != nil {
+		return nil, err
+	}
+	c.Members = append(c.Members, member)
+	member.InitialCluster = FormatInitialCluster(c.Members)
+	return member, nil
+}
+
+func (c *Cluster) createMember(name string, index int) (*Member, error) {
 	clientURL, err := c.reserveURL(c.config.ClientTLS != nil)
 	if err != nil {
 		return nil, err
@@ -113,9 +123,8 @@ func (c *Cluster) NewMember() (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := fmt.Sprintf("member%d", len(c.Members))
 	member := &Member{
-		Index:               len(c.Members),
+		Index:               index,
 		Name:                name,
 		Binary:              c.config.Binary,
 		DataDirectory:       filepath.Join(c.config.Directory, name),
@@ -132,8 +141,6 @@ func (c *Cluster) NewMember() (*Member, error) {
 	if c.config.ConfigureMember != nil {
 		c.config.ConfigureMember(member)
 	}
-	c.Members = append(c.Members, member)
-	member.InitialCluster = FormatInitialCluster(c.Members)
 	return member, nil
 }
 
@@ -217,11 +224,11 @@ func (c *Cluster) Kill() {
 	}
 }
 
-// Close kills all members and proxies, and releases their ports.
+// Close kills all members, proxies and replicas, and releases their ports.
 func (c *Cluster) Close() {
 	c.Kill()
-	for _, proxy := range c.Proxies {
-		proxy.Kill()
+	for _, other := range slices.Concat(c.Proxies, c.Replicas) {
+		other.Kill()
 	}
 	for _, reservation := range c.portReservations {
 		reservation.Close()

@@ -50,6 +50,8 @@ type Member struct {
 
 	httpClient *http.Client
 	isProxy    bool
+	// joinEndpoints is set only for a replica.
+	joinEndpoints []string
 
 	mutex   sync.Mutex
 	process *process // The latest start; nil before the first.
@@ -124,12 +126,14 @@ func (m *Member) buildCommand() *exec.Cmd {
 		"--advertise-client-urls=" + m.ClientURL,
 		"--listen-peer-urls=" + m.PeerURL,
 		"--initial-advertise-peer-urls=" + m.PeerURL,
-		"--initial-cluster=" + m.InitialCluster,
-		"--initial-cluster-state=" + m.InitialClusterState,
-		"--initial-cluster-token=" + m.InitialClusterToken,
 	}
-	if m.isProxy {
+	switch {
+	case m.isProxy:
 		flags = []string{"proxy", "--listen-client-urls=" + m.ClientURL}
+	case len(m.joinEndpoints) > 0:
+		flags = append([]string{"replica", "--endpoints=" + strings.Join(m.joinEndpoints, ","), "--"}, flags...)
+	default:
+		flags = append(flags, "--initial-cluster="+m.InitialCluster, "--initial-cluster-state="+m.InitialClusterState, "--initial-cluster-token="+m.InitialClusterToken)
 	}
 	commandLine := slices.Concat(m.CommandPrefix, []string{m.Binary}, flags, m.Arguments)
 	command := exec.Command(commandLine[0], commandLine[1:]...)

@@ -43,6 +43,8 @@ type Change struct {
 	Type      ChangeType
 	Member    Member
 	CopyLimit CopyLimit
+	// IsReplica exempts an added learner from the operator's limit of learners. It needs cluster version 4.
+	IsReplica bool
 }
 
 // Errors of Propose and ProposeChange. Test for them with errors.Is.
@@ -65,7 +67,7 @@ var (
 // AppendChange appends the encoding of change:
 //
 //	version byte | type byte | member (see AppendConfiguration) | only for ChangeCopyLimit: copy limit byte |
-//	only for a change of the placement: placement (see appendPlacement)
+//	only for a change of the placement: placement (see appendPlacement) | only for ChangeAdd with IsReplica: true
 func AppendChange(destination []byte, change Change) []byte {
 	destination = appendMember(append(destination, formatVersion, byte(change.Type)), &change.Member)
 	if change.Type == ChangeCopyLimit {
@@ -73,6 +75,9 @@ func AppendChange(destination []byte, change Change) []byte {
 	}
 	if change.Type.setsPlacement() {
 		destination = appendPlacement(destination, change.Member.Placement)
+	}
+	if change.IsReplica {
+		destination = wire.AppendBool(destination, true)
 	}
 	return destination
 }
@@ -88,6 +93,7 @@ func DecodeChange(data []byte) (Change, error) {
 	if change.Type.setsPlacement() {
 		change.Member.Placement = readPlacement(reader)
 	}
+	change.IsReplica = change.Type == ChangeAdd && reader.Remaining() > 0 && reader.Bool()
 	if err := reader.Finish(); err != nil {
 		return Change{}, fmt.Errorf("decode membership change: %w", err)
 	}

@@ -35,6 +35,8 @@ type Status struct {
 	// LastHandoff says why this member last gave up leadership.
 	LastHandoff *Handoff `json:"last_handoff,omitempty"`
 
+	// Source is the member that feeds this learner, or 0.
+	Source uint64 `json:"source,omitempty"`
 	// IsLearner is true for a permanent learner and for a voter that awaits promotion.
 	IsLearner     bool          `json:"is_learner"`
 	DiskStatus    string        `json:"disk_status"`
@@ -84,7 +86,9 @@ type MemberStatus struct {
 	Role   string              `json:"role"`
 	Mode   string              `json:"mode"`
 	Health health.MemberStatus `json:"health"`
-	// Link is the link from the reporting member. It is nil for that member itself.
+	// IsUnlinked marks a learner of another group than the reporting learner, which knows nothing of its health.
+	IsUnlinked bool `json:"is_unlinked,omitempty"`
+	// Link is the link from the reporting member. It is nil for that member itself, and with IsUnlinked.
 	Link *transport.LinkStats `json:"link,omitempty"`
 }
 
@@ -106,7 +110,7 @@ func (m *Member) Status() Status {
 	core := current.Raft
 	status.ID, status.ClusterID, status.Phase = n.identity.ID, n.identity.ClusterID, "running"
 	status.Mode, status.ModeReason, status.Lag = current.Mode.String(), current.ModeReason, current.Lag
-	status.Term, status.Leader = core.Term, core.Leader
+	status.Term, status.Leader, status.Source = core.Term, core.Leader, core.FeedSource
 	status.LeaderChanges, status.LeaderChangeReason = current.LeaderChanges, core.LeaderChangeReason.String()
 	status.IsLearner, status.DiskStatus = n.isLearner(core), core.DiskStatus.String()
 	status.AppliedIndex, status.Revision = n.machine.Applied().Index, n.machine.Store().Revision()
@@ -183,7 +187,8 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 	case status.Health.IsHeard && (!status.Health.Report.IsPromoted || !status.Health.Report.HasCompleteHistory):
 		status.Role = "catching_up"
 	}
-	if member.ID != n.identity.ID {
+	status.IsUnlinked = status.Health.ID == 0 && current.Raft.FeedConfiguration != nil
+	if member.ID != n.identity.ID && !status.IsUnlinked {
 		link := n.transport.GetLinkStats(member.ID)
 		status.Link = &link
 	}
