@@ -3,7 +3,6 @@ package grpcserver
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,8 +21,6 @@ type callTransport interface {
 	// sendMessage frees message.tail.
 	sendMessage(message outgoingMessage) error
 	flush()
-	// handleDeadline makes the blocked methods return.
-	handleDeadline()
 	// sendStatus ends the call.
 	sendStatus(result error)
 }
@@ -36,9 +33,7 @@ type Call struct {
 	ctx       callContext
 	// compressor is nil unless the client names one. It applies to responses too.
 	compressor encoding.Compressor
-	// timer is nil without a deadline.
-	timer   *deadlineTimer
-	session atomic.Pointer[sessionState]
+	session    atomic.Pointer[sessionState]
 	// memory is counted until the handler has returned, even if the client has reset the stream.
 	memory admission.Call
 	// budgetAccount is set during SendReserved.
@@ -57,8 +52,8 @@ func (c *Call) initialize(values context.Context, headers *requestHeaders, trans
 
 // run runs the handler. The call must be counted in Server.tasks.
 func (c *Call) run() {
-	if !c.ctx.deadline.IsZero() {
-		c.startTimer()
+	if c.HasExpired() {
+		c.Interrupt(context.DeadlineExceeded)
 	}
 	if result := c.method.handle(c); c.session.Load() == nil {
 		c.finish(result)
@@ -68,9 +63,6 @@ func (c *Call) run() {
 func (c *Call) finish(result error) {
 	c.transport.sendStatus(result)
 	c.memory.Close()
-	if c.timer != nil {
-		c.timer.release()
-	}
 	c.server.tasks.Done()
 }
 
@@ -114,41 +106,4 @@ func (c *Call) getEndError() error {
 		return errDeadlineExceeded
 	}
 	return errCanceled
-}
-
-// deadlineTimer interrupts a call at its deadline. It is reused, so an expiry
-// that was meant for an earlier call may find a later one.
-type deadlineTimer struct {
-	timer *time.Timer
-	call  atomic.Pointer[Call]
-}
-
-var deadlineTimers = sync.Pool{New: func() any { return new(deadlineTimer) }}
-
-func (c *Call) startTimer() {
-	timeout := time.Until(c.ctx.deadline)
-	if timeout <= 0 {
-		c.Interrupt(context.DeadlineExceeded)
-		return
-	}
-	t := deadlineTimers.Get().(*deadlineTimer)
-	c.timer = t
-	if t.call.Store(c); t.timer == nil {
-		t.timer = time.AfterFunc(timeout, t.expire)
-	} else {
-		t.timer.Reset(timeout)
-	}
-}
-
-func (t *deadlineTimer) expire() {
-	if c := t.call.Load(); c != nil && c.HasExpired() {
-		c.Interrupt(context.DeadlineExceeded)
-		c.transport.handleDeadline()
-	}
-}
-
-func (t *deadlineTimer) release() {
-	t.timer.Stop()
-	t.call.Store(nil)
-	deadlineTimers.Put(t)
 }

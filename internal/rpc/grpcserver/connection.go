@@ -54,6 +54,7 @@ type Connection struct {
 	output     output
 	pings      pings
 	pausePings pausePings
+	deadlines  deadlines
 	drain      drainState
 }
 
@@ -120,6 +121,7 @@ func (c *Connection) Close() {
 	if c.pings.timer != nil {
 		c.pings.timer.Stop()
 	}
+	c.deadlines.stop()
 	c.mutex.Unlock()
 	if !wasClosed {
 		c.transport.Close()

@@ -239,6 +239,7 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	s.call.initialize(c.ctx, headers, s)
 	if headers.hasTimeout {
 		s.checkForPause(headers.timeout)
+		c.scheduleScan(s.call.ctx.deadline)
 	}
 	c.streams[s.id] = s
 	if !headers.method.hasServerStream {

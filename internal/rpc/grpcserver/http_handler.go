@@ -45,6 +45,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer context.AfterFunc(request.Context(), func() { call.Interrupt(context.Canceled) })()
 	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
 		_ = stream.controller.SetReadDeadline(deadline) // HTTP/2 supports it
+		defer time.AfterFunc(time.Until(deadline), func() { call.Interrupt(context.DeadlineExceeded) }).Stop()
 	}
 	call.run()
 	<-stream.finished
@@ -120,9 +121,8 @@ func (s *httpStream) pollMessage() (receivedMessage, bool, error) {
 	return received, err == nil, err
 }
 
-// net/http applies the deadline to reads, and sendMessage flushes.
-func (*httpStream) handleDeadline() {}
-func (*httpStream) flush()          {}
+// flush does nothing, because sendMessage flushes.
+func (*httpStream) flush() {}
 
 // handleTransportError ends the call's context after a failed read or write, and returns the status error.
 func (s *httpStream) handleTransportError(err error) error {

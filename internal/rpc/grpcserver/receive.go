@@ -246,7 +246,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 // WaitForRequestData waits up to timeout until a call of a Connection has received a part of a request, or the end of all.
 func (c *Call) WaitForRequestData(timeout time.Duration) {
 	s, deadline := c.transport.(*stream), time.Now().Add(timeout)
-	defer time.AfterFunc(timeout, s.handleDeadline).Stop()
+	defer time.AfterFunc(timeout, s.wakeWaiters).Stop()
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	for s.receivedBytes == 0 && !s.isRequestComplete && time.Until(deadline) > 0 {

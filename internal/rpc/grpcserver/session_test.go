@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
@@ -126,14 +125,5 @@ func TestIdleSessionsHaveNoGoroutine(t *testing.T) {
 	// The client has up to one goroutine for each stream.
 	if count := runtime.NumGoroutine() - initialCount - sessionCount; count > sessionCount/4 {
 		t.Errorf("%d idle sessions have %d goroutines", sessionCount, count)
-	}
-}
-
-func TestReusedTimerIgnoresAnEarlierExpiry(t *testing.T) {
-	call := &Call{ctx: callContext{deadline: time.Now().Add(time.Hour)}}
-	call.startTimer()
-	defer call.timer.release()
-	if call.timer.expire(); call.GetCause() != nil {
-		t.Errorf("the call ended with %v before its deadline", call.GetCause())
 	}
 }

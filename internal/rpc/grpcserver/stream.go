@@ -44,7 +44,8 @@ func (s *stream) waitForChange() error {
 	return nil
 }
 
-func (s *stream) handleDeadline() {
+// wakeWaiters makes the callers of waitForChange check their conditions.
+func (s *stream) wakeWaiters() {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	s.changed.Broadcast()

@@ -57,7 +57,7 @@ func (s *stream) waitForWindowWithin(timeout time.Duration) (isExpired bool, err
 	startTime := time.Now()
 	defer func() { s.windowWaitDuration += time.Since(startTime) }()
 	deadline := startTime.Add(timeout)
-	defer time.AfterFunc(timeout, s.handleDeadline).Stop()
+	defer time.AfterFunc(timeout, s.wakeWaiters).Stop()
 	for err == nil && s.getSendWindow() <= 0 {
 		if time.Until(deadline) <= 0 {
 			return true, nil
