@@ -31,6 +31,7 @@ var rejectedPacketsPattern = regexp.MustCompile(`\nsteadykv_network_peer_rejecte
 // ignoredEvents is the handler of a transport that only dials services.
 type ignoredEvents struct{}
 
+func (ignoredEvents) FinishDelivery()                             {}
 func (ignoredEvents) HandleMessage(uint64, *pool.Buffer)          {}
 func (ignoredEvents) HandleReset(uint64)                          {}
 func (ignoredEvents) HandleRejection(uint64, transport.Rejection) {}

@@ -40,6 +40,7 @@ func startProductionAndDrill(t *testing.T) (_ *harness.Cluster, redirectDrill fu
 // ignoredEvents is the handler of a transport whose dials are all rejected.
 type ignoredEvents struct{}
 
+func (ignoredEvents) FinishDelivery()                             {}
 func (ignoredEvents) HandleMessage(uint64, *pool.Buffer)          {}
 func (ignoredEvents) HandleReset(uint64)                          {}
 func (ignoredEvents) HandleRejection(uint64, transport.Rejection) {}

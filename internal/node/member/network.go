@@ -60,8 +60,12 @@ func (h peerHandler) HandleMessage(from uint64, message *pool.Buffer) {
 		message.Release()
 		return
 	}
-	h.node.replica.HandleMessage(from, message)
+	if h.node.replica.QueueMessage(from, message) {
+		h.node.stepper.markNeeded()
+	}
 }
+
+func (h peerHandler) FinishDelivery() { h.node.stepper.runIfNeeded() }
 
 func (h peerHandler) HandleReset(peer uint64) { h.node.replica.HandleReset(peer) }
 

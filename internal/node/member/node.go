@@ -51,6 +51,10 @@ type node struct {
 	hub     *watch.Hub
 	network *network
 
+	stepper stepper
+	// batchAlarm is nil until the consensus loop starts.
+	batchAlarm atomic.Pointer[wait.Alarm]
+
 	calls *sync.Pool
 	// dispatchNeeded holds a value when the store has changes that the hub has not seen.
 	dispatchNeeded      chan struct{}
@@ -92,8 +96,9 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
-		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime,
+		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep,
 	}, restored, 0)
+	n.stepper = stepper{getTime: n.getTime, step: n.replica.Step, mayRunInline: n.mayStepInline, wakeLoop: n.replica.RequestStep}
 	n.startStatus = n.replica.GetRaftStatus()
 	n.machine.Store().SetPeers(n.newValuePeers())
 	n.machine.Store().SetTimedValues(n.newTimedValues())
@@ -146,43 +151,6 @@ func (n *node) closeStorage() error {
 	}
 	n.storage.CloseWithoutFlush()
 	return nil
-}
-
-func (n *node) runConsensus(ctx context.Context) error {
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	defer n.priorityGate.OpenUntil(time.Time{})
-	tickerStart := n.getTime()
-	batchTimer := time.NewTimer(0)
-	defer batchTimer.Stop()
-	var timerDeadline time.Duration
-	for {
-		if deadline := n.replica.Step(n.getTime()); deadline == 0 {
-			batchTimer.Stop()
-		} else if deadline != timerDeadline {
-			timerDeadline = deadline
-			batchTimer.Reset(deadline - n.getTime())
-		}
-		n.suspendWhileStarved()
-		waitStart, isTick := n.getTime(), false
-		select {
-		case <-batchTimer.C:
-			timerDeadline = 0
-		case <-n.replica.StepNeeded():
-		case <-ticker.C:
-			if isTick = true; ctx.Err() != nil {
-				return nil
-			}
-		}
-		// A tick that became due during Step is late because of the load, and does not count.
-		if lateness := n.getTime() - waitStart - replica.TickInterval + (waitStart-tickerStart)%replica.TickInterval; lateness > 0 {
-			n.replica.ReportLateness(lateness)
-		}
-		// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
-		if isTick && (n.isCPUCongested.Load() || n.priorityGate.IsClosed()) {
-			n.transport.ReceivePending()
-		}
-	}
 }
 
 func (n *node) runApplier(ctx context.Context) error {
@@ -275,6 +243,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 				return err
 			}
 			n.replica.ReportSynced(writeID)
+			n.takeStep()
 			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())
 		}
 	}

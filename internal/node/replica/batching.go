@@ -1,17 +1,22 @@
 package replica
 
 import (
+	"slices"
 	"time"
 )
 
 // batchDelayDivisor limits the delay to this fraction of the commit latency.
-const batchDelayDivisor = 6
+const batchDelayDivisor = 4
 
-// batching delays new requests briefly while earlier writes are uncommitted, so
-// that they share messages and wake-ups. A lone client is never delayed, and
-// acknowledgements and commits never are. See journal/batching.md.
+// batching spaces a member's messages while earlier writes are uncommitted, so that requests share
+// messages and wake-ups. New requests, answers to queries and responses to confirmation rounds wait for the
+// deadline. Acknowledgements and commits never wait, and take the rest along. A lone client is never
+// delayed. See journal/batching.md.
 type batching struct {
+	// deadline is 0 while nothing is delayed.
 	deadline time.Duration
+	// commitIndex and durableIndex are those of the previous Step.
+	commitIndex, durableIndex uint64
 	// commitLatency is a moving average of the time from append to commit,
 	// sampled at one entry at a time.
 	commitLatency time.Duration
@@ -19,30 +24,98 @@ type batching struct {
 	sampleTime    time.Duration
 }
 
-// isBatchDue reports whether this Step takes the waiting requests.
-func (r *Replica) isBatchDue() bool {
-	b := &r.batching
-	if b.sampleIndex != 0 && r.status.CommitIndex >= b.sampleIndex {
-		b.commitLatency += (r.now - b.sampleTime - b.commitLatency) / 8
+// isDue reports whether this Step takes the waiting requests, and then ends the delay.
+func (b *batching) isDue(step *stepState) bool {
+	status := &step.status
+	if b.sampleIndex != 0 && status.CommitIndex >= b.sampleIndex {
+		b.commitLatency += (step.now - b.sampleTime - b.commitLatency) / 8
 		b.sampleIndex = 0
 	}
-	if r.now < b.deadline && r.status.LastIndex > r.status.CommitIndex {
-		return false
+	mustSend := status.DurableIndex > max(b.durableIndex, status.CommitIndex)
+	if step.isLeader() {
+		mustSend = status.CommitIndex > b.commitIndex
 	}
-	r.inbox.isDelaying.Store(false)
-	b.deadline = 0
-	return true
+	b.commitIndex, b.durableIndex = status.CommitIndex, status.DurableIndex
+	if step.now >= b.deadline || status.LastIndex == status.CommitIndex || mustSend {
+		b.deadline = 0
+	}
+	return b.deadline == 0
 }
 
-// startBatchDelay follows a Step that sent requests.
-func (r *Replica) startBatchDelay() {
-	b := &r.batching
-	if r.status.LastIndex == r.status.CommitIndex || r.config.MaxBatchDelay == 0 {
+// startDelay follows a Step that sent requests.
+func (b *batching) startDelay(step *stepState) {
+	if step.status.LastIndex == step.status.CommitIndex || step.config.MaxBatchDelay == 0 {
 		return
 	}
 	if b.sampleIndex == 0 {
-		b.sampleIndex, b.sampleTime = r.status.LastIndex, r.now
+		b.sampleIndex, b.sampleTime = step.status.LastIndex, step.now
 	}
-	b.deadline = r.now + min(b.commitLatency/batchDelayDivisor, r.config.MaxBatchDelay)
-	r.inbox.isDelaying.Store(true)
+	b.deadline = step.now + min(b.commitLatency/batchDelayDivisor, step.config.MaxBatchDelay)
+}
+
+// finishBatch ends a Step. It sends the outbox unless all of it may wait, and arranges the Step for what waits.
+func (r *Replica) finishBatch(hasSentRequests bool) {
+	if r.batching.deadline == 0 || r.outbox.isUrgent {
+		r.outbox.flush()
+	}
+	if hasSentRequests {
+		r.batching.startDelay(&r.stepState)
+	}
+	r.inbox.setDelay(r.batching.deadline, r.outbox.hasFrames() || r.leader.hasUnstartedRequests())
+}
+
+func (l *leaderRole) hasUnstartedRequests() bool {
+	return len(l.backlog) > 0 || len(l.queries) > 0 && l.queries[len(l.queries)-1].round == 0
+}
+
+func (o *outbox) hasFrames() bool {
+	return slices.ContainsFunc(o.messages, func(message outgoingMessage) bool { return len(message.frames) > 0 })
+}
+
+// stepTimer is the inbox's part of batching: it keeps an input from causing a Step of its own during a delay.
+// The timer runs only while something waits. inbox.mutex guards it.
+type stepTimer struct {
+	schedule func(deadline time.Duration)
+	// isStepping is set from the start of a Step to its setDelay, which sees the inputs that arrived meanwhile.
+	isStepping bool
+	// deadline is batching.deadline, and scheduledDeadline the last argument of schedule, or 0 once that has passed.
+	deadline, scheduledDeadline time.Duration
+}
+
+// delayInput reports whether a Step will take a new input without a signal.
+func (t *stepTimer) delayInput() bool {
+	if !t.isStepping && t.deadline != 0 {
+		t.setTimer(t.deadline)
+	}
+	return t.isStepping || t.deadline != 0
+}
+
+func (t *stepTimer) setTimer(deadline time.Duration) {
+	if deadline != t.scheduledDeadline {
+		t.scheduledDeadline = deadline
+		t.schedule(deadline)
+	}
+}
+
+func (t *stepTimer) beginStep(now time.Duration) {
+	t.isStepping = true
+	if now >= t.scheduledDeadline {
+		t.scheduledDeadline = 0
+	}
+}
+
+// setDelay ends a Step. hasDelayedWork says whether anything outside the inbox waits for deadline.
+func (i *inbox) setDelay(deadline time.Duration, hasDelayedWork bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	hasInput := len(i.inputs.messages)+len(i.inputs.proposals)+len(i.inputs.queries) > 0
+	i.timer.isStepping, i.timer.deadline = false, deadline
+	if hasInput || hasDelayedWork {
+		i.timer.setTimer(deadline)
+	} else {
+		i.timer.setTimer(0)
+	}
+	if hasInput && deadline == 0 {
+		i.wake.notify()
+	}
 }

@@ -53,11 +53,11 @@ func setFrameLength(header []byte, frameBytes int) {
 	binary.LittleEndian.PutUint32(header[2:], uint32(frameBytes-frameHeaderBytes))
 }
 
-// isUrgentMessage reports whether message has more than new requests and probes.
+// isUrgentMessage reports whether message has more than new requests.
 func isUrgentMessage(message []byte) bool {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		_, kind := reader.Byte(), frameKind(reader.Byte())
-		if kind == frameRaft || kind == frameAnswer || kind == frameRelayedAnswer || kind == frameRelayRequest || kind == frameRelayed {
+		if kind == frameRaft || kind == frameProbe || kind == frameAnswer || kind == frameRelayedAnswer || kind == frameRelayRequest || kind == frameRelayed {
 			return true
 		}
 		reader.Raw(int(reader.Uint32()))

@@ -22,6 +22,8 @@ const (
 	maxPendingProposalBytes = 256 << 20
 	// maxPendingQueries bounds the reads, renewals and membership changes of this member.
 	maxPendingQueries = 1 << 20
+	// largeInputBytes is the size of the messages or the proposals from which a Step may take long.
+	largeInputBytes = 256 << 10
 )
 
 type peerMessage struct {
@@ -45,12 +47,11 @@ type inbox struct {
 	pendingProposalBytes atomic.Int64
 	pendingProposalCount atomic.Int64
 	pendingQueryCount    atomic.Int64
-	// isDelaying is true while requests may wait without waking the consensus loop. See batching.
-	isDelaying atomic.Bool
 
 	mutex    sync.Mutex
 	inputs   inputs
 	isClosed bool
+	timer    stepTimer
 	// spare belongs to Step. It is swapped with inputs so that their slices are reused.
 	spare inputs
 }
@@ -61,42 +62,68 @@ func (i *inbox) close() {
 	i.isClosed = true
 }
 
-// addInput runs change on the pending inputs. It returns false after close.
-func (i *inbox) addInput(isUrgent bool, change func(*inputs)) bool {
+// addRequest runs change on the pending inputs. It returns false after close.
+func (i *inbox) addRequest(change func(*inputs)) bool {
 	i.mutex.Lock()
-	isOpen := !i.isClosed
-	if isOpen {
-		change(&i.inputs)
+	if i.isClosed {
+		i.mutex.Unlock()
+		return false
 	}
+	change(&i.inputs)
+	isDelayed := i.timer.delayInput()
 	i.mutex.Unlock()
-	if isUrgent || !i.isDelaying.Load() {
+	if !isDelayed {
 		i.wake.notify()
 	}
-	return isOpen
+	return true
 }
 
 // HandleMessage takes a datagram or sequenced message from a peer, and releases it later.
 func (r *Replica) HandleMessage(from uint64, message *pool.Buffer) {
+	if r.QueueMessage(from, message) {
+		r.RequestStep()
+	}
+}
+
+// QueueMessage is HandleMessage without the signal of StepNeeded. It reports whether the caller must cause a Step.
+func (r *Replica) QueueMessage(from uint64, message *pool.Buffer) (needsStep bool) {
 	var data []byte
 	if message != nil {
 		data = message.Data
 	}
-	r.inbox.addInput(isUrgentMessage(data), func(pending *inputs) {
-		if len(pending.messages) >= maxInboxMessages || pending.messageBytes > maxInboxBytes {
-			pending.hasOverflowed = true
-			return
-		}
+	i, isUrgent := &r.inbox, isUrgentMessage(data)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch pending := &i.inputs; {
+	case i.isClosed:
+		return false
+	case len(pending.messages) >= maxInboxMessages || pending.messageBytes > maxInboxBytes:
+		pending.hasOverflowed = true
+	default:
 		pending.messages = append(pending.messages, peerMessage{from, message})
 		pending.messageBytes += len(data)
-	})
+	}
+	return isUrgent || !i.timer.delayInput()
 }
 
 // HandleReset reports that sequenced messages to or from peer may have been lost.
 func (r *Replica) HandleReset(peer uint64) { r.HandleMessage(peer, nil) }
 
-// ReportSynced reports that all writes up to writeID are durable.
+// ReportSynced reports that all writes up to writeID are durable. The caller must cause a Step.
 func (r *Replica) ReportSynced(writeID uint64) {
-	r.inbox.addInput(true, func(pending *inputs) { pending.syncedWriteID = max(pending.syncedWriteID, writeID) })
+	r.inbox.mutex.Lock()
+	defer r.inbox.mutex.Unlock()
+	r.inbox.inputs.syncedWriteID = max(r.inbox.inputs.syncedWriteID, writeID)
+}
+
+// RequestStep signals StepNeeded.
+func (r *Replica) RequestStep() { r.inbox.wake.notify() }
+
+// HasLargeInput reports whether the next Step may have to copy largeInputBytes or more.
+func (r *Replica) HasLargeInput() bool {
+	r.inbox.mutex.Lock()
+	defer r.inbox.mutex.Unlock()
+	return r.inbox.inputs.messageBytes >= largeInputBytes || r.inbox.pendingProposalBytes.Load() >= largeInputBytes
 }
 
 // Propose replicates and applies command at most once, and then calls done.
@@ -115,7 +142,7 @@ func (i *inbox) submitProposal(request proposal) {
 	i.pendingProposalCount.Add(1)
 	if i.pendingProposalBytes.Add(int64(len(request.command))) > maxPendingProposalBytes {
 		i.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if !i.addInput(false, func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
+	} else if !i.addRequest(func(pending *inputs) { pending.proposals = append(pending.proposals, request) }) {
 		i.finishProposal(request, state.Result{}, apierror.ErrRedirect)
 	}
 }
@@ -177,7 +204,7 @@ func (r *Replica) ChangeMembershipFor(caller Caller, change raft.Change, done fu
 func (i *inbox) submitQuery(request query) {
 	if i.pendingQueryCount.Add(1) > maxPendingQueries {
 		i.finishQuery(request, rpctypes.ErrGRPCRequestTooManyRequests)
-	} else if !i.addInput(false, func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
+	} else if !i.addRequest(func(pending *inputs) { pending.queries = append(pending.queries, request) }) {
 		i.finishQuery(request, apierror.ErrRedirect)
 	}
 }
@@ -190,6 +217,7 @@ func (i *inbox) finishQuery(request query, err error) {
 func (r *Replica) drainMessages() {
 	i := &r.inbox
 	i.mutex.Lock()
+	i.timer.beginStep(r.now)
 	taken := i.inputs
 	i.inputs.messages, i.inputs.messageBytes, i.inputs.hasOverflowed, i.inputs.syncedWriteID = i.spare.messages[:0], 0, false, 0
 	i.mutex.Unlock()
@@ -221,10 +249,6 @@ func (r *Replica) drainRequests() bool {
 	i.mutex.Lock()
 	taken := i.inputs
 	i.inputs.proposals, i.inputs.queries = i.spare.proposals[:0], i.spare.queries[:0]
-	// Messages that arrived during a batch delay have not woken the loop.
-	if len(taken.messages) > 0 {
-		i.wake.notify()
-	}
 	i.mutex.Unlock()
 
 	r.proposals.accept(taken.proposals)

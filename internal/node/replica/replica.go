@@ -83,6 +83,9 @@ type Config struct {
 	RequestTimeout time.Duration
 	// MaxBatchDelay bounds the time that a request waits for others. Zero disables the wait.
 	MaxBatchDelay time.Duration
+	// ScheduleStep replaces the time at which a Step is due without StepNeeded. 0 means none.
+	// It must not block or call the Replica, and may be nil without a MaxBatchDelay.
+	ScheduleStep func(deadline time.Duration)
 	// MaxExpiryCost is the number of leases and their keys from which an expiry takes no more leases.
 	MaxExpiryCost int
 	// MaxLearners, unless 0, limits the permanent learners that this member adds as leader.
@@ -174,6 +177,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 func (r *Replica) initializeParts() {
 	step := &r.stepState
 	r.inbox.wake, r.importState.changed = newSignal(), newSignal()
+	r.inbox.timer.schedule = r.config.ScheduleStep
 	r.applier = apply.New(apply.Config{
 		Machine: r.config.Machine, Applied: r.applied, Incarnation: r.config.Raft.Incarnation,
 		CompleteBatch: r.proposals.complete, LogApplied: r.config.Log.LogApplied, WakeFeeder: r.inbox.wake,
@@ -213,12 +217,11 @@ func (r *Replica) StepNeeded() <-chan struct{} { return r.inbox.wake }
 func (r *Replica) Applier() *apply.Applier { return r.applier }
 
 // Step handles all pending input and sends the resulting messages and writes.
-// If deadline is not 0, the next Step is due then even without StepNeeded.
-func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
+func (r *Replica) Step(now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.stopError != nil {
-		return 0
+		return
 	}
 	gap := r.advanceClock(now)
 	r.core.SetAppendAllowance(r.config.Log.GetAppendAllowance())
@@ -245,7 +248,7 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 		r.updateHistory()
 	}
 	r.updateImport()
-	isBatchDue, hasRequests := r.isBatchDue(), false
+	isBatchDue, hasRequests := r.batching.isDue(&r.stepState), false
 	if isBatchDue {
 		hasRequests = r.drainRequests()
 	}
@@ -259,12 +262,8 @@ func (r *Replica) Step(now time.Duration) (deadline time.Duration) {
 	r.leader.advance(isTick)
 	r.executeOutput()
 	r.leader.answerConfirmedQueries()
-	r.outbox.flush()
+	r.finishBatch(hasRequests)
 	r.core.ReleaseEntries(r.applied.Index)
-	if hasRequests {
-		r.startBatchDelay()
-	}
-	return r.batching.deadline
 }
 
 func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {

@@ -37,6 +37,9 @@ type Handler interface {
 	// HandleMessage delivers a datagram or the next sequenced message. The
 	// handler owns message.
 	HandleMessage(from uint64, message *pool.Buffer)
+	// FinishDelivery follows one or more calls of HandleMessage, on their goroutine and before it waits for
+	// more input. The Transport holds no lock of a link, and reads nothing more from that socket meanwhile.
+	FinishDelivery()
 	// HandleReset reports that a new session with peer is established. Messages
 	// sent before it, in either direction, may have been lost. It precedes the
 	// session's first HandleMessage, and follows the previous session's last.

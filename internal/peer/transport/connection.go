@@ -205,10 +205,22 @@ func (s *session) runWriter(c *connection) {
 	}
 }
 
+// deliveringReader calls Handler.FinishDelivery before each read, which may block.
+type deliveringReader struct {
+	source  io.Reader
+	handler Handler
+}
+
+func (r deliveringReader) Read(buffer []byte) (int, error) {
+	r.handler.FinishDelivery()
+	return r.source.Read(buffer)
+}
+
 // readFrames processes frames until source fails or a frame is damaged. The
 // next connection repeats what was not acknowledged.
 func (s *session) readFrames(source io.Reader) error {
-	reader := bufio.NewReaderSize(source, readBufferBytes)
+	defer s.link.handler.FinishDelivery()
+	reader := bufio.NewReaderSize(deliveringReader{source, s.link.handler}, readBufferBytes)
 	for {
 		f, payload, err := readFrame(reader)
 		if err != nil {

@@ -202,6 +202,7 @@ func (s *shaper) interceptPacket(receiver *session, socket *udpSocket, source ne
 	return s.shapePacket(inbound, receiver.link.peer, data, func(data []byte) {
 		if receiver.handlePacket(socket, source, data) {
 			receiver.respond()
+			receiver.link.handler.FinishDelivery()
 		}
 	})
 }

@@ -31,6 +31,8 @@ type recorder struct {
 	rejections []Rejection
 }
 
+func (*recorder) FinishDelivery() {}
+
 func (r *recorder) HandleMessage(_ uint64, message *pool.Buffer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -46,6 +46,8 @@ type echoHandler struct {
 	samples   [measuredStop][]time.Duration
 }
 
+func (*echoHandler) FinishDelivery() {}
+
 func (h *echoHandler) HandleMessage(from uint64, buffer *pool.Buffer) {
 	defer buffer.Release()
 	message := buffer.Data

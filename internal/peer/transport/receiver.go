@@ -66,6 +66,9 @@ func (r *receiver) receiveBatch(descriptor uintptr) bool {
 	for _, s := range r.responders {
 		s.respond()
 	}
+	if len(r.responders) > 0 {
+		r.responders[0].link.handler.FinishDelivery()
+	}
 	clear(r.responders)
 	r.responders = r.responders[:0]
 	return hasPackets

@@ -103,6 +103,7 @@ func (t *Transport) runTunnel() {
 				queued.hop.sendOuterPacket(queued.kind, queued.payload)
 			} else if s := t.findSession(readToken(queued.payload)); s != nil && s.handlePacket(nil, netip.AddrPort{}, queued.payload) {
 				s.respond()
+				s.link.handler.FinishDelivery()
 			}
 		}
 	}

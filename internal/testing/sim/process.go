@@ -94,7 +94,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	}
 	p.replica = replica.New(replica.Config{
 		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing,
-		MaxBatchDelay: h.parameters.maxBatchDelay, MaxExpiryCost: h.parameters.maxExpiryCost,
+		MaxBatchDelay: h.parameters.maxBatchDelay, ScheduleStep: p.scheduleStep, MaxExpiryCost: h.parameters.maxExpiryCost,
 		Name: fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()
@@ -142,11 +142,7 @@ func (p *process) stepConsensus() bool {
 		p.isClockStopped, p.clockOffset = false, p.clockOffset-(p.now-p.lastStepAt)
 	}
 	p.lastStepAt = p.now
-	now := (p.now + p.clockOffset) * p.getClockRate()
-	if deadline := p.replica.Step(now); deadline != 0 && deadline != p.batchDeadline {
-		p.batchDeadline = deadline
-		p.schedule(max(deadline-now, 0), p.consensus.wake)
-	}
+	p.replica.Step(p.readStepClock())
 	previous := p.status
 	p.status = p.replica.GetRaftStatus()
 	p.observeStatus(previous)
@@ -155,12 +151,28 @@ func (p *process) stepConsensus() bool {
 	return false
 }
 
+func (p *process) readStepClock() time.Duration { return (p.now + p.clockOffset) * p.getClockRate() }
+
+// scheduleStep implements replica.Config.ScheduleStep.
+func (p *process) scheduleStep(deadline time.Duration) {
+	p.batchDeadline = deadline
+	if deadline == 0 {
+		return
+	}
+	p.schedule(max(deadline-p.readStepClock(), 0), func() {
+		if p.batchDeadline == deadline {
+			p.consensus.wake()
+		}
+	})
+}
+
 // Append implements replica.Log.
 func (p *process) Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64) {
 	p.storage.Append(hardState, entries, writeID)
 	p.recordWrite(hardState, entries, writeID)
 	if p.options.defect == defectAcknowledgeBeforeSync && hardState == nil || p.options.defect == defectVoteBeforeSync && len(entries) == 0 {
 		p.replica.ReportSynced(writeID)
+		p.replica.RequestStep()
 	}
 }
 
@@ -204,6 +216,7 @@ func (p *process) stepWriter() bool {
 		}
 		p.recordSync(writeID)
 		p.replica.ReportSynced(writeID)
+		p.replica.RequestStep()
 		p.maintenance.wake()
 		return true
 	}
