@@ -190,10 +190,10 @@ func writeMembers(output io.Writer, view *member.Status, answers []endpointStatu
 		latestRevision = max(latestRevision, known.Health.Report.Revision)
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP\tRELEASE\tZONE\tPRIORITY")
+	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP\tZONE\tPRIORITY\tRELEASE")
 	byName := func(a, b member.MemberStatus) int { return cmp.Compare(a.Name, b.Name) }
 	for _, known := range slices.SortedFunc(slices.Values(view.Members), byName) {
-		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", findRelease(known, answers), cmp.Or(known.Zone, "-"), fmt.Sprint(known.LeaderPriority)}
+		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", cmp.Or(known.Zone, "-"), fmt.Sprint(known.LeaderPriority), findRelease(known, answers)}
 		if known.IsCordoned {
 			cells[2] += ",cordoned"
 		}
