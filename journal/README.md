@@ -77,6 +77,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Idle connections](idle-connections.md)
 - [One model for what clients may use](admission.md)
 - [Overload](overload.md)
+- [Fairness in an overload](fairness.md)
 - [The memory of a request](request-memory.md)
 - [Mass expiry and large deletes](mass-expiry.md)
 - [Observers and waiters](observers-and-waiters.md)

@@ -13,6 +13,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
@@ -46,6 +47,10 @@ type callAdmission struct {
 	processor         admission.Processor
 	scannedKeyCount   int
 	requestBytes      int64
+	// decodedBytes is the memory that the decoded request needs.
+	decodedBytes int64
+	fairCall     fairness.Call
+	isInGate     bool
 	// responseBytes is the memory of the sorts and of all copies of the response. readBytes is their mvcc.Cost.ReadBytes.
 	responseBytes, readBytes int64
 	// isWorking is set while the call counts against the in-flight limits. One that
@@ -88,8 +93,8 @@ func (c *call) serveRequest() error {
 // isLoad reports whether admitCall has counted c.
 func (c *call) isLoad() bool { return c.origin == originClient && c.method.countsAsLoad() }
 
-// admit applies the in-flight limits to c, and reserves the memory for decoding its request.
-func (a *callAdmission) admit(c *call) (err error) {
+// admit applies the in-flight limits to c.
+func (a *callAdmission) admit(c *call) error {
 	s, request := c.server, c.getRequest()
 	a.call, a.account, a.requestBytes = c, &s.internalAccount, int64(len(request))
 	if c.connection != nil {
@@ -101,6 +106,7 @@ func (a *callAdmission) admit(c *call) (err error) {
 			a.gatewayRequest.ReleaseProcessor()
 		}
 	}
+	a.classify()
 	if isWithinLimits := a.setWorking(true); !isWithinLimits && c.method.routing != routeToThisMember && !a.account.IsLight() {
 		return c.shed()
 	}
@@ -108,16 +114,23 @@ func (a *callAdmission) admit(c *call) (err error) {
 		a.setWorking(false)
 		return nil
 	}
-	switch decodedBytes := estimateDecodedBytes(c.method, request); {
+	a.decodedBytes = estimateDecodedBytes(c.method, request)
+	switch {
 	case 2*int64(len(request)) > s.clients.GetMaxResponseBytes()/2:
 		return rpctypes.ErrGRPCRequestTooLarge
-	case decodedBytes > s.clients.GetMaxResponseBytes()/2:
+	case a.decodedBytes > s.clients.GetMaxResponseBytes()/2:
 		return rpctypes.ErrGRPCTooManyOps
-	case decodedBytes > maxUnreservedDecodedBytes:
-		a.decoded, err = a.reserve(s.clients.Decoded, decodedBytes)
+	}
+	return nil
+}
+
+// reserveDecoded precedes the decoding of the request.
+func (a *callAdmission) reserveDecoded() (err error) {
+	if a.decodedBytes > maxUnreservedDecodedBytes && a.decoded.GetByteCount() == 0 {
+		a.decoded, err = a.reserve(a.call.server.clients.Decoded, a.decodedBytes)
 	}
 	// The handlers of keys release the processor before they wait for the cluster.
-	if a.decoded.GetByteCount() > admission.MaxSmallBytes && c.method.serviceName == pb.KV_ServiceDesc.ServiceName {
+	if a.decoded.GetByteCount() > admission.MaxSmallBytes && a.call.method.serviceName == pb.KV_ServiceDesc.ServiceName {
 		return a.waitForProcessor()
 	}
 	return err
@@ -153,6 +166,7 @@ func (a *callAdmission) reserve(budget *admission.SizedBudget, byteCount int64) 
 	if reserved, isReserved := budget.TryReserve(a.account, byteCount); isReserved {
 		return reserved, nil
 	}
+	a.leaveGate(false)
 	a.processor.Release()
 	defer a.setWorking(a.isWorking)
 	a.setWorking(false)
@@ -249,6 +263,9 @@ func (c *call) reserveForwardedResponse() error {
 		return nil
 	}
 	memory, store, encoded := getCallMemory(c.ctx), machine.Store(), c.getRequest()
+	if err := memory.reserveDecoded(); err != nil {
+		return err
+	}
 	var cost mvcc.Cost
 	switch c.method.fullName {
 	case pb.KV_Range_FullMethodName:
@@ -293,6 +310,7 @@ func (c *call) sendCounted(buffers mem.BufferSlice, retainedBytes int) error {
 	}
 	holdsBudget := true
 	if c.method.unaryHandler != nil {
+		a.leaveGate(true)
 		a.setWorking(false)
 		a.processor.Release()
 		holdsBudget = reservedBytes+byteCount+a.decoded.GetByteCount() > admission.IncludedResponseBytes || a.account.HasManyCalls()

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
@@ -27,8 +28,8 @@ var callMemories = sync.Pool{New: func() any {
 	return memory
 }}
 
-// callMemoryKey is the context key of a call's *callMemory.
-type callMemoryKey struct{}
+// callMemoryKey is the context key of a call's *callMemory, which is its admission.FlowSource.
+type callMemoryKey = admission.FlowSourceKey
 
 // getCallMemory requires the context of a call with one request.
 func getCallMemory(ctx context.Context) *callMemory { return ctx.Value(callMemoryKey{}).(*callMemory) }
@@ -48,17 +49,27 @@ func (m *callMemory) decodeRequest(message any) error {
 	return decodeRequest(m.encodedRequest, message)
 }
 
+// handleUnary calls the method's handler.
+func (c *call) handleUnary(memory *callMemory) (any, error) {
+	if err := memory.reserveDecoded(); err != nil {
+		return nil, err
+	}
+	if c.hasRequestID {
+		return c.handleIdentifiedWrite(memory)
+	}
+	return c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+}
+
 // serveUnary leaves its memory to the garbage collector after an error, because the
 // error, or a write of net/http that failed, may still refer to it.
-func (c *call) serveUnary() (err error) {
+func (c *call) serveUnary() error {
 	memory := getCallMemory(c.ctx)
 	memory.encodedRequest = c.getRequest()
 	var response any
-	if c.hasRequestID {
-		response, err = c.handleIdentifiedWrite(memory)
-	} else {
-		response, err = c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
-	}
+	err := memory.runInTurn(func() (err error) {
+		response, err = c.handleUnary(memory)
+		return err
+	})
 	if err == nil {
 		err = c.convertLateError(c.sendResponse(response, memory.scratch.GetByteCount()))
 	}

@@ -160,6 +160,8 @@ func (c *call) forward() error {
 	case c.isWatch() && (!c.isResumedByCaller() || c.pinTime != nil):
 		// A static JWT can expire before the stream must leave that peer, and its client cannot resume it then.
 		c.session = newRelayedWatch(c, nil)
+	case c.method.unaryHandler != nil:
+		return getCallMemory(c.ctx).runInTurn(func() error { return c.forwardEncoded(peerID, peer) })
 	default:
 		return c.forwardEncoded(peerID, peer)
 	}

@@ -12,7 +12,9 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -44,15 +46,20 @@ type overloadGuard struct {
 	monitor   *processors.Monitor
 	// limitedUntil is congestionHoldTime after the last sustained congestion, as an offset from startTime.
 	limitedUntil atomic.Int64
+	// readsGatedUntil belongs to gatesReads.
+	readsGatedUntil atomic.Int64
 	// pacedUntil is the same for the last call of startPacing.
 	pacedUntil         atomic.Int64
 	startTime          time.Time
 	watchStreamLimiter *rate.Limiter
 	copies             copyFilter
+	gate               *fairness.Gate
 }
 
-func newOverloadGuard(monitor *processors.Monitor) *overloadGuard {
-	return &overloadGuard{monitor: monitor, startTime: time.Now(), watchStreamLimiter: rate.NewLimiter(pacedWatchStreamRate, pacedWatchStreamBurst)}
+func newOverloadGuard(monitor *processors.Monitor, cluster fairness.Cluster) *overloadGuard {
+	return &overloadGuard{
+		monitor: monitor, startTime: time.Now(), watchStreamLimiter: rate.NewLimiter(pacedWatchStreamRate, pacedWatchStreamBurst), gate: fairness.NewGate(cluster),
+	}
 }
 
 // isLimiting reports whether the bound on calls applies.
@@ -62,6 +69,17 @@ func (g *overloadGuard) isLimiting(now time.Time) bool {
 		g.limitedUntil.Store(int64(offset + congestionHoldTime))
 	}
 	return int64(offset) < g.limitedUntil.Load()
+}
+
+// gatesReads reports whether the CPU is congested, or was so at some time since calls have been waiting in the gate.
+func (g *overloadGuard) gatesReads(now time.Time) bool {
+	offset := int64(now.Sub(g.startTime))
+	isGating := offset < g.readsGatedUntil.Load()
+	if offset < g.limitedUntil.Load() || isGating && g.gate.CountWaiting() > 0 {
+		g.readsGatedUntil.Store(offset + int64(congestionHoldTime))
+		return true
+	}
+	return isGating
 }
 
 // startPacing slows the arrival of connections and watch streams for congestionHoldTime.
@@ -93,6 +111,15 @@ func (g *overloadGuard) shouldShed(now time.Time) bool {
 		!g.monitor.GetCongestion(now).HasIdleProcessor
 }
 
+// shouldShedFrom reports whether to refuse a call of account. While calls wait in the gate, that
+// knows who causes the overload. Otherwise only the number of calls tells.
+func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time) bool {
+	if g.gate.CountWaiting() == 0 {
+		return g.shouldShed(now) && !account.IsLight()
+	}
+	return g.gate.ShouldRefuse(&account.Source, now, g.isLimiting(now)) || g.shouldShed(now) && g.gate.IsFlooding(&account.Source, now)
+}
+
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.
 func (m *method) countsAsLoad() bool {
 	return m.unaryHandler != nil && (m.serviceName == pb.KV_ServiceDesc.ServiceName || m.serviceName == pb.Lease_ServiceDesc.ServiceName)
@@ -108,7 +135,11 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	if fullMethodName != m.fullName && s.overload.copies.isFutile(md, time.Since(s.overload.startTime)) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	if conn := getConnection(ctx); !s.overload.shouldShed(time.Now()) || conn != nil && conn.Account.IsLight() {
+	account := &s.internalAccount
+	if conn := getConnection(ctx); conn != nil {
+		account = &conn.Account
+	}
+	if !s.overload.shouldShedFrom(account, time.Now()) {
 		s.overload.callCount.Add(1)
 		return nil
 	}
@@ -130,6 +161,11 @@ func (c *call) refuseExcess(decision routing.Decision) error {
 	if decision.Mode != routing.ModeServe && decision.MayRedirect && c.canRedirect(time.Now()) {
 		return apierror.ErrRedirect
 	}
+	return c.countShed()
+}
+
+// countShed returns the error of a refused call.
+func (c *call) countShed() error {
 	c.server.counters.shed.Add(1)
 	if slices.Contains(requestid.WriteMethods[:], c.method.fullName) {
 		c.server.proposer.CountShedWrite()

@@ -22,7 +22,7 @@ import (
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 	limit := int64(max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0)))
 	var sample processors.Sample
-	guard := newOverloadGuard(processors.NewMonitor(func() processors.Sample { return sample }))
+	guard := newOverloadGuard(processors.NewMonitor(func() processors.Sample { return sample }), nil)
 	now := time.Now()
 	for i, step := range []struct {
 		elapsed               time.Duration
@@ -91,7 +91,7 @@ func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
 }
 
 func newFixedGuard(isCongested bool) *overloadGuard {
-	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }))
+	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }), nil)
 }
 
 func TestArrivalsArePacedOnlyOnRequest(t *testing.T) {

@@ -119,7 +119,7 @@ func (s *Server) newServices() (_ services, err error) {
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{backend: newMemberBackend(settings, options.Member), member: options.Member, logger: options.Logger}
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
-	s.overload = newOverloadGuard(s.member.GetCPUMonitor())
+	s.overload = newOverloadGuard(s.member.GetCPUMonitor(), gatedMember{s.member})
 	s.idleExchange = idleExchange{reader: s.reader, listPeers: s.member.ListHeardPeers, fileLoaded: make(chan struct{})}
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {

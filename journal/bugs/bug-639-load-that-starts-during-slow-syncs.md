@@ -1,4 +1,4 @@
-# Bug 639: a load that starts during slow syncs is shed (open)
+# Bug 639: a load that starts during slow syncs is shed (fixed)
 
 **Found by** a model that restored the first version of `TestSlowSyncsAloneShedNothing` (bug 508). It is shown in that test's model only.
 
@@ -18,4 +18,8 @@ Three more attempts, in the same model, only moved the threshold. None met the t
 | A floor of 2 MiB | 0; 22 | 1.4 s | 3.4 s |
 | Twice the growth | 0; 18 | 1.45 s | 3.7 s |
 
-**Test.** `TestSyncsThatAreSlowFromTheStartShedNothing`, expected to fail.
+**Fix.** The first commits do tell the two apart: with too little bandwidth each batch takes longer than the one before it, and with slow syncs all take equally long.
+A small batch that took over 200 ms, and no longer than the fastest since the path was idle, now opens a full window eight times as fast.
+The [gate](../fairness.md) before this window still delays such a load for a few commits.
+
+**Test.** `TestSyncsThatAreSlowFromTheStartShedNothing`, and `fairness.TestHighBaseLatencyRefusesNothingAndKeepsTheThroughput` for the gate. Both are models.

@@ -92,7 +92,7 @@ func (c *call) serveUnary() error {
 		return err
 	}
 	defer request.Free()
-	response, err := c.callWithinBudget(request.ReadOnlyData())
+	response, err := c.callInTurn(request.ReadOnlyData())
 	if err != nil {
 		return err
 	}

@@ -147,7 +147,7 @@ func (s *Server) startServers(settings *config.Proxy, descriptors admission.Desc
 func (s *Server) newConnectionContext(ctx context.Context, accepted *frontend.Connection) (context.Context, *serving.Connection) {
 	conn := new(serving.Connection)
 	conn.Initialize(accepted, s.frontend, s.clients)
-	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, account: &conn.Account, hasSocket: true}), conn
+	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, gate: s.gate, account: &conn.Account, hasSocket: true}), conn
 }
 
 // Drain closes the listeners, ends the streams, which clients resume, and waits until

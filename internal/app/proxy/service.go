@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -15,6 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -28,6 +30,9 @@ type service struct {
 	methods   map[string]*method
 	collector *serving.MethodCollector
 	clients   *admission.Clients
+	gate      *fairness.Gate
+	// shedCount counts the calls that gate has refused.
+	shedCount atomic.Uint64
 	// watchBudget pays for the state of watches.
 	watchBudget *admission.ByteBudget
 	// Sidecars have no gateway, pipe or pipeCaller.
@@ -50,6 +55,8 @@ type method struct {
 
 // caller is what the calls of one connection share.
 type caller struct {
+	// gate precedes cluster.
+	gate    *fairness.Gate
 	cluster *upstream.Cluster
 	account *admission.Account
 	// hasSocket is false for an in-process connection, which cannot be evicted.
@@ -62,7 +69,7 @@ type callerKey struct{}
 func newService(settings *config.Config, limits admission.Limits, descriptors *admission.Descriptors) *service {
 	s := &service{
 		settings: settings, methods: make(map[string]*method), collector: serving.NewMethodCollector(settings.EnableLatencyHistograms),
-		clients: admission.NewClients(limits, descriptors, runtime.GOMAXPROCS(0)),
+		clients: admission.NewClients(limits, descriptors, runtime.GOMAXPROCS(0)), gate: fairness.NewGate(remoteCluster{}),
 		// A proxy queues no events, so watches get that share too.
 		watchBudget: admission.NewByteBudget(limits.WatcherBytes + limits.WatchBytes),
 	}
@@ -97,7 +104,7 @@ func (s *service) addMethod(serviceName string, stream grpc.StreamDesc, class ad
 func (s *service) newGRPCServer(hasSockets bool) *grpcserver.Server {
 	settings := serving.NewGRPCConfig(s.settings, protobufCodec, hasSockets)
 	if hasSockets {
-		settings.GetAccount = s.getCallAccount
+		settings.Admit, settings.GetAccount = s.admitCall, s.getCallAccount
 	}
 	server := grpcserver.New(settings)
 	for _, m := range s.methods {
@@ -107,7 +114,7 @@ func (s *service) newGRPCServer(hasSockets bool) *grpcserver.Server {
 }
 
 func (s *service) newInternalCaller(cluster *upstream.Cluster) *caller {
-	internal := &caller{cluster: cluster, account: new(admission.Account)}
+	internal := &caller{cluster: cluster, gate: s.gate, account: new(admission.Account)}
 	internal.account.Initialize(s.clients, nil)
 	return internal
 }

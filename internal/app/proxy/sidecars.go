@@ -7,6 +7,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -30,7 +31,9 @@ func NewSidecars() *Sidecars {
 // Connect returns an in-process connection to a proxy that uses cluster.
 func (s *Sidecars) Connect(cluster *upstream.Cluster) net.Conn {
 	clientEnd, serverEnd := net.Pipe()
-	s.server.AddConnection(context.WithValue(context.Background(), callerKey{}, s.service.newInternalCaller(cluster)), serverEnd)
+	from := s.service.newInternalCaller(cluster)
+	from.gate = fairness.NewGate(remoteCluster{})
+	s.server.AddConnection(context.WithValue(context.Background(), callerKey{}, from), serverEnd)
 	return clientEnd
 }
 

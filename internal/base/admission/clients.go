@@ -3,6 +3,8 @@ package admission
 import (
 	"sync/atomic"
 	"time"
+
+	"steadykv.example/steadykv/internal/base/fairness"
 )
 
 const (
@@ -46,12 +48,12 @@ type Clients struct {
 	// callBytes is the memory of all open calls. It shares connectionLimitBytes with connections.
 	callBytes [callClassCount]atomic.Int64
 	// workingAccountCount is the number of accounts with a CallWorking.
-	workingAccountCount  atomic.Int64
-	connectionLimitBytes int64
-	connections          *Budget
-	maxResponseBytes     int64
-	refusedCount         atomic.Uint64
-	progressChecks       progressBatch
+	workingAccountCount        atomic.Int64
+	connectionLimitBytes       int64
+	connections                *Budget
+	maxResponseBytes           int64
+	accountCount, refusedCount atomic.Uint64
+	progressChecks             progressBatch
 }
 
 // NewClients returns the budgets of limits. It lowers descriptors.Clients to the connections that fit into memory.
@@ -99,6 +101,8 @@ type Link interface {
 
 // Account is what one connection holds of each budget.
 type Account struct {
+	Source    fairness.Source
+	id        uint64
 	clients   *Clients
 	link      Link
 	callBytes [callClassCount]atomic.Int64
@@ -110,7 +114,12 @@ type Account struct {
 }
 
 // Initialize must precede any use of a. Without a link, a has no transfers.
-func (a *Account) Initialize(clients *Clients, link Link) { a.clients, a.link = clients, link }
+func (a *Account) Initialize(clients *Clients, link Link) {
+	a.id, a.clients, a.link = clients.accountCount.Add(1), clients, link
+}
+
+// GetID returns the fairness.Class.Connection of a.
+func (a *Account) GetID() uint64 { return a.id }
 
 // HasManyCalls reports whether the working calls of a exceed the share that each connection has.
 func (a *Account) HasManyCalls() bool { return a.callBytes[CallWorking].Load() > baseShareBytes }

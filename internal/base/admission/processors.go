@@ -3,6 +3,8 @@ package admission
 import (
 	"context"
 	"time"
+
+	"steadykv.example/steadykv/internal/base/fairness"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 // scheduler has no priorities, so only the remaining ones keep heartbeats and small calls on time.
 type processorSlots struct {
 	slots *Budget
-	turns turns
+	turns fairness.Turns
 }
 
 // Processor is one goroutine's claim to a processor. The zero value holds none.
@@ -33,7 +35,7 @@ func (p *Processor) Acquire(ctx context.Context, account *Account) error {
 	}
 	p.Release()
 	shared := &account.clients.processors
-	if err := shared.turns.runInTurn(ctx, account, func() error { return shared.slots.Acquire(ctx) }); err != nil {
+	if err := account.runInTurn(ctx, &shared.turns, int64(timeSlice), func() error { return shared.slots.Acquire(ctx) }); err != nil {
 		return err
 	}
 	*p = Processor{shared.slots, time.AfterFunc(maxSlotDuration, shared.slots.Release), time.Now()}

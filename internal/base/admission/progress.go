@@ -100,7 +100,7 @@ func (a *Account) BlocksOthers() bool {
 // connection waits for that memory. Up to an eighth, any reservation fits.
 func (a *Account) BlocksOtherConnections() bool {
 	responses := a.clients.Responses
-	return a.heldBytes[responsesIndex][classLarge].Load() > responses.classes[classLarge].limitBytes/8 && responses.turns[classLarge].hasOtherAccount(a)
+	return a.heldBytes[responsesIndex][classLarge].Load() > responses.classes[classLarge].limitBytes/8 && responses.turns[classLarge].HasOtherConnection(a.id)
 }
 
 func (c progressCheck) evictIfStalled() {

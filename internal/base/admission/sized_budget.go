@@ -2,7 +2,8 @@ package admission
 
 import (
 	"context"
-	"sync"
+
+	"steadykv.example/steadykv/internal/base/fairness"
 )
 
 // The size classes of a SizedBudget.
@@ -22,12 +23,12 @@ const (
 
 // SizedBudget has a part for each size class, so that no reservation waits behind a much
 // larger one. A small reservation within its connection's fair share never waits, and any
-// other counts as medium. Connections take turns in the queues of the other two classes.
+// other counts as medium. Flows take turns in the queues of the other two classes.
 type SizedBudget struct {
 	index          int
 	maxMediumBytes int64
 	classes        [sizeClassCount]*ByteBudget
-	turns          [sizeClassCount]turns
+	turns          [sizeClassCount]fairness.Turns
 }
 
 func newSizedBudget(index int, limitBytes int64) *SizedBudget {
@@ -107,7 +108,7 @@ func (b *SizedBudget) ReserveForStream(ctx context.Context, account *Account, by
 func (b *SizedBudget) HasLargeWaiters() bool { return b.classes[classLarge].waitingCount.Load() > 0 }
 
 func (b *SizedBudget) reserveInClass(ctx context.Context, account *Account, class int, byteCount int64) (Reservation, error) {
-	if err := b.turns[class].runInTurn(ctx, account, func() error { return b.classes[class].Reserve(ctx, byteCount) }); err != nil {
+	if err := account.runInTurn(ctx, &b.turns[class], byteCount, func() error { return b.classes[class].Reserve(ctx, byteCount) }); err != nil {
 		return Reservation{}, err
 	}
 	return b.recordReservation(account, class, byteCount), nil
@@ -132,48 +133,19 @@ func (b *SizedBudget) isBlockedBy(account *Account) bool {
 	return false
 }
 
-// turns lets one call of each connection into a FIFO queue, which thus serves connections in rotation.
-type turns struct {
-	mutex  sync.Mutex
-	queues map[*Account]*accountQueue
-}
+// FlowSource is the value of FlowSourceKey in the context of a call whose request is known.
+type FlowSource interface{ GetFlow() fairness.Flow }
 
-type accountQueue struct {
-	turn      *Budget
-	callCount int
-}
+// FlowSourceKey is a context key.
+type FlowSourceKey struct{}
 
-// runInTurn calls wait once no earlier call of account is in it.
-func (t *turns) runInTurn(ctx context.Context, account *Account, wait func() error) error {
-	turn := t.countCalls(account, 1)
-	defer t.countCalls(account, -1)
-	if err := turn.Acquire(ctx); err != nil {
-		return err
+// runInTurn calls wait in the turn of a's call with ctx. Without a FlowSource, connections take turns.
+func (a *Account) runInTurn(ctx context.Context, turns *fairness.Turns, cost int64, wait func() error) error {
+	getFlow := func() fairness.Flow {
+		if source, hasSource := ctx.Value(FlowSourceKey{}).(FlowSource); hasSource {
+			return source.GetFlow()
+		}
+		return fairness.NewFlow(fairness.Class{Connection: a.id})
 	}
-	defer turn.Release()
-	return wait()
-}
-
-// hasOtherAccount reports whether a call of another connection than that of account waits.
-func (t *turns) hasOtherAccount(account *Account) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.queues) > 1 || len(t.queues) == 1 && t.queues[account] == nil
-}
-
-func (t *turns) countCalls(account *Account, delta int) *Budget {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.queues == nil {
-		t.queues = map[*Account]*accountQueue{}
-	}
-	queue := t.queues[account]
-	if queue == nil {
-		queue = &accountQueue{turn: NewBudget(1)}
-		t.queues[account] = queue
-	}
-	if queue.callCount += delta; queue.callCount == 0 {
-		delete(t.queues, account)
-	}
-	return queue.turn
+	return turns.RunInTurn(ctx, a.id, getFlow, cost, wait)
 }

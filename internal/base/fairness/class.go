@@ -83,6 +83,11 @@ func Classify(fullMethodName string, request []byte) Class {
 	return class
 }
 
+// MayWrite reports whether a request of a gRPC method can have KindWrite.
+func MayWrite(fullMethodName string) bool {
+	return fullMethodName == pb.KV_Txn_FullMethodName || Classify(fullMethodName, nil).Kind == KindWrite
+}
+
 // addTxn returns the number of operations in the longer branch of txn, and the compares beyond its first.
 func (c *Class) addTxn(txn []byte, remainingDepth int) (operationCount int64) {
 	if remainingDepth == 0 {

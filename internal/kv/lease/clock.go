@@ -5,6 +5,9 @@ import "time"
 // maxSurplus bounds Clock.surplus, and so the delay before late rounds count.
 const maxSurplus = 100 * time.Millisecond
 
+// overloadFactor covers the waits for a processor of members that serve at their capacity.
+const overloadFactor = 6
+
 // Clock measures the time that counts against leases: that in which the leader
 // ran and a quorum answered it. Both are known only at samples, and an outage can
 // begin just after one, so the whole interval before a late sample is left out.
@@ -18,6 +21,8 @@ type Clock struct {
 	// MinRoundTime is the least that a round counts on average. A round is an answer of a quorum
 	// at least MaxSilence after the previous round: it shows that the leader serves, even if it is late.
 	MinRoundTime time.Duration
+	// IsOverloaded multiplies MaxStepGap and MaxSilence by overloadFactor.
+	IsOverloaded bool
 
 	// roundAge is the time since the last round, and surplus what recent rounds counted beyond MinRoundTime.
 	roundAge, surplus time.Duration
@@ -25,16 +30,20 @@ type Clock struct {
 	roundRunningTime time.Duration
 	// confirmed is the time counted before the quorum's last answer, and
 	// unconfirmed the time since, which a long silence cancels.
-	confirmed, unconfirmed time.Duration
-	now, silence           time.Duration
+	confirmed, unconfirmed   time.Duration
+	now, expiryTime, silence time.Duration
 }
 
 // Advance takes the time elapsed since the previous call, the part of it in which the process may have run,
 // and the age of the quorum's last answer.
 func (c *Clock) Advance(elapsed, running, silence time.Duration) {
-	if c.silence+elapsed > c.MaxSilence {
+	factor := time.Duration(1)
+	if c.IsOverloaded {
+		factor = overloadFactor
+	}
+	if c.silence+elapsed > factor*c.MaxSilence {
 		c.unconfirmed = 0
-	} else if elapsed <= c.MaxStepGap {
+	} else if elapsed <= factor*c.MaxStepGap {
 		c.unconfirmed += running
 	}
 	answered := max(0, c.unconfirmed-silence)
@@ -46,6 +55,7 @@ func (c *Clock) Advance(elapsed, running, silence time.Duration) {
 	}
 	c.confirmed, c.unconfirmed, c.silence = c.confirmed+answered, c.unconfirmed-answered, silence
 	c.now = max(c.now, c.confirmed+c.unconfirmed)
+	c.expiryTime = max(c.expiryTime, c.confirmed-2*(factor-1)*c.MaxSilence)
 }
 
 // Now returns the time at which a TTL starts. It never decreases.
@@ -54,4 +64,4 @@ func (c *Clock) Now() time.Duration { return c.now }
 // GetExpiryTime returns the latest deadline that has passed. It never decreases,
 // and leaves a margin for an outage that is too short to detect. That outage can
 // exceed MaxSilence, because a delayed answer can arrive during it.
-func (c *Clock) GetExpiryTime() time.Duration { return c.confirmed - 2*c.MaxSilence }
+func (c *Clock) GetExpiryTime() time.Duration { return c.expiryTime - 2*c.MaxSilence }

@@ -48,3 +48,16 @@ func TestPausesBetweenTicksDoNotCount(t *testing.T) {
 		t.Errorf("the clock counted %v in 1s of running time", clock.GetExpiryTime())
 	}
 }
+
+func TestLateStepsCountOnlyInAnOverload(t *testing.T) {
+	const stepGap, duration = 40 * time.Millisecond, 30 * time.Second
+	for _, isOverloaded := range []bool{false, true} {
+		clock := Clock{MaxStepGap: 15 * time.Millisecond, MaxSilence: 25 * time.Millisecond, IsOverloaded: isOverloaded}
+		for range duration / stepGap {
+			clock.Advance(stepGap, stepGap, stepGap)
+		}
+		if delay := duration - clock.GetExpiryTime(); (delay < time.Second) != isOverloaded || delay < 2*stepGap {
+			t.Errorf("isOverloaded=%t: an expiry after %v is %v late", isOverloaded, duration, delay)
+		}
+	}
+}

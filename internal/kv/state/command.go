@@ -120,6 +120,9 @@ type Guard struct {
 	LeaseIDs []int64
 }
 
+// IsLeaseExpiry reports whether c is a result of NewLeaseExpiryCommand.
+func (c Command) IsLeaseExpiry() bool { return len(c) > 0 && c[0] == kindLeaseExpiry }
+
 // WithGuard returns a copy of c that is applied only if guard still holds.
 func (c Command) WithGuard(guard Guard) Command { return c.AppendGuarded(nil, guard) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
@@ -14,6 +15,14 @@ const congestionReportPeriod = 50 * time.Millisecond
 
 // GetCPUMonitor returns the monitor of the process's CPU congestion.
 func (m *Member) GetCPUMonitor() *processors.Monitor { return m.cpuMonitor }
+
+// GetDelays takes no lock.
+func (m *Member) GetDelays() fairness.Delays {
+	if n := m.node.Load(); n != nil {
+		return n.replica.GetDelays()
+	}
+	return fairness.Delays{}
+}
 
 // reportCongestion tells health and the transport whether goroutines queue for a
 // processor. They cannot see that, because a goroutine that a timer wakes skips the queue.

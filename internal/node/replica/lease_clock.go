@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/kv/lease"
 )
 
@@ -21,6 +23,15 @@ func (d *leaseDeadlines) takeRunningTime(gap time.Duration) time.Duration {
 		return gap
 	}
 	return min(gap, d.config.TakeRunningTime())
+}
+
+// isOverloaded reports whether entries are in progress while a member's goroutines queue for a processor.
+// The leader then serves, although its steps and the quorum's answers are late.
+func (r *Replica) isOverloaded() bool {
+	isCongested := func(peer health.MemberStatus) bool {
+		return peer.IsHeard && !peer.IsLearner && peer.Report.IsCPUCongested
+	}
+	return r.status.LastIndex > r.applied.Index && (r.environment.IsCPUCongested || slices.ContainsFunc(r.serving.signals.Peers, isCongested))
 }
 
 // pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long

@@ -29,6 +29,9 @@ const (
 	// A batch that is sent cannot be shed, so it must commit within its caller's timeout.
 	minSentBytes      = 1 << 20
 	commitDelayTarget = 800 * time.Millisecond
+	// Commits from minSlowCommit on that show no queue open the window slowCommitGrowthFactor times as fast.
+	minSlowCommit          = 200 * time.Millisecond
+	slowCommitGrowthFactor = 8
 	// maxQueueDelay is the wait for that window beyond which new commands are shed,
 	// and maxQueueAge the wait beyond which the waiting ones are.
 	maxQueueDelay = time.Second
@@ -56,6 +59,8 @@ type batch struct {
 	// appendedTerm is the term of the latest entry of this batch in the local log, or 0.
 	// Only a change of term can lose that entry.
 	appendedTerm uint64
+	// isExpiry is set for the leader's expiry of leases, which is never shed and waits for no window. One is pending at a time.
+	isExpiry bool
 }
 
 // proposals holds this member's batches until they are applied.
@@ -91,6 +96,8 @@ type proposals struct {
 	sentBytes int
 	// recentBytes is the size of the applied frames, decaying with the time constant commitDelayTarget.
 	recentBytes int
+	// tickTime is the time of the last tick, and leastLatency that of the fastest batch since none was in flight.
+	tickTime, leastLatency time.Duration
 	// isWindowFull is set while unsent batches wait for the completion of a sent one.
 	isWindowFull bool
 }
@@ -110,10 +117,27 @@ func (p *proposals) decayRecentBytes() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.recentBytes -= p.recentBytes / int(commitDelayTarget/TickInterval)
+	p.tickTime = p.now
+	if len(p.sent) == 0 {
+		p.leastLatency = 0
+	}
+}
+
+// getWindowGrowth returns what the commit of finished adds to recentBytes. A small batch that took long, but no longer
+// than the one that found the path idle, shows slow syncs or a long link instead of a queue. It requires proposals.mutex.
+func (p *proposals) getWindowGrowth(finished *batch) int {
+	latency := max(p.tickTime-finished.sentAt, 1)
+	p.leastLatency = min(cmp.Or(p.leastLatency, latency), latency)
+	if p.isWindowFull && finished.frameBytes < maxBatchBytes && latency >= minSlowCommit && latency <= p.leastLatency+p.leastLatency/8 {
+		return slowCommitGrowthFactor * finished.frameBytes
+	}
+	return finished.frameBytes
 }
 
 func (p *proposals) accept(requests []proposal) {
-	if unsent := p.unsent; len(unsent) > 0 && p.getQueueDelay(unsent[0]) > maxQueueDelay {
+	isOverloaded := len(p.unsent) > 0 && p.getQueueDelay(p.unsent[0]) > maxQueueDelay
+	requests = slices.DeleteFunc(requests, p.acceptExpiry)
+	if isOverloaded {
 		for _, request := range requests {
 			p.inbox.finishProposal(request, state.Result{}, rpctypes.ErrGRPCRequestTooManyRequests)
 		}
@@ -129,6 +153,16 @@ func (p *proposals) accept(requests []proposal) {
 		p.unsent = append(p.unsent, &batch{requests: slices.Clone(requests[:count]), createdAt: p.now})
 		requests = requests[count:]
 	}
+}
+
+// acceptExpiry puts request first in the queue, and returns true, if it is an expiry.
+func (p *proposals) acceptExpiry(request proposal) bool {
+	if !request.command.IsLeaseExpiry() {
+		return false
+	}
+	request.caller.limitDeadline(p.now + p.config.RequestTimeout)
+	p.unsent = slices.Insert(p.unsent, 0, &batch{requests: []proposal{request}, createdAt: p.now, isExpiry: true})
+	return true
 }
 
 // send sends new batches to the leader, and sent ones again if they may be lost.
@@ -160,7 +194,7 @@ func (p *proposals) send(isImporting bool) {
 		return
 	}
 	windowBytes := min(maxSentBytes+min(p.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
-	for len(p.unsent) > 0 && p.sentBytes < windowBytes {
+	for len(p.unsent) > 0 && (p.sentBytes < windowBytes || p.unsent[0].isExpiry) {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		p.removeAbandoned(pending)
@@ -254,7 +288,7 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 		p.inbox.wake.notify()
 	}
 	p.sentBytes -= finished.frameBytes
-	p.recentBytes += finished.frameBytes
+	p.recentBytes += p.getWindowGrowth(finished)
 	p.mutex.Unlock()
 	for i, request := range finished.requests {
 		if errors.Is(results[i].Err, state.ErrSkipped) {
@@ -299,7 +333,7 @@ func (p *proposals) failBatches(batches []*batch, isSelected func(*batch) bool, 
 
 // failExpired ends the batches that are older than Config.RequestTimeout, and sheds the unsent ones beyond maxQueueAge.
 func (p *proposals) failExpired() {
-	p.failUnsent(func(pending *batch) bool { return p.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
+	p.failUnsent(func(pending *batch) bool { return !pending.isExpiry && p.getQueueDelay(pending) > maxQueueAge }, rpctypes.ErrGRPCRequestTooManyRequests)
 	isExpired := func(pending *batch) bool { return p.now > p.getDeadline(pending) }
 	p.failUnsent(isExpired, rpctypes.ErrGRPCTimeout)
 	p.failSent(isExpired, rpctypes.ErrGRPCTimeout)

@@ -12,7 +12,6 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/state"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // proposalRecorder keeps the sequence numbers of the batches that are sent.
@@ -113,7 +112,6 @@ func TestDiskOverloadIsShedBeforeWritesTimeOut(t *testing.T) {
 func TestSlowSyncsAloneShedNothing(t *testing.T) { requireNoShedding(t, 5*time.Second) }
 
 func TestSyncsThatAreSlowFromTheStartShedNothing(t *testing.T) {
-	knownbug.ExpectFailure(t, 639, "expected no shed write")
 	requireNoShedding(t, 0)
 }
 
@@ -150,6 +148,22 @@ func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
 		if !errors.Is(firstError, rpctypes.ErrGRPCRequestTooManyRequests) || r.now != expected+TickInterval {
 			t.Errorf("roundTrip=%v: error %q at %v, expected the first shed write just after %v", roundTrip, firstError, r.now, expected)
 		}
+	}
+}
+
+func TestExpiryPassesAnOverloadedQueue(t *testing.T) {
+	r := newFollower(t, discardNetwork{})
+	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
+	write := proposal{command: make(state.Command, minSentBytes), done: func(state.Result, error) {}}
+	r.proposals.accept([]proposal{write, write})
+	r.proposals.send(r.importState.isActive)
+	r.now += maxQueueDelay + TickInterval
+	r.proposals.accept([]proposal{write, {command: state.NewLeaseExpiryCommand(1, nil), done: func(_ state.Result, err error) {
+		t.Errorf("the expiry ended with %v, expected it to be sent", err)
+	}}})
+	r.proposals.send(r.importState.isActive)
+	if sent := r.proposals.sent; len(sent) != 2 || !sent[1].requests[0].command.IsLeaseExpiry() || len(r.proposals.unsent) != 1 {
+		t.Errorf("%d batches are sent and %d unsent, expected the expiry beside the first write, and one unsent", len(sent), len(r.proposals.unsent))
 	}
 }
 

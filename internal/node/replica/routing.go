@@ -17,6 +17,7 @@ type serving struct {
 	mode     routing.Mode
 	reason   string
 	lagMeter lagMeter
+	trailing trailingMeter
 	// leaderContactAt and quorumProbedAt are running times.
 	leaderContactAt, quorumProbedAt time.Duration
 	// pause and lateness become those of the next routing.Signals.
@@ -55,6 +56,7 @@ func (r *Replica) ResetRouting(isDisabled bool) {
 
 func (r *Replica) updateRouting() {
 	r.collectSignals()
+	r.leases.clock.IsOverloaded = r.isOverloaded()
 	r.serving.output = r.serving.policy.Update(&r.serving.signals)
 	if r.serving.isDisabled && r.serving.output.Decision.Mode < routing.ModeForward {
 		r.serving.output = routing.Output{}
@@ -91,6 +93,7 @@ func (r *Replica) collectSignals() {
 	}
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
+	r.serving.trailing.update(r.runningTime, s)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
 	}

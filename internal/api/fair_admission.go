@@ -1,0 +1,87 @@
+package api
+
+import (
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/fairness"
+	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/node/member"
+)
+
+// gatedMember implements fairness.Cluster.
+type gatedMember struct{ *member.Member }
+
+// CheckStall sends the calls that wait in a stalled gate back to call.route, if another member may serve them.
+func (m gatedMember) CheckStall() error {
+	if decision, _ := m.GetDecision(); !canServeLocally(decision.Mode) || decision.Mode != routing.ModeServe && decision.MayRedirect {
+		return apierror.ErrRedirect
+	}
+	return nil
+}
+
+// classify sets all of a.fairCall but the user.
+func (a *callAdmission) classify() {
+	a.fairCall.Class = fairness.Classify(a.call.method.fullName, a.call.getRequest())
+	a.fairCall.Connection, a.fairCall.Source = a.account.GetID(), &a.account.Source
+}
+
+// getUser returns the user that the call's credentials prove to this member, or an empty string.
+func (a *callAdmission) getUser() string {
+	s := a.call.server
+	machine := s.reader.Machine()
+	if machine == nil || !machine.Auth().IsEnabled() {
+		return ""
+	}
+	identity, _ := s.authorizer.identify(a.call.ctx, machine.Auth())
+	return identity.Name
+}
+
+// GetFlow implements admission.FlowSource.
+func (a *callAdmission) GetFlow() fairness.Flow {
+	class := a.fairCall.Class
+	class.User = a.getUser()
+	return a.call.server.overload.gate.GetFlow(class)
+}
+
+// needsGate selects the writes, and the reads of single keys while the CPU is the bottleneck.
+// Scans take turns for the processors and for memory instead.
+func (a *callAdmission) needsGate() bool {
+	return a.fairCall.Kind == fairness.KindWrite || a.fairCall.Kind == fairness.KindRead && a.call.server.overload.gatesReads(time.Now())
+}
+
+// runInTurn calls run once the gate has admitted the call. That precedes every other wait and
+// the decoding, so a flood holds nothing but its requests, and is not forwarded to busy peers.
+func (a *callAdmission) runInTurn(run func() error) error {
+	if !a.needsGate() {
+		return run()
+	}
+	err := a.call.server.overload.gate.Enter(a.call.ctx, &a.fairCall, a.prepareWait)
+	a.setWorking(true)
+	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		return a.call.countShed()
+	} else if err != nil {
+		return err
+	}
+	a.isInGate = true
+	err = run()
+	a.leaveGate(err == nil)
+	return err
+}
+
+// leaveGate also precedes a wait that a client can prolong, because the call would hold a part of the window meanwhile.
+func (a *callAdmission) leaveGate(hasSucceeded bool) {
+	if a.isInGate {
+		a.isInGate = false
+		a.call.server.overload.gate.Leave(&a.fairCall, hasSucceeded)
+	}
+}
+
+// prepareWait returns the user of a call that may wait in the gate.
+func (a *callAdmission) prepareWait() string {
+	a.setWorking(false)
+	return a.getUser()
+}

@@ -1,0 +1,60 @@
+package proxy
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/fairness"
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
+)
+
+// A member tells the proxy's callers apart by user and prefix, but not by connection, and they all share one socket.
+// So the proxy has a gate of its own. A queue on the member shrinks its window, and thus moves here.
+
+const maxExplainedLatency = 200 * time.Millisecond
+
+// remoteCluster implements fairness.Cluster. The proxy knows only the latency of its calls.
+type remoteCluster struct{}
+
+func (remoteCluster) CheckStall() error { return nil }
+
+// GetDelays lets the cluster explain a moderate latency, so a small window of calls always reaches the member's own gate.
+func (remoteCluster) GetDelays() fairness.Delays { return fairness.Delays{Commit: maxExplainedLatency} }
+
+// admitCall implements grpcserver.Config.Admit.
+func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcserver.Metadata) error {
+	if s.gate.CountWaiting() == 0 {
+		return nil
+	}
+	account, class := s.getCallAccount(ctx, fullMethodName)
+	isWrite := class == admission.CallWorking && fairness.MayWrite(fullMethodName)
+	if isWrite && s.gate.ShouldRefuse(&account.Source, time.Now(), false) {
+		s.shedCount.Add(1)
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	return nil
+}
+
+// callInTurn is callWithinBudget behind the gate. The proxy cannot verify a token, so each is a user.
+func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
+	gated := &fairness.Call{Class: fairness.Classify(c.method.fullName, request), Source: &c.account.Source}
+	if gated.Kind != fairness.KindWrite {
+		return c.callWithinBudget(request)
+	}
+	gated.Connection = c.account.GetID()
+	if err := c.gate.Enter(c.Context(), gated, func() string { return serving.GetToken(c.Context()) }); err != nil {
+		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			c.service.shedCount.Add(1)
+		}
+		return nil, err
+	}
+	response, err := c.callWithinBudget(request)
+	c.gate.Leave(gated, err == nil)
+	return response, err
+}

@@ -1,0 +1,334 @@
+package fairness
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+)
+
+const (
+	// maxQueueDelay is the wait after which a call is refused. It grows by windowGrowthRounds latencies,
+	// and does not count a stall, because an election is no overload.
+	maxQueueDelay      = 1500 * time.Millisecond
+	windowGrowthRounds = 4
+	// maxWaitingCalls bounds the queue. Beyond it the oldest call is refused. From minOverflowCalls on, ShouldRefuse applies.
+	minOverflowCalls = 2048
+	maxWaitingCalls  = 1 << 15
+	// A gate has stalled if no call has left it for minStallDuration and two latencies.
+	minStallDuration = 50 * time.Millisecond
+	// After maxStallDuration more it admits all calls, which then share the fate of those in flight.
+	maxStallDuration = 2 * time.Second
+	sweepInterval    = 20 * time.Millisecond
+	// contentionHoldTime is how long the history stands still after a call has waited.
+	contentionHoldTime = time.Second
+	// maxRestDuration bounds the time for which a call that exceeds the window keeps it after its end.
+	maxRestDuration = time.Second
+)
+
+// Cluster is what lies behind a Gate. Its methods must not block.
+type Cluster interface {
+	// CheckStall is called while the Gate has stalled. Its error ends all waiting calls.
+	CheckStall() error
+	GetDelays() Delays
+}
+
+// Delays is what a Cluster measures besides the latency of calls.
+type Delays struct {
+	// Lag is that of the slowest healthy member. It counts as a queueing delay.
+	Lag time.Duration
+	// Commit is the latency that the round trips and syncs explain.
+	Commit time.Duration
+}
+
+// Source is a client connection. The zero value is ready for use.
+type Source struct {
+	waitingCount atomic.Int32
+	// mixedAt is the last time, as an offset from Gate.startTime, at which a usual call overtook a waiting one.
+	mixedAt atomic.Int64
+}
+
+// Call is a request and its passage through a Gate.
+type Call struct {
+	Class
+	Source *Source
+	// startTime is the admission, and occupiedCost what the call then took of the window.
+	startTime    time.Time
+	occupiedCost int64
+}
+
+// Gate admits calls at the rate that the cluster can serve without a long queue behind it. It is safe for concurrent use.
+//
+//   - A call within the usual load of its user, prefix or connection always passes. See history.
+//   - The others share a window of cost in flight, which is sized by their delay. See window.
+//   - Those that do not fit wait in a fair queue. A refused call has had no effect.
+//
+// See journal/fairness.md.
+type Gate struct {
+	cluster   Cluster
+	startTime time.Time
+	// waitingCount and waitingSourceCount are written under mutex.
+	waitingCount, waitingSourceCount atomic.Int64
+	// refusedAt is the time of the last refusal, as an offset from startTime, or 0.
+	refusedAt atomic.Int64
+
+	mutex        sync.Mutex
+	window       window
+	occupiedCost int64
+	history      history
+	queue        queue
+	// arrivals has each *waiter, oldest first.
+	arrivals list.List
+	// activeTime is the time in which calls have waited and the gate has not stalled.
+	activeTime                              time.Duration
+	contendedAt, learnedAt, leftAt, sweptAt time.Time
+	isSweeping                              bool
+}
+
+type arrival struct {
+	call *Call
+	// arrivalElement is in Gate.arrivals.
+	arrivalElement *list.Element
+	activeTime     time.Duration
+}
+
+// NewGate returns an idle Gate.
+func NewGate(cluster Cluster) *Gate {
+	now := time.Now()
+	return &Gate{
+		cluster: cluster, startTime: now, learnedAt: now, window: newWindow(now),
+		history: history{entries: map[uint64]*usage{}},
+	}
+}
+
+// Enter waits until call may start. Unless it fails, Leave must follow. It sets call.User to the result
+// of getUser, but only for the calls that it must tell apart, which are few without an overload.
+func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string) error {
+	now := time.Now()
+	g.mutex.Lock()
+	var sampleCost float64
+	isContended := g.isContended(now)
+	if !isContended && !g.window.isDelayed {
+		g.history.clock += now.Sub(g.learnedAt)
+		sampleCost = g.history.drawSample(call.Cost)
+	}
+	g.learnedAt = now
+	isAdmitted := !isContended && g.tryAdmit(call, now)
+	g.mutex.Unlock()
+	if isAdmitted && sampleCost == 0 {
+		return nil
+	}
+
+	call.User = getUser()
+	flow := NewFlow(call.Class)
+	g.mutex.Lock()
+	var waiting *waiter
+	if !isAdmitted {
+		waiting = g.admitOrQueue(call, &flow, now)
+	}
+	if waiting == nil && sampleCost > 0 {
+		g.history.addSample(&flow, sampleCost)
+	}
+	g.mutex.Unlock()
+	if waiting == nil {
+		return nil
+	}
+	return g.waitForAdmission(ctx, waiting)
+}
+
+func (g *Gate) isContended(now time.Time) bool {
+	return g.queue.getNext() != nil || now.Sub(g.contendedAt) < contentionHoldTime
+}
+
+// tryAdmit lets a call take at most three quarters of the window, so that small calls pass beside a large one.
+func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
+	limit := g.window.getLimit()
+	cost := min(call.Cost, limit*3/4)
+	if g.occupiedCost+cost > limit {
+		g.window.isFull = true
+		return false
+	}
+	if g.occupiedCost == 0 {
+		g.leftAt = now
+	}
+	g.occupiedCost += cost
+	call.startTime, call.occupiedCost = now, cost
+	return true
+}
+
+// admitOrQueue returns nil if call need not wait.
+func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
+	if g.history.checkUsual(flow, call.Cost, now, &g.queue) {
+		call.startTime, call.occupiedCost = now, 0
+		if call.Source.waitingCount.Load() > 0 {
+			call.Source.mixedAt.Store(int64(now.Sub(g.startTime)))
+		}
+		return nil
+	}
+	if g.queue.getNext() == nil && g.tryAdmit(call, now) {
+		return nil
+	}
+	added := newWaiter(call.Cost)
+	added.arrival = arrival{call, g.arrivals.PushBack(added), g.activeTime}
+	g.history.setShares(flow)
+	g.queue.add(flow, added)
+	g.countWaiting(call.Source, 1)
+	g.contendedAt = now
+	if g.arrivals.Len() > maxWaitingCalls {
+		g.refuseOldest(now)
+	}
+	g.admitWaiting(now)
+	if !g.isSweeping {
+		g.isSweeping, g.sweptAt = true, now
+		time.AfterFunc(sweepInterval, g.sweep)
+	}
+	return added
+}
+
+func (g *Gate) countWaiting(source *Source, delta int32) {
+	g.waitingCount.Add(int64(delta))
+	if count := source.waitingCount.Add(delta); count == max(delta, 0) {
+		g.waitingSourceCount.Add(int64(delta))
+	}
+}
+
+func (g *Gate) waitForAdmission(ctx context.Context, waiting *waiter) error {
+	select {
+	case err := <-waiting.result:
+		return err
+	case <-ctx.Done():
+	}
+	g.mutex.Lock()
+	if waiting.leaf != nil {
+		g.queue.remove(waiting)
+		// clientv3 repeats a write that ends as canceled.
+		g.finishWait(waiting, rpctypes.ErrGRPCTimeout)
+		g.admitWaiting(time.Now())
+	}
+	g.mutex.Unlock()
+	return <-waiting.result
+}
+
+// finishWait follows the removal of finished from the queue.
+func (g *Gate) finishWait(finished *waiter, err error) {
+	g.arrivals.Remove(finished.arrivalElement)
+	g.countWaiting(finished.call.Source, -1)
+	finished.result <- err
+}
+
+func (g *Gate) admitWaiting(now time.Time) {
+	for next := g.queue.getNext(); next != nil && g.tryAdmit(next.call, now); next = g.queue.getNext() {
+		g.queue.serveNext()
+		g.finishWait(next, nil)
+	}
+}
+
+// Leave ends a call that Enter has admitted. Only the latency of a successful call says something about the load.
+func (g *Gate) Leave(call *Call, hasSucceeded bool) {
+	now := time.Now()
+	latency, occupiedCost := now.Sub(call.startTime), call.occupiedCost
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if hasSucceeded && g.window.addSample(now, getLatencyClass(call.Kind, call.Cost), latency) && g.window.endRound(now, g.cluster.GetDelays()) {
+		g.history.halveRates()
+	}
+	if hasSucceeded && occupiedCost > 0 && occupiedCost < call.Cost && g.queue.getNext() != nil {
+		// The call takes less of the window than it costs, so it takes it for longer.
+		rest := min(time.Duration(float64(latency)*(float64(call.Cost)/float64(occupiedCost)-1)), maxRestDuration)
+		g.leftAt = now.Add(rest)
+		time.AfterFunc(rest, func() {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			g.release(occupiedCost, time.Now())
+		})
+		return
+	}
+	g.release(occupiedCost, now)
+}
+
+func (g *Gate) release(occupiedCost int64, now time.Time) {
+	g.occupiedCost -= occupiedCost
+	if occupiedCost > 0 && now.After(g.leftAt) {
+		g.leftAt = now
+	}
+	g.admitWaiting(now)
+}
+
+// sweep runs periodically while calls wait, and ends those that have waited for too long.
+func (g *Gate) sweep() {
+	now := time.Now()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if stallDuration := now.Sub(g.leftAt) - minStallDuration - 2*g.window.latency; stallDuration <= 0 {
+		g.activeTime += now.Sub(g.sweptAt)
+	} else if err := g.cluster.CheckStall(); err != nil || stallDuration > maxStallDuration {
+		g.finishAll(now, err)
+	}
+	g.sweptAt = now
+	for g.arrivals.Len() > 0 {
+		oldest := g.arrivals.Front().Value.(*waiter)
+		if g.activeTime-oldest.activeTime <= maxQueueDelay+windowGrowthRounds*max(g.window.target, g.window.latency) {
+			break
+		}
+		g.refuseOldest(now)
+	}
+	g.admitWaiting(now)
+	g.isSweeping = g.arrivals.Len() > 0
+	if g.isSweeping {
+		g.contendedAt = now
+		time.AfterFunc(sweepInterval, g.sweep)
+	}
+}
+
+// finishAll ends each wait with err, which may be nil.
+func (g *Gate) finishAll(now time.Time, err error) {
+	for next := g.queue.getNext(); next != nil; next = g.queue.getNext() {
+		next.call.startTime, next.call.occupiedCost = now, 0
+		g.queue.remove(next)
+		g.finishWait(next, err)
+	}
+}
+
+func (g *Gate) refuseOldest(now time.Time) {
+	oldest := g.arrivals.Front().Value.(*waiter)
+	g.queue.remove(oldest)
+	g.finishWait(oldest, rpctypes.ErrGRPCRequestTooManyRequests)
+	g.refusedAt.Store(int64(now.Sub(g.startTime)))
+}
+
+// GetFlow returns the Flow of class with its history.
+func (g *Gate) GetFlow(class Class) Flow {
+	flow := NewFlow(class)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.history.setShares(&flow)
+	return flow
+}
+
+// CountWaiting returns the number of calls in the queue.
+func (g *Gate) CountWaiting() int64 { return g.waitingCount.Load() }
+
+// isRecent takes an offset from startTime, or 0 for never.
+func (g *Gate) isRecent(offset int64, now time.Time) bool {
+	return offset != 0 && now.Sub(g.startTime)-time.Duration(offset) < 2*maxQueueDelay
+}
+
+// ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.
+// That applies once a long queue has overflowed or meets a congested CPU. It takes no lock.
+func (g *Gate) ShouldRefuse(source *Source, now time.Time, isCPUCongested bool) bool {
+	isRefused := g.waitingCount.Load() >= minOverflowCalls && (isCPUCongested || g.isRecent(g.refusedAt.Load(), now)) && g.IsFlooding(source, now)
+	if isRefused {
+		g.refusedAt.Store(int64(now.Sub(g.startTime)))
+	}
+	return isRefused
+}
+
+// IsFlooding reports whether source has at least half as many waiting calls as the mean Source that has any,
+// and has had no usual load beside them, as the connection of a proxy may. It takes no lock.
+func (g *Gate) IsFlooding(source *Source, now time.Time) bool {
+	count := int64(source.waitingCount.Load())
+	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() && !g.isRecent(source.mixedAt.Load(), now)
+}

@@ -1,0 +1,137 @@
+package fairness
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// historyPeriod is the time constant of the rates, and historyLifetime the time after which an idle flow is forgotten.
+	historyPeriod   = 4 * time.Second
+	historyLifetime = 30 * time.Second
+	// maxHistoryEntries bounds the memory. Upper levels come first, and cover the flows below them.
+	maxHistoryEntries = 8192
+	// samplesPerSecond is about the most calls that are classified without an overload.
+	samplesPerSecond = 500
+
+	// A flow is usual up to usualFactor times its rate, and minUsualRate. It may exceed that by
+	// usualBurstDuration of it, and minUsualBurst.
+	usualFactor        = 2
+	minUsualRate       = 2 * CallCost
+	usualBurstDuration = 50 * time.Millisecond
+	minUsualBurst      = 8 * CallCost
+	// minUsualAge excludes the flows of a flood's first calls, which precede its detection.
+	minUsualAge = time.Second
+)
+
+// history has the load of each node of the tree of flows before an overload. Only that tells one heavy client from
+// a flood that uses a thousand prefixes or connections, and the delay of a fault from that of new load.
+type history struct {
+	// clock is the time for which the history has learned. It stands still during an overload.
+	clock, prunedAt time.Duration
+	total           usage
+	entries         map[uint64]*usage
+}
+
+// usage is the load of one node. Rates are in cost per second.
+type usage struct {
+	rate float64
+	// createdAt and sampledAt are on history.clock.
+	createdAt, sampledAt time.Duration
+	// spent is the cost beyond the usual rate, as of spentAt.
+	spent   float64
+	spentAt time.Time
+}
+
+func (u *usage) getRate(clock time.Duration) float64 {
+	return u.rate * math.Exp(float64(u.sampledAt-clock)/float64(historyPeriod))
+}
+
+func (u *usage) addSample(clock time.Duration, cost float64) {
+	u.rate, u.sampledAt = u.getRate(clock)+cost/historyPeriod.Seconds(), clock
+}
+
+// spend reports whether a call is within the usual rate. It counts the other calls too, so a flood has no usual part.
+func (u *usage) spend(clock time.Duration, now time.Time, cost float64) bool {
+	rate := max(usualFactor*u.getRate(clock), minUsualRate)
+	burst := rate*usualBurstDuration.Seconds() + minUsualBurst
+	u.spent = min(max(u.spent-rate*now.Sub(u.spentAt).Seconds(), 0)+cost, 2*burst)
+	u.spentAt = now
+	return u.spent <= burst
+}
+
+// drawSample returns the cost for which a call stands in the history, which is 0 for most.
+func (h *history) drawSample(cost int64) float64 {
+	sampleCost := max(h.total.rate/samplesPerSecond, float64(cost))
+	if rand.Float64()*sampleCost >= float64(cost) {
+		return 0
+	}
+	return sampleCost
+}
+
+// addSample takes a result of drawSample.
+func (h *history) addSample(flow *Flow, cost float64) {
+	if h.clock-h.prunedAt > historyPeriod {
+		h.prunedAt = h.clock
+		maps.DeleteFunc(h.entries, func(_ uint64, entry *usage) bool { return h.clock-entry.sampledAt > historyLifetime })
+	}
+	h.total.addSample(h.clock, cost)
+	for level, id := range flow.ids {
+		entry := h.entries[id]
+		if entry == nil {
+			if len(h.entries) >= maxHistoryEntries>>(level/2) {
+				return
+			}
+			entry = &usage{createdAt: h.clock}
+			h.entries[id] = entry
+		}
+		entry.addSample(h.clock, cost)
+	}
+}
+
+// halveRates is for a usual load that exceeds the capacity.
+func (h *history) halveRates() {
+	h.total.rate /= 2
+	for _, entry := range h.entries {
+		entry.rate /= 2
+	}
+}
+
+// findEstablished returns nil unless the node with id has had load for minUsualAge.
+func (h *history) findEstablished(id uint64) *usage {
+	if entry := h.entries[id]; entry != nil && h.clock-entry.createdAt >= minUsualAge {
+		return entry
+	}
+	return nil
+}
+
+// setShares sets flow.shares.
+func (h *history) setShares(flow *Flow) {
+	parentRate := h.total.getRate(h.clock)
+	for level, id := range flow.ids {
+		entry := h.findEstablished(id)
+		if entry == nil || parentRate == 0 {
+			return
+		}
+		rate := entry.getRate(h.clock)
+		flow.shares[level], parentRate = float32(rate/parentRate), rate
+	}
+}
+
+// checkUsual counts a call, and reports whether some node on its path is within its usual rate and has no backlog.
+// A client with a fixed number of calls in flight never exceeds the rate at which it is served, but it has a backlog.
+func (h *history) checkUsual(flow *Flow, cost int64, now time.Time, waiting *queue) bool {
+	isUsual := h.total.spend(h.clock, now, float64(cost)) && waiting.getNext() == nil
+	for _, id := range flow.ids {
+		entry := h.findEstablished(id)
+		if entry == nil {
+			break
+		}
+		if entry.spend(h.clock, now, float64(cost)) && !waiting.hasBacklog(id) {
+			isUsual = true
+		}
+	}
+	return isUsual
+}

@@ -1,0 +1,161 @@
+package fairness
+
+import (
+	"container/heap"
+	"container/list"
+	"hash/maphash"
+)
+
+// levelCount is the depth of the tree of flows: the user, each prefix and the connection.
+const levelCount = PrefixDepth + 2
+
+var hashSeed = maphash.MakeSeed()
+
+// Flow is the path of a Class in the tree of users, their prefixes and the connections that use those.
+type Flow struct {
+	// ids has a hash of each level and all above it.
+	ids [levelCount]uint64
+	// shares has the part of its parent's load that each level had before an overload, or 0.
+	shares [levelCount]float32
+}
+
+// NewFlow returns the Flow of class, without a history.
+func NewFlow(class Class) (flow Flow) {
+	flow.ids[0] = maphash.String(hashSeed, class.User)
+	for depth := 1; depth <= PrefixDepth; depth++ {
+		flow.ids[depth] = maphash.Comparable(hashSeed, [2]uint64{flow.ids[depth-1], maphash.Bytes(hashSeed, GetPrefix(class.Key, depth))})
+	}
+	flow.ids[levelCount-1] = maphash.Comparable(hashSeed, [2]uint64{flow.ids[levelCount-2], class.Connection})
+	return flow
+}
+
+// waiter is a call in a queue.
+type waiter struct {
+	cost int64
+	// arrival is set by a Gate.
+	arrival
+	// result receives one value when the call leaves the queue, unless it has removed itself.
+	result chan error
+	// leaf is nil once the call has left the queue.
+	leaf    *node
+	element *list.Element
+}
+
+func newWaiter(cost int64) *waiter { return &waiter{cost: cost, result: make(chan error, 1)} }
+
+// queue is hierarchical self-clocked fair queueing. The zero value is empty.
+//
+// Each node serves the child whose next call would finish first in the node's virtual time, so children with a backlog
+// get equal cost, however many children those have, and a cheap call overtakes an expensive one. A leaf is FIFO.
+// A node exists only while a call waits below it. An idle child loses nothing, because its last call finished
+// at or before its parent's virtual time.
+type queue struct {
+	root  node
+	nodes map[uint64]*node
+}
+
+type node struct {
+	id       uint64
+	parent   *node
+	children nodeHeap
+	// waiters is empty unless the node is a leaf.
+	waiters   list.List
+	heapIndex int
+	share     float32
+	// next is the call that this node would serve.
+	next *waiter
+	// start and finish are those of next in the parent's virtualTime.
+	start, finish, virtualTime float64
+}
+
+// getNext returns the call to serve, or nil.
+func (q *queue) getNext() *waiter { return q.root.next }
+
+// hasBacklog reports whether a call waits below the node with id.
+func (q *queue) hasBacklog(id uint64) bool { return q.nodes[id] != nil }
+
+func (q *queue) add(flow *Flow, added *waiter) {
+	if q.nodes == nil {
+		q.nodes = map[uint64]*node{}
+	}
+	parent := &q.root
+	for level, id := range flow.ids {
+		child := q.nodes[id]
+		if child == nil {
+			child = &node{id: id, parent: parent, share: flow.shares[level], start: parent.virtualTime, finish: parent.virtualTime}
+			q.nodes[id] = child
+			heap.Push(&parent.children, child)
+		}
+		parent = child
+	}
+	added.leaf, added.element = parent, parent.waiters.PushBack(added)
+	q.updatePath(parent)
+}
+
+// serveNext removes the result of getNext, and charges its flow.
+func (q *queue) serveNext() {
+	served := q.getNext()
+	for n := served.leaf; n.parent != nil; n = n.parent {
+		n.start, n.parent.virtualTime = n.finish, max(n.parent.virtualTime, n.finish)
+	}
+	q.remove(served)
+}
+
+// remove charges nothing.
+func (q *queue) remove(removed *waiter) {
+	leaf := removed.leaf
+	leaf.waiters.Remove(removed.element)
+	removed.leaf = nil
+	q.updatePath(leaf)
+}
+
+func (q *queue) updatePath(leaf *node) {
+	leaf.next = nil
+	if first := leaf.waiters.Front(); first != nil {
+		leaf.next = first.Value.(*waiter)
+	}
+	for n := leaf; n.parent != nil; n = n.parent {
+		siblings := &n.parent.children
+		if n.next == nil {
+			heap.Remove(siblings, n.heapIndex)
+			delete(q.nodes, n.id)
+		} else {
+			n.finish = n.start + float64(n.next.cost)/n.getWeight()
+			heap.Fix(siblings, n.heapIndex)
+		}
+		if len(*siblings) == 0 {
+			n.parent.next, n.parent.virtualTime = nil, 0
+		} else {
+			n.parent.next = (*siblings)[0].next
+		}
+	}
+}
+
+// getWeight is 1 without a history. A node that had half of its parent's load weighs as much as all
+// its siblings together, so a flood cannot dilute it with new prefixes or connections.
+func (n *node) getWeight() float64 {
+	return max(1, float64(len(n.parent.children)-1)*min(1, 2*float64(n.share)))
+}
+
+// nodeHeap implements heap.Interface, in the order of finish.
+type nodeHeap []*node
+
+func (h nodeHeap) Len() int           { return len(h) }
+func (h nodeHeap) Less(i, j int) bool { return h[i].finish < h[j].finish }
+
+func (h nodeHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *nodeHeap) Push(added any) {
+	added.(*node).heapIndex = len(*h)
+	*h = append(*h, added.(*node))
+}
+
+func (h *nodeHeap) Pop() any {
+	last := len(*h) - 1
+	removed := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return removed
+}

@@ -1,0 +1,233 @@
+package fairness
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// minDelayTarget is the queueing delay at which the window is in balance. On slow disks and long links the
+	// target is three quarters of the base latency, because each stage of a commit needs a queue.
+	minDelayTarget = 20 * time.Millisecond
+	// A round lasts for one latency, and at least minRoundDuration.
+	minRoundDuration = 20 * time.Millisecond
+
+	minWindowCost = 64 << 10
+	// Up to smallWindowCost, the window does not explain a latency that the links and disks do.
+	smallWindowCost = 256 << 10
+	maxWindowCost   = 256 << 20
+	// An idle window has idleWindowCost for each idleWindowLatency of the latency that it aims at.
+	idleWindowCost    = 1 << 20
+	idleWindowLatency = 40 * time.Millisecond
+	maxIdleWindowCost = 16 << 20
+	// The target grows by targetPerHalving for each halving of the window below largeWindowCost. So the windows
+	// of members that share a bottleneck converge, although each measures a slightly different delay.
+	targetPerHalving = 5 * time.Millisecond
+	largeWindowCost  = 2 << 20
+
+	// A delay near the smallest window is examined once it has lasted for minHighDuration. From severeDelay on, its trend is no noise.
+	severeDelay     = 250 * time.Millisecond
+	minHighDuration = time.Second
+
+	// A probe quarters the window for probeRounds, in a period of at least probePeriodRounds and minProbePeriod.
+	probeRounds       = 4
+	probePeriodRounds = 64
+	minProbePeriod    = 2 * time.Second
+)
+
+// Each latency class has a base latency of its own. Writes are in the classes below readClass, by size.
+const (
+	firstLargeClass   = 3
+	readClass         = 5
+	latencyClassCount = readClass + 1
+	// maxSmallCost is the highest cost in class 0. Each further class reaches four times as high.
+	maxSmallCost = 32 << 10
+)
+
+func getLatencyClass(kind Kind, cost int64) int {
+	if kind != KindWrite {
+		return readClass
+	}
+	return min((bits.Len64(uint64(cost-1)/maxSmallCost)+1)/2, readClass-1)
+}
+
+// window sizes the cost in flight so that calls take their base latency and a small queueing delay. The latency of a
+// whole call covers every bottleneck: the processors, the links, the disks and the applier.
+//
+// The base is the lowest mean latency of a few rounds. It rises only if a smaller window does not lower the latency. A base that is
+// too high would hide a queue, so all members shrink their windows at the same wall-clock times to measure it again.
+type window struct {
+	limit int64
+	// means has the moving average of the rounds' latencies, and bases its minimum.
+	means, bases [latencyClassCount]time.Duration
+	// latency is that of the last round, and excess its part above the base.
+	latency, excess time.Duration
+	// largeBase is the base of the recent writes from firstLargeClass on.
+	target, largeBase    time.Duration
+	isDelayed, isProbing bool
+
+	roundStart time.Time
+	sums       [latencyClassCount]latencySum
+	// isFull is set once the limit has held back a call in this round. wasFull is that of the previous
+	// round, in which this round's samples began.
+	isFull, wasFull bool
+	// smallRoundCount counts the consecutive rounds with a limit of up to smallWindowCost.
+	smallRoundCount int
+	high            highDelay
+}
+
+type latencySum struct {
+	total time.Duration
+	count int
+}
+
+// highDelay describes the consecutive rounds with a high delay.
+type highDelay struct {
+	roundCount   int
+	startTime    time.Time
+	first, total time.Duration
+}
+
+func newWindow(now time.Time) window {
+	return window{limit: idleWindowCost, target: minDelayTarget, roundStart: now}
+}
+
+func (w *window) getLimit() int64 {
+	if w.isProbing {
+		return w.limit / 4
+	}
+	return w.limit
+}
+
+// addSample records a call that has succeeded, and reports whether it ends the round.
+func (w *window) addSample(now time.Time, latencyClass int, latency time.Duration) (endsRound bool) {
+	w.sums[latencyClass].total += latency
+	w.sums[latencyClass].count++
+	return now.Sub(w.roundStart) >= max(minRoundDuration, w.latency)
+}
+
+// endRound reports whether the delay keeps rising although the window is at its minimum.
+func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
+	base := w.measureRound()
+	// A round's samples were admitted in the previous one, behind the calls of the one before.
+	w.smallRoundCount++
+	if w.limit > smallWindowCost {
+		w.smallRoundCount = 0
+	}
+	if rise := min(w.latency, delays.Commit) - base; rise > 0 && w.smallRoundCount >= 2 {
+		base = w.raiseBases(base, rise)
+		if rise >= severeDelay {
+			w.limit = w.getIdleLimit(base)
+		}
+	}
+	delay := max(w.latency-base, delays.Lag)
+	w.isDelayed = delay > w.target
+	if !w.isProbing {
+		w.resize(base, delay)
+	}
+	if delays.Lag <= w.target && w.limit <= 2*minWindowCost && w.smallRoundCount >= 2 {
+		isOverrun = w.examineHighDelay(now, base, delay)
+	} else {
+		w.high.roundCount = 0
+	}
+	w.isProbing = base > minDelayTarget/2 && isProbeTime(now, base+w.target)
+	w.roundStart, w.sums, w.wasFull, w.isFull = now, [latencyClassCount]latencySum{}, w.isFull, false
+	return isOverrun
+}
+
+// measureRound sets the latency and returns the base of the smallest writes in the round, or else of its reads.
+func (w *window) measureRound() (base time.Duration) {
+	smallest := slices.IndexFunc(w.sums[:], func(sum latencySum) bool { return sum.count > 0 })
+	// Few rounds have a large write.
+	w.largeBase -= w.largeBase / 16
+	for class, sum := range w.sums {
+		if sum.count == 0 {
+			continue
+		}
+		latency := max(sum.total/time.Duration(sum.count), 1)
+		if w.bases[class] == 0 {
+			// The first sample may include a queue, which other classes have measured.
+			w.bases[class] = max(latency-w.excess, latency/8, 1)
+			w.means[class] = latency
+		}
+		w.means[class] += (latency - w.means[class]) / 4
+		w.bases[class] = min(w.bases[class], w.means[class])
+		if class == smallest {
+			w.latency, base = latency, w.bases[class]
+			w.excess = latency - base
+		} else if class >= firstLargeClass && class != readClass {
+			w.largeBase = max(w.largeBase, w.bases[class])
+		}
+	}
+	w.setTarget(base)
+	return base
+}
+
+// setTarget allows for the large writes, because a small one cannot overtake them on a link.
+func (w *window) setTarget(base time.Duration) {
+	halvingCount := max(math.Log2(largeWindowCost/float64(w.limit)), 0)
+	w.target = max(minDelayTarget, max(base, w.largeBase)*3/4) + time.Duration(halvingCount*float64(targetPerHalving))
+}
+
+func (w *window) getIdleLimit(base time.Duration) int64 {
+	return min(max(idleWindowCost*int64(base+w.target)/int64(idleWindowLatency), idleWindowCost), maxIdleWindowCost)
+}
+
+func (w *window) resize(base, delay time.Duration) {
+	// The square root damps the response, which arrives a round late.
+	gain := math.Sqrt(min(max(float64(base+w.target)/float64(base+delay), 0.1), 2))
+	limit := min(max(int64(gain*float64(w.limit)), minWindowCost), maxWindowCost)
+	switch {
+	case delay < w.target/4 && w.wasFull && w.isFull:
+		limit = min(2*w.limit, maxWindowCost)
+	case !w.isDelayed && w.isFull != w.wasFull:
+		limit = min(limit, max(w.limit, w.getIdleLimit(base)))
+	case !w.isDelayed && !w.isFull:
+		// An unused window proves nothing about the capacity.
+		limit = min(limit, max(w.limit-w.limit/8, w.getIdleLimit(base)))
+	}
+	w.limit = limit
+}
+
+// examineHighDelay takes a lasting delay that neither rises nor falls as a new base, and reports a severe one that rises.
+func (w *window) examineHighDelay(now time.Time, base, delay time.Duration) (isRising bool) {
+	high := &w.high
+	if high.roundCount == 0 {
+		*high = highDelay{startTime: now, first: delay}
+	}
+	high.roundCount++
+	high.total += delay
+	mean := high.total / time.Duration(high.roundCount)
+	if now.Sub(high.startTime) < minHighDuration {
+		return false
+	}
+	high.roundCount = 0
+	if change := delay - high.first; mean >= severeDelay && change.Abs() > high.first/4 {
+		return change > 0
+	}
+	if mean <= w.target*3/2 || delay < mean/2 {
+		return false
+	}
+	w.raiseBases(base, mean)
+	return false
+}
+
+// raiseBases returns the new value of base.
+func (w *window) raiseBases(base, rise time.Duration) time.Duration {
+	for class, classBase := range w.bases {
+		if classBase != 0 {
+			w.bases[class] += rise
+			w.means[class] = max(w.means[class], w.bases[class])
+		}
+	}
+	w.setTarget(base + rise)
+	return base + rise
+}
+
+// isProbeTime uses periods that are powers of two, so that members with different latencies still probe together.
+func isProbeTime(now time.Time, latency time.Duration) bool {
+	period := minProbePeriod << bits.Len64(uint64(probePeriodRounds*latency/minProbePeriod))
+	return now.Sub(now.Truncate(period)) < probeRounds*latency
+}

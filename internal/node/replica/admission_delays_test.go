@@ -1,0 +1,34 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/routing"
+)
+
+func TestOnlyAHealthyVoterTrails(t *testing.T) {
+	const lagTicks = 8
+	for name, test := range map[string]struct {
+		change   func(*health.MemberStatus)
+		expected time.Duration
+	}{
+		"healthy": {func(*health.MemberStatus) {}, (lagTicks - 1) * TickInterval},
+		"distant": {func(peer *health.MemberStatus) { peer.QuorumRoundTrip = lagTicks * TickInterval }, 0},
+		"lossy":   {func(peer *health.MemberStatus) { peer.Verdict.Code = health.CodeSendLoss }, 0},
+		"learner": {func(peer *health.MemberStatus) { peer.IsLearner = true }, 0},
+		"drained": {func(peer *health.MemberStatus) { peer.Report.RequestsDrain = true }, 0},
+	} {
+		var meter trailingMeter
+		signals := &routing.Signals{Peers: []health.MemberStatus{{IsHeard: true, Report: health.Report{IsServing: true}}}}
+		test.change(&signals.Peers[0])
+		for tick := range uint64(100) {
+			signals.Self.Report.AppliedIndex, signals.Peers[0].Report.AppliedIndex = tick+lagTicks, tick
+			meter.update(time.Duration(tick)*TickInterval, signals)
+		}
+		if actual := time.Duration(meter.lag.Load()); actual != test.expected {
+			t.Errorf("%s: lag=%v, expected %v", name, actual, test.expected)
+		}
+	}
+}
