@@ -10,7 +10,7 @@ import (
 type Delays struct {
 	// RoundTrip is as the peers report it, so that it is as old as BestRoundTrip.
 	RoundTrip time.Duration
-	// BaseRoundTrip is the lowest one ever measured: the member's distance.
+	// BaseRoundTrip is the lowest one that has lasted: the member's distance.
 	BaseRoundTrip time.Duration
 	// BestRoundTrip is the lowest MemberStatus.QuorumRoundTrip of another voter.
 	BestRoundTrip time.Duration
@@ -41,7 +41,7 @@ func (m *Monitor) MeasureDelays(now time.Duration) (delays Delays) {
 				continue
 			}
 			if l.peerID == m.config.ID {
-				roundTrips, bases = append(roundTrips, l.roundTrip), append(bases, p.roundTrip.base)
+				roundTrips, bases = append(roundTrips, l.roundTrip), append(bases, p.roundTrip.distance.lowest)
 				ages = append(ages, max(p.unacknowledgedAge, l.unacknowledgedAge))
 			} else if other := m.findPeer(l.peerID); other == nil || other.IsLearner {
 				continue

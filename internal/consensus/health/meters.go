@@ -21,7 +21,8 @@ const (
 	// the time from the first slow sample to the routing policy's decision.
 	roundTripPeriod = 300 * time.Millisecond
 	// minOvertakingTime is the fall of a link's delay from which a gap in its probes is no loss.
-	minOvertakingTime = 50 * time.Millisecond
+	minOvertakingTime   = 50 * time.Millisecond
+	distanceSampleCount = 4
 	// diskPeriod is half the span over which the longest and the slow syncs are kept.
 	diskPeriod = 5 * time.Second
 	// syncMeanWeight is the inverse weight of a sample in the mean sync duration.
@@ -81,23 +82,45 @@ func (w *sequenceWindow) countLoss() (loss [windowCount]lossCount) {
 	return loss
 }
 
-// roundTripMeter keeps the last two samples of a link, the lowest recent one and the lowest of all.
+// roundTripMeter keeps the last two samples of a link, the lowest recent one and its distance.
 type roundTripMeter struct {
-	hasSample               bool
-	current, previous, base time.Duration
-	periodStart             time.Duration
+	hasSample         bool
+	current, previous time.Duration
+	distance          distanceMeter
+	periodStart       time.Duration
 	// Index 0 is the current roundTripPeriod, and index 1 the previous one.
 	minimums [2]time.Duration
 }
 
 func (r *roundTripMeter) add(now, sample time.Duration) {
 	if !r.hasSample {
-		*r = roundTripMeter{hasSample: true, current: sample, base: sample, periodStart: now, minimums: [2]time.Duration{sample, sample}}
+		*r = roundTripMeter{hasSample: true, current: sample, periodStart: now, minimums: [2]time.Duration{sample, sample}}
 	}
 	if now-r.periodStart >= roundTripPeriod {
 		r.periodStart, r.minimums = now, [2]time.Duration{sample, r.minimums[0]}
 	}
-	r.current, r.previous, r.base, r.minimums[0] = sample, r.current, min(r.base, sample), min(r.minimums[0], sample)
+	r.current, r.previous, r.minimums[0] = sample, r.current, min(r.minimums[0], sample)
+	r.distance.add(now, sample)
+}
+
+// distanceMeter keeps the lowest round trip that a link has had for distanceSampleCount samples in a row. A sample
+// is too low if either end was paused between reading its clock and its probes. That affects all samples with one time.
+type distanceMeter struct {
+	lowest, groupMaximum, sampleTime time.Duration
+	sampleCount                      int
+}
+
+func (d *distanceMeter) add(now, sample time.Duration) {
+	if d.sampleCount > 0 && now == d.sampleTime {
+		return
+	}
+	d.sampleCount, d.sampleTime, d.groupMaximum = d.sampleCount+1, now, max(d.groupMaximum, sample)
+	if d.sampleCount <= distanceSampleCount {
+		d.lowest = d.groupMaximum
+	}
+	if d.sampleCount%distanceSampleCount == 0 {
+		d.lowest, d.groupMaximum = min(d.lowest, d.groupMaximum), 0
+	}
 }
 
 func (r *roundTripMeter) getRecentMinimum() time.Duration { return min(r.minimums[0], r.minimums[1]) }

@@ -138,14 +138,7 @@ func (c *cluster) runMember(m *simulatedMember) {
 	if c.now >= m.tickAt {
 		c.tickMember(m)
 	}
-	for ; m.readAt <= c.now; m.readAt += step {
-		for _, p := range m.inbox[m.readAt] {
-			if err := m.monitor.HandleProbe(c.now, p.from, p.data); err != nil {
-				c.t.Fatal(err)
-			}
-		}
-		delete(m.inbox, m.readAt)
-	}
+	c.readProbes(m, c.now)
 	if c.now >= m.syncEnd {
 		m.monitor.ObserveSynced(c.now, m.writeID)
 		m.writeID++
@@ -154,6 +147,18 @@ func (c *cluster) runMember(m *simulatedMember) {
 		if m.fault.getSyncDelay != nil {
 			m.syncEnd += m.fault.getSyncDelay(c.random, c.now-m.faultStart)
 		}
+	}
+}
+
+// readProbes passes the probes that have arrived to the monitor, with the time now.
+func (c *cluster) readProbes(m *simulatedMember, now time.Duration) {
+	for ; m.readAt <= c.now; m.readAt += step {
+		for _, p := range m.inbox[m.readAt] {
+			if err := m.monitor.HandleProbe(now, p.from, p.data); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+		delete(m.inbox, m.readAt)
 	}
 }
 

@@ -134,6 +134,17 @@ func TestLeaderAtAModerateDistanceStays(t *testing.T) {
 	}
 }
 
+// The member reads its clock, is paused, and then reads the probes that arrived meanwhile.
+func TestPauseBeforeReadingProbesKeepsTheDistance(t *testing.T) {
+	c := newZonedCluster(t, fault{}, delayAllTraffic(18*millisecond))
+	far, staleTime := c.members[1], c.now
+	far.resumeAt = c.now + 100*millisecond
+	c.run(100 * millisecond)
+	c.readProbes(far, staleTime)
+	c.run(5 * time.Second)
+	c.expectNoAlarm(0)
+}
+
 func TestChosenLeaderStaysAtAnyDistance(t *testing.T) {
 	for name, choose := range map[string]func(*cluster){
 		"MoveLeader": func(c *cluster) { c.moveLeader(2) },
