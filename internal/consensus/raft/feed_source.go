@@ -6,7 +6,7 @@ import (
 )
 
 // From cluster version 4, a permanent learner subscribes to one source, which is a follower, another learner, or
-// the leader if no other works. The leader sends it only a heartbeat per election timeout. The invariants are:
+// the leader if no other works. The leader sends it only a heartbeat per margin unit. The invariants are:
 //
 //   - A source sends only committed entries, and only while its committed log ends in its current term. That log
 //     is then a prefix of the leader's, and has all of the leader's recovery entries.

@@ -88,7 +88,7 @@ func (c *Core) isReportDue() bool {
 	age := c.clock - f.reportTime
 	awaitsPromotion := !c.trust.isPromoted && !c.isImporting && c.log.commitIndex >= c.leaderCommitIndex
 	return disk.diskStatus != f.reportedDisk.diskStatus || disk.flags != f.reportedDisk.flags || c.log.getTerm(c.log.commitIndex) != f.reportedTerm ||
-		awaitsPromotion && age >= c.config.getFeedInterval() || age > c.config.ElectionTimeout*3/2
+		awaitsPromotion && age >= c.config.getFeedInterval() || age > c.config.getMarginUnit()*3/2
 }
 
 func (c *Core) updateSource() {

@@ -224,7 +224,7 @@ func (c *Core) sendHeartbeats() {
 			c.log.replicatedIndex = min(c.log.replicatedIndex, peer.durableIndex)
 		}
 	}
-	includesFed := c.clock-c.leader.fedHeartbeatTime >= c.config.ElectionTimeout
+	includesFed := c.clock-c.leader.fedHeartbeatTime >= c.config.getMarginUnit()
 	if includesFed {
 		c.leader.fedHeartbeatTime = c.clock
 	}

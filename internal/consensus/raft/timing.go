@@ -53,7 +53,7 @@ func (t *timing) getDiskTimeout(count float64) time.Duration {
 // getPeerTimeout is getTimeout for an exchange with peer alone.
 func (t *timing) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
 	if peer.isFed() {
-		// Its heartbeats are an election timeout apart, and one may be lost.
+		// Its heartbeats are up to an election timeout apart, and one may be lost.
 		count += 2
 	}
 	return count*t.config.ElectionTimeout + 2*peer.link.roundTrip

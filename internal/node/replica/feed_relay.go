@@ -60,9 +60,10 @@ func (k queryKind) isRelayed() bool { return k == queryRead || k == queryRenewLe
 // relaysFor reports whether this member passes on the requests of the member with id.
 func (f *feedRelay) relaysFor(id uint64) bool { return !f.isLeader() && f.peers.MayFeed(f.id, id) }
 
-// relayProposal passes on the frame with kind and payload.
+// relayProposal passes on the frame with kind and payload. It drops the frame while the link has a backlog, which the
+// learner cannot see. Its repetitions would otherwise fill the queue in which this member's acknowledgements wait.
 func (f *feedRelay) relayProposal(kind frameKind, payload []byte) {
-	if upstream := f.getUpstream(); upstream != 0 {
+	if upstream := f.getUpstream(); upstream != 0 && f.route.links.getUnacknowledgedAge(upstream) < resendInterval/2+2*f.route.monitor.GetRoundTrip(upstream) {
 		f.outbox.add(upstream, sealFrame(append(f.outbox.newFrame(kind, len(payload)), payload...)))
 	}
 }

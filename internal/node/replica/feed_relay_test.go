@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"testing"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/version"
@@ -21,9 +22,10 @@ const feedLeaderID = 2
 // feedFixture is one member of that cluster, and records the payloads of its sequenced frames.
 type feedFixture struct {
 	discardNetwork
-	t        *testing.T
-	replica  *Replica
-	payloads map[frameKind]map[uint64][][]byte
+	t                 *testing.T
+	replica           *Replica
+	payloads          map[frameKind]map[uint64][][]byte
+	unacknowledgedAge time.Duration
 }
 
 func newFeedFixture(t *testing.T, id uint64) *feedFixture {
@@ -55,6 +57,8 @@ func (f *feedFixture) Send(to uint64, parts ...[]byte) bool {
 	}
 	return true
 }
+
+func (f *feedFixture) GetUnacknowledgedAge(uint64) time.Duration { return f.unacknowledgedAge }
 
 func (f *feedFixture) deliver(from uint64, frame []byte) {
 	f.replica.HandleMessage(from, pool.Clone(frame))
@@ -141,6 +145,12 @@ func TestSourceRelaysProposalWithItsDeadlines(t *testing.T) {
 	f.step()
 	if actual := f.payloads[frameCommandDeadlines][feedLeaderID]; len(actual) != 1 || !bytes.Equal(actual[0], frame[frameHeaderBytes:]) {
 		t.Errorf("the leader got %x, expected the learner's payload once", actual)
+	}
+	f.unacknowledgedAge = resendInterval
+	f.deliver(4, frame)
+	f.step()
+	if len(f.payloads[frameCommandDeadlines]) > 0 {
+		t.Error("the source added a proposal to a link with a backlog")
 	}
 }
 

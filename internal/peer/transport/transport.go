@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -228,7 +229,11 @@ func (t *Transport) updateLinks() {
 	if identity == nil || t.ctx.Err() != nil {
 		return
 	}
-	t.peerKeys.setPeers(t.peerURLs, identity.id)
+	linkedURLs := maps.Clone(t.peerURLs)
+	for _, peer := range t.unlinked {
+		delete(linkedURLs, peer)
+	}
+	t.peerKeys.setPeers(linkedURLs, identity.id)
 	for peer, l := range t.links {
 		if t.peerURLs[peer] == nil {
 			l.urls.Store(nil)
@@ -237,8 +242,8 @@ func (t *Transport) updateLinks() {
 			t.deleteLink(l)
 		}
 	}
-	for peer, urls := range t.peerURLs {
-		if peer != identity.id && !t.removed[peer] && !slices.Contains(t.deferred, peer) && !slices.Contains(t.unlinked, peer) {
+	for peer, urls := range linkedURLs {
+		if peer != identity.id && !t.removed[peer] && !slices.Contains(t.deferred, peer) {
 			l := t.ensureLink(peer)
 			l.urls.Store(&urls)
 			l.isSparse.Store(slices.Contains(t.sparse, peer))
