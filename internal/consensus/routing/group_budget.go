@@ -6,6 +6,10 @@ const minBudgetedGroupSize = 3
 // hasGroupCapacity reports whether a fed learner's drain leaves most of its group to their clients, which may not list the voters.
 // It holds on every other member, whose Signals.Peers has no fed learner.
 func hasGroupCapacity(s *Signals) bool {
+	// A learner that catches up is not ready anyway. A drain for the load of its own import would outlast that by a hold-down.
+	if own := &s.Self.Report; s.Self.IsFed && (!own.IsPromoted || !own.HasCompleteHistory || s.IsImporting) {
+		return false
+	}
 	groupSize, drainedCount := 1, 1
 	for i := range s.Peers {
 		peer := &s.Peers[i]

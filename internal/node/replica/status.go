@@ -135,6 +135,9 @@ func (r *Replica) AcceptUnverifiedDisks() {
 	r.core.AcceptUnverifiedDisks()
 }
 
+// firstProbesTimeout is the time in which a fed learner that has just started hears its peers, and they report that they hear it.
+const firstProbesTimeout = 500 * time.Millisecond
+
 // ListSources returns the peers that can serve state, best first: healthy before
 // faulty, and followers before the leader. A fed learner prefers its group and then its zone, and a voter prefers voters.
 // A peer with a gap in its history can serve the revisions outside it, and refuses the others.
@@ -143,9 +146,10 @@ func (r *Replica) ListSources() []uint64 {
 	defer r.mutex.Unlock()
 	peers := r.rankPeers(false)
 	// Learners that join at once wait for each other's streams, and must not all turn to the leader then.
-	sparesLeader := r.isFed() && slices.ContainsFunc(peers, func(peer health.MemberStatus) bool {
+	awaitsProbes := r.runningTime < firstProbesTimeout && r.peers.CountVoters() > 1
+	sparesLeader := r.isFed() && (awaitsProbes || slices.ContainsFunc(peers, func(peer health.MemberStatus) bool {
 		return peer.ID != r.status.Leader && peer.Report.IsServing && peer.Verdict.IsHealthy() && peer.Report.HasCompleteHistory && !r.monitor.IsSilentFor(peer.ID)
-	})
+	}))
 	var ids []uint64
 	for _, peer := range peers {
 		if !sparesLeader || peer.ID != r.status.Leader && peer.Report.IsPromoted {

@@ -21,6 +21,10 @@ func (r *Replica) ListPeers() (ids []uint64, isComplete bool) {
 	for _, peer := range r.rankPeers(false) {
 		ids = append(ids, peer.ID)
 	}
+	// Only a member of another group can show whether a value is lost.
+	if unlinkedIDs := r.peers.ListUnlinkedMembers(r.id); len(ids)+len(unlinkedIDs)+1 == len(r.peers.Members) {
+		ids = append(ids, unlinkedIDs...)
+	}
 	return ids, !slices.ContainsFunc(r.peers.Members, func(member raft.Member) bool { return member.ID != r.id && !slices.Contains(ids, member.ID) })
 }
 

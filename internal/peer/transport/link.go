@@ -39,8 +39,8 @@ type link struct {
 	urls      atomic.Pointer[[]string] // nil if the peer is not in SetPeers
 	urlIndex  atomic.Uint32            // advances when a URL fails
 
-	// isSparse is set for the sparseIDs of SetTopology.
-	isSparse atomic.Bool
+	// isSparse and isUnlinked follow SetTopology. The latter is set only by ensureServiceLink.
+	isSparse, isUnlinked atomic.Bool
 	// sessionSegmentLimit is the maximum segment size for the session's next connection, or 0 for any.
 	sessionSegmentLimit atomic.Int32
 
@@ -86,7 +86,7 @@ func (l *link) run() {
 	var lastAttempt time.Time
 	interval := minRedialInterval
 	for l.ctx.Err() == nil {
-		if l.urls.Load() == nil || !l.needsConnection() {
+		if l.urls.Load() == nil || l.isUnlinked.Load() || !l.needsConnection() {
 			select {
 			case <-l.wake:
 			case <-l.ctx.Done():

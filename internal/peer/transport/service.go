@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -65,11 +66,25 @@ func (t *Transport) Dial(ctx context.Context, peer uint64, service Service) (net
 	if t.ctx.Err() != nil {
 		return nil, ErrClosed
 	}
-	l := t.getLink(peer)
+	l := t.ensureServiceLink(peer)
 	if l == nil {
 		return nil, fmt.Errorf("member %x is not a known peer", peer)
 	}
 	return l.connectService(ctx, service)
+}
+
+// ensureServiceLink is getLink, but gives an unlinked peer a link that dials no session.
+func (t *Transport) ensureServiceLink(peer uint64) *link {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	urls := t.peerURLs[peer]
+	if urls == nil || t.removed[peer] || !slices.Contains(t.unlinked, peer) || t.identity.Load() == nil || t.ctx.Err() != nil {
+		return t.links[peer]
+	}
+	l := t.ensureLink(peer)
+	l.isUnlinked.Store(true)
+	l.urls.Store(&urls)
+	return l
 }
 
 func (l *link) dialService(ctx context.Context, service Service, segmentLimit int) (conn net.Conn, err error) {

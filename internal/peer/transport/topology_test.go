@@ -12,11 +12,18 @@ func TestUnlinkedPeerLosesItsLinkButMayDial(t *testing.T) {
 	if link := first.getLink(second.id); link != nil {
 		t.Fatal("the link to an unlinked peer remains")
 	}
+	listener := second.Listen(ServiceCatchUp)
+	defer listener.Close()
+	connection, err := first.Dial(t.Context(), second.id, ServiceCatchUp)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	if first.getLink(second.id).getSession() != nil {
+		t.Error("a service connection has started a session")
+	}
 	second.SetTopology(nil, nil)
 	waitForMode(t, first, second, ModeUDP)
-	if first.getLink(second.id).urls.Load() != nil {
-		t.Error("a member dials its unlinked peer")
-	}
 }
 
 func TestSparseLinkCopiesNoDatagramBetweenProbes(t *testing.T) {

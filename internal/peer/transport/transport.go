@@ -196,7 +196,7 @@ func (t *Transport) SetDeferred(ids []uint64) {
 	t.updateLinks()
 }
 
-// SetTopology replaces two lists of peers. This member does not dial unlinkedIDs, and closes the links that it has maintained to them.
+// SetTopology replaces two lists of peers. This member dials unlinkedIDs only for a service, and ends the sessions that it has maintained.
 // They may still connect, because their configuration can be newer. With sparseIDs it exchanges datagrams only about once per keepaliveInterval.
 func (t *Transport) SetTopology(unlinkedIDs, sparseIDs []uint64) {
 	t.mutex.Lock()
@@ -238,7 +238,7 @@ func (t *Transport) updateLinks() {
 		if t.peerURLs[peer] == nil {
 			l.urls.Store(nil)
 		}
-		if t.removed[peer] || l.urls.Load() != nil && slices.Contains(t.unlinked, peer) {
+		if t.removed[peer] || l.urls.Load() != nil && !l.isUnlinked.Load() && slices.Contains(t.unlinked, peer) {
 			t.deleteLink(l)
 		}
 	}
@@ -246,6 +246,7 @@ func (t *Transport) updateLinks() {
 		if peer != identity.id && !t.removed[peer] && !slices.Contains(t.deferred, peer) {
 			l := t.ensureLink(peer)
 			l.urls.Store(&urls)
+			l.isUnlinked.Store(false)
 			l.isSparse.Store(slices.Contains(t.sparse, peer))
 			wait.Notify(l.wake)
 		}

@@ -63,7 +63,7 @@ func (p *process) SetTopology(unlinkedIDs, _ []uint64) { p.unlinkedIDs = unlinke
 
 // canCall reports whether p can open a connection to peer, for which it needs the address.
 func (p *process) canCall(peer *host) bool {
-	return p.mayDial(peer.id) && peer.process != nil && p.canExchange(peer)
+	return p.knownPeers&(1<<peer.id) != 0 && peer.process != nil && p.canExchange(peer)
 }
 
 // SetConfiguration implements replica.Network.
