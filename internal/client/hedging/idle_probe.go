@@ -5,8 +5,8 @@ import "time"
 const (
 	// minIdleInterval bounds the probes of one connection.
 	minIdleInterval = 50 * time.Millisecond
-	// From maxProbeInterval on, the progress requests of a quiet connection's watches reveal a silent member as soon as probes would.
-	maxProbeInterval = 500 * time.Millisecond
+	// A silence is noticed within two intervals. So above longIdleInterval, the interval is half of the member's limit, up to maxIdleInterval.
+	longIdleInterval, maxIdleInterval = 500 * time.Millisecond, 5 * time.Second
 	// busyReadCount reads within an interval halve it. Random arrivals then cause one probe in about 30 reads.
 	busyReadCount = 6
 )
@@ -21,12 +21,12 @@ type IdleProbe struct {
 // Advance takes the connection's count of reads so far, and the member's limit on the probes of a quiet
 // connection. It returns whether to ping now, and the interval until the next call.
 func (p *IdleProbe) Advance(readCount uint64, quietInterval time.Duration) (shouldPing bool, interval time.Duration) {
-	quietInterval = max(quietInterval, minIdleInterval)
+	quietInterval = min(max(quietInterval, minIdleInterval), max(quietInterval/2, longIdleInterval), maxIdleInterval)
 	switch newReadCount := readCount - p.readCount; {
 	case p.interval == 0:
 		p.interval = quietInterval
 	case newReadCount == 0:
-		shouldPing = p.interval < max(quietInterval, maxProbeInterval)
+		shouldPing = true
 		p.interval *= 2
 	case newReadCount >= busyReadCount:
 		p.interval /= 2

@@ -14,7 +14,7 @@ func TestIdleProbeFollowsTheTraffic(t *testing.T) {
 	}{
 		"busy stream in a fleet":     {time.Millisecond, 6 * time.Second, 100 * time.Millisecond, 0},
 		"ten events/s in a fleet":    {100 * time.Millisecond, 6 * time.Second, 1500 * time.Millisecond, 400},
-		"quiet stream in a fleet":    {never, 6 * time.Second, never, 0},
+		"quiet stream in a fleet":    {never, 6 * time.Second, 6 * time.Second, 167},
 		"quiet stream among several": {never, time.Millisecond, 100 * time.Millisecond, 10_000},
 	} {
 		random := rand.New(rand.NewPCG(1, 2))
@@ -34,7 +34,7 @@ func TestIdleProbeFollowsTheTraffic(t *testing.T) {
 			}
 			now += interval
 		}
-		if pingCount > test.maxPingCount || isDetected != (test.maxDetectionDelay != never) {
+		if pingCount > test.maxPingCount || !isDetected {
 			t.Errorf("%s: %d pings, expected at most %d; a ping followed the end of the traffic: %t", name, pingCount, test.maxPingCount, isDetected)
 		}
 	}

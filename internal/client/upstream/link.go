@@ -223,7 +223,12 @@ func (l *link) suspectIfStalled(waitDuration time.Duration) {
 }
 
 func (l *link) checkResponse() {
-	if c := l.cluster; l.awaitedRead.Swap(0) > l.CountReads() {
-		c.update(func(now time.Time) { c.startPings(c.policy.StartPings(streamPingInterval, now)) })
+	if l.awaitedRead.Swap(0) > l.CountReads() {
+		l.cluster.compareMembers()
 	}
+}
+
+// compareMembers pings all members, after one has been slow to answer a stream.
+func (c *Cluster) compareMembers() {
+	c.update(func(now time.Time) { c.startPings(c.policy.StartPings(streamPingInterval, now)) })
 }

@@ -63,7 +63,8 @@ func (r *Route) SetIdleTimeout(timeout time.Duration) {
 }
 
 func (l *link) checkIdle() {
-	l.cluster.update(func(time.Time) {
+	c := l.cluster
+	c.update(func(now time.Time) {
 		if len(l.routes) == 0 {
 			l.idleTimeout.Store(0)
 			return
@@ -71,6 +72,8 @@ func (l *link) checkIdle() {
 		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), time.Duration(l.idleTimeout.Load()))
 		if shouldPing && !l.isProbing.Swap(true) {
 			go l.probe()
+		} else if shouldPing {
+			c.startPings(c.policy.StartPings(streamPingInterval, now))
 		}
 		l.idleTimer.Reset(interval)
 	})
@@ -79,6 +82,6 @@ func (l *link) checkIdle() {
 // probe pings only l's member. The other is pinged, for comparison, if the answer is late.
 func (l *link) probe() {
 	defer l.isProbing.Store(false)
-	l.expectResponse()
+	defer time.AfterFunc(streamResponseTimeout, l.cluster.compareMembers).Stop()
 	pingConnection(l.Connection)
 }

@@ -106,7 +106,7 @@ func (d *Driver) requestProgress(l *link, relay *Relay) {
 	d.mutex.Lock()
 	defer d.unlock()
 	if d.current == l {
-		relay.RequestProgress()
+		relay.requestPeriodicProgress()
 		l.progressTimer.Reset(relay.getProgressInterval())
 	}
 }

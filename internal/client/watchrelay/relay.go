@@ -23,6 +23,8 @@ const (
 	progressRequestRate = 2000
 	minProgressInterval = time.Second
 	maxProgressInterval = 10 * time.Second
+	// From fleetStreamCount streams on a member, a relay whose owner probes idle connections uses maxProgressInterval.
+	fleetStreamCount = 1000
 	// A client waits while maxPendingRequests requests are queued, or create requests are unanswered.
 	maxPendingRequests = 256
 	// maxPendingCreations watches resume in one round trip.
@@ -77,6 +79,8 @@ type Relay struct {
 	minProgressRevision int64
 	// streamCount is the number of watch streams that the latest upstream member has reported.
 	streamCount uint32
+	// progressAge is the time since the last periodic progress request.
+	progressAge time.Duration
 	// header is that of the latest upstream response.
 	header *pb.ResponseHeader
 	// sentRevision is the highest revision that the client has seen on this stream. No progress may be below it.
@@ -187,6 +191,16 @@ func (r *Relay) RequestProgress() {
 	if len(r.active) > 0 && len(r.requests) < 2*maxPendingRequests {
 		r.unansweredCount = min(r.unansweredCount+1, maxPendingRequests)
 		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	}
+}
+
+// requestPeriodicProgress is called once in each getProgressInterval. An owner with
+// Config.SetIdleTimeout finds a silent member for less, because any data replaces its probe.
+func (r *Relay) requestPeriodicProgress() {
+	r.progressAge += r.getProgressInterval()
+	if r.config.SetIdleTimeout == nil || r.streamCount < fleetStreamCount || r.progressCount > 0 || r.progressAge >= maxProgressInterval {
+		r.progressAge = 0
+		r.RequestProgress()
 	}
 }
 
