@@ -53,13 +53,13 @@ type mover struct {
 
 // selectionInput is the part of a routing.Decision that says which streams move.
 type selectionInput struct {
-	mode                                                           routing.Mode
-	mayRedirect, hasNoState, isRebalancing, hasDeferredConnections bool
+	mode                                                                      routing.Mode
+	mayRedirect, hasNoState, isDrained, isRebalancing, hasDeferredConnections bool
 }
 
 // moveStreams runs at least every frontend.SampleInterval. drainedCount grows with each drained connection.
 func (m *mover) moveStreams(now time.Time, decision routing.Decision, drainedCount uint64) {
-	input := selectionInput{isRebalancing: decision.RebalanceRate > 0, hasDeferredConnections: m.hasDeferredConnections}
+	input := selectionInput{isDrained: decision.IsDrained, isRebalancing: decision.RebalanceRate > 0, hasDeferredConnections: m.hasDeferredConnections}
 	if decision.Mode >= routing.ModeRedirectAll {
 		input.mode, input.mayRedirect, input.hasNoState = decision.Mode, decision.MayRedirect, decision.HasNoState
 	}
@@ -94,10 +94,10 @@ func (m *mover) grantAllowances(now time.Time, decision routing.Decision) {
 func (m *mover) selectStreams() {
 	m.movableCount, m.departures.streams, m.surplus.streams = 0, nil, nil
 	for _, c := range m.registry.list(func(*call) bool { return true }) {
-		if m.selectedFor.mode >= routing.ModeRedirectAll || c.mustLeaveConnection() || c.precedesDeferral() {
+		if m.selectedFor.mode >= routing.ModeRedirectAll || c.mustLeaveConnection() || m.hasDeferredConnections && c.precedesDeferral() {
 			m.departures.streams = append(m.departures.streams, c)
 		}
-		if !c.isMovableWatch(m.selectionTime) {
+		if m.selectedFor.isDrained || !c.isMovableWatch(m.selectionTime) {
 			continue
 		}
 		if m.movableCount++; m.selectedFor.isRebalancing {

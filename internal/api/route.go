@@ -58,7 +58,7 @@ func (c *call) route() error {
 		if !errors.Is(err, apierror.ErrRedirect) || c.isForwarded() {
 			return err
 		}
-		if decision, _ = s.member.GetDecision(); !isWaiting && decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
+		if decision, _ = s.member.GetDecision(); !isWaiting && c.mayRedirect(decision) && c.shouldRedirect(infiniteServeCost) {
 			return c.getRedirectError()
 		}
 		if err := wait.waitForChange(c, state); err != nil {
@@ -71,12 +71,22 @@ func (c *call) isBetterServedElsewhere(decision routing.Decision) bool {
 	if decision.Mode == routing.ModeServe || decision.Mode == routing.ModeForward || c.method.routing != routeAnywhere {
 		return false
 	}
-	return decision.MayRedirect && (decision.Mode != routing.ModeRedirectCalls || !c.method.stream.ClientStreams)
+	return c.mayRedirect(decision) && (decision.Mode != routing.ModeRedirectCalls || !c.method.stream.ClientStreams)
+}
+
+// mayRedirect is decision.MayRedirect, unless the redirect would be in vain. It fails a clientv3 that has no attempt left.
+func (c *call) mayRedirect(decision routing.Decision) bool {
+	if !decision.IsDrained || decision.Mode != routing.ModeRedirectCalls || !c.isRetriedByClient() || c.isProxyWithAlternative() {
+		return decision.MayRedirect
+	}
+	// A member that is current answers as fast as it redirects.
+	return decision.MayRedirect && !c.connection.HasNoAlternative() && (decision.Cause != routing.CauseDrained || c.connection.NeedsRedirect())
 }
 
 // estimateServeCost returns the delay of an answer in mode. A watch would pay it for every event.
 func (c *call) estimateServeCost(mode routing.Mode, state *routeState) time.Duration {
-	if c.isWatch() || !canServeLocally(mode) && (state.mode != mode || state.isBlocked()) {
+	// A starved process suspends replication.
+	if c.isWatch() || c.server.member.GetPriorityGate().WasLateWithin(maxRetryInterval) || !canServeLocally(mode) && (state.mode != mode || state.isBlocked()) {
 		return infiniteServeCost
 	}
 	return max(time.Duration(c.server.routes.serveDuration.Load()), minServeCost)

@@ -64,13 +64,13 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	v.updateWatchReserve(now, len(peers))
 	// The fault that causes a drain may also keep this member from hearing its peers.
 	if len(peers) > 0 || !decision.IsDrained {
-		s.frontend.GetCensus().SetServingPeers(peers)
+		s.frontend.SetServingPeers(peers)
 	}
 	s.frontend.SetCheckTurn(s.selectCheckTurn(decision))
 	switch {
 	case decision.IsDrained && decision.MoveRate > 0 && v.drainTime.IsZero():
 		v.drainTime = now
-		s.frontend.StartDrain(decision.GoAwayRate)
+		s.frontend.StartDrain(decision.GoAwayRate, decision.MayRefuse)
 		s.counters.drains.Add(1)
 		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections(), "rate", decision.GoAwayRate)
 	case !decision.IsDrained && !v.drainTime.IsZero():
@@ -78,9 +78,7 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 		s.logger.Info("accepting clients again", "drained_for", now.Sub(v.drainTime).String())
 		v.drainTime = time.Time{}
 	}
-	if decision.HasResumed {
-		s.frontend.ReleasePresumedClients()
-	}
+	s.frontend.SetResumed(decision.HasResumed)
 	if decision.MustPaceArrivals {
 		s.overload.startPacing(now)
 	}

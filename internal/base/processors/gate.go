@@ -16,6 +16,8 @@ type Gate struct {
 	// deadline is when the gate closes, as an offset from clockOrigin, or 0 for never.
 	deadline  atomic.Int64
 	holdCount atomic.Int32
+	// isBypassed is set by SetBypassed.
+	isBypassed atomic.Bool
 	// hasWaiters keeps the owner from taking the mutex while it is punctual.
 	hasWaiters atomic.Bool
 	// reopenedAt is the offset at which the owner last replaced an expired deadline, or 0.
@@ -32,7 +34,16 @@ func (g *Gate) isExpired() bool {
 }
 
 // IsClosed reports whether WaitUntilOpen would wait.
-func (g *Gate) IsClosed() bool { return g.holdCount.Load() > 0 || g.isExpired() }
+func (g *Gate) IsClosed() bool { return !g.isBypassed.Load() && (g.IsHeld() || g.isExpired()) }
+
+// IsHeld reports whether an AddHold lasts.
+func (g *Gate) IsHeld() bool { return g.holdCount.Load() > 0 }
+
+// SetBypassed keeps the gate open, whatever its deadline and holds, while isBypassed is true.
+func (g *Gate) SetBypassed(isBypassed bool) {
+	g.isBypassed.Store(isBypassed)
+	g.wakeWaiters()
+}
 
 // WasLateWithin reports whether the owner is late, or was so within the last period.
 func (g *Gate) WasLateWithin(period time.Duration) bool {

@@ -11,6 +11,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -83,6 +84,42 @@ func (p *policy) run(ctx context.Context) {
 			return
 		}
 		// A change stops the world for some tens of microseconds.
-		runtime.GOMAXPROCS(p.selectCount(meter.TakeSample()))
+		setCount(p.selectCount(meter.TakeSample()))
 	}
+}
+
+// throttling has the state of SetThrottled. count is the GOMAXPROCS to restore, or 0 while the process is not throttled.
+var throttling struct {
+	mutex sync.Mutex
+	count int
+}
+
+func setCount(count int) {
+	throttling.mutex.Lock()
+	defer throttling.mutex.Unlock()
+	if throttling.count != 0 {
+		throttling.count = count
+	} else {
+		runtime.GOMAXPROCS(count)
+	}
+}
+
+// SetThrottled keeps the process on one processor while isThrottled is true. It then
+// spends no CPU quota on waking threads, and overdraws it by one kernel tick at most.
+func SetThrottled(isThrottled bool) {
+	throttling.mutex.Lock()
+	defer throttling.mutex.Unlock()
+	if isThrottled && throttling.count == 0 {
+		throttling.count = runtime.GOMAXPROCS(1)
+	} else if !isThrottled && throttling.count != 0 {
+		runtime.GOMAXPROCS(throttling.count)
+		throttling.count = 0
+	}
+}
+
+// IsThrottled returns the argument of the last SetThrottled.
+func IsThrottled() bool {
+	throttling.mutex.Lock()
+	defer throttling.mutex.Unlock()
+	return throttling.count != 0
 }

@@ -1,6 +1,9 @@
 package processors
 
-import "testing"
+import (
+	"runtime"
+	"testing"
+)
 
 func TestSelectCount(t *testing.T) {
 	p := policy{count: initialCount, minCount: MemberMinCount, limit: 12}
@@ -31,5 +34,16 @@ func TestSelectCountStaysBelowMaximum(t *testing.T) {
 	p := policy{count: initialCount, minCount: MemberMinCount, limit: 128}
 	if count := p.selectCount(Sample{CoreCount: 100}); count != maxCount {
 		t.Fatalf("selected %d processors, expected %d", count, maxCount)
+	}
+}
+
+func TestThrottledProcessHasOneProcessorUntilItRecovers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	SetThrottled(true)
+	setCount(5)
+	throttledCount := runtime.GOMAXPROCS(0)
+	SetThrottled(false)
+	if count := runtime.GOMAXPROCS(0); throttledCount != 1 || count != 5 {
+		t.Errorf("GOMAXPROCS was %d and then %d, expected 1 and 5", throttledCount, count)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	redirectCallsLag = 40 * time.Millisecond
 	redirectAllLag   = 500 * time.Millisecond
 	unavailableLag   = 2 * time.Second
+	// maxResumptionLag exceeds the lag of a member that was current before one pause.
+	maxResumptionLag = 100 * time.Millisecond
 	// redirectAllDelay is the lasting link delay from which streams move too.
 	redirectAllDelay = 100 * time.Millisecond
 	// MaxQuorumSilence is the silence from which a member with a stalled commit path redirects calls.
@@ -193,7 +195,7 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	}
 	// A retransmission, or the growth of a window, takes a few round trips.
 	lag := s.Lag - peerFactor*s.Delays.BestRoundTrip
-	if s.Now-p.slow.resumedAt < confirmationTime && lag < redirectAllLag { // The member has had no time to catch up.
+	if p.slow.hasJustResumed(s.Now) && lag < maxResumptionLag { // The member has had no time to catch up.
 		lag = 0
 	}
 	for mode, threshold := range [...]time.Duration{ModeRedirectCalls: redirectCallsLag, ModeRedirectAll: redirectAllLag, ModeUnavailable: unavailableLag} {
@@ -265,7 +267,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
 	case s.Now < p.linkUntil:
 		return ModeRedirectCalls, "slow peer links"
-	case s.IsCommitPathStalled && s.QuorumSilence > MaxQuorumSilence:
+	case s.IsCommitPathStalled && s.QuorumSilence > MaxQuorumSilence && !p.slow.hasJustResumed(s.Now):
 		return ModeRedirectCalls, "no recent probes from a quorum"
 	case s.Now < p.lossUntil && s.Self.Verdict.HasLoss():
 		return ModeRedirectCalls, CauseLoss

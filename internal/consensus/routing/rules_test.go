@@ -100,7 +100,7 @@ func TestSelectMode(t *testing.T) {
 			"election on long links":   {runTick(setLeaderSilence(1100*millisecond), func(s *Signals) { s.Delays.BestRoundTrip = 250 * millisecond })},
 			"emptied buffer":           {runTick(setFill(0.8)), runTick(setFill(0.3))},
 			"no forward target":        {runTick(setFill(0.8), func(s *Signals) { s.Peers = nil })},
-			"short pause":              {runTick(setPause(unavailableLag/2), setLag(100*millisecond))},
+			"short pause":              {runTick(setPause(unavailableLag/2), setLag(50*millisecond))},
 			"past pause":               {runTick(setPause(redirectAllLag)), runFor(recoveryDelay)},
 			"30 ms of lag":             {runTick(setLag(30 * millisecond))},
 			"past lag":                 {runTick(setLag(2 * time.Second)), runFor(time.Second)},

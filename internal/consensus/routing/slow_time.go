@@ -74,6 +74,8 @@ func (t *slowTime) isSlow() bool { return t.total > t.threshold && t.confirmedTi
 
 func (t *slowTime) isUnconfirmed() bool { return t.total > t.threshold && !t.isSlow() }
 
+func (t *slowTime) hasJustResumed(now time.Duration) bool { return now-t.resumedAt < confirmationTime }
+
 // isRising reports whether clientTime has begun to grow, and total is near its threshold.
 func (t *slowTime) isRising(now time.Duration) bool {
 	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/3 && t.total+minSlowTime*2/3 > t.threshold
@@ -165,7 +167,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 		pause = 0
 	}
 	// The peers measured a pause as a delay of the links.
-	if t.isLoad || s.Now-t.resumedAt < confirmationTime {
+	if t.isLoad || t.hasJustResumed(s.Now) {
 		t.linkDelay, t.backlog, commitDelay, slowShare = 0, 0, 0, 0
 	} else if s.Now < t.silenceUntil || servesCatchUp {
 		t.backlog = 0

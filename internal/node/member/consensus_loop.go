@@ -20,7 +20,7 @@ func (n *node) runConsensus(ctx context.Context) error {
 	n.batchAlarm.Store(alarm)
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	defer n.priorityGate.OpenUntil(time.Time{})
+	defer n.endStarvation()
 	tickerStart := n.getTime()
 	for {
 		n.stepper.runFromLoop(n.suspendWhileStarved)

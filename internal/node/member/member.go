@@ -31,8 +31,10 @@ type Member struct {
 	collector    *collector
 	cpuMonitor   *processors.Monitor
 	priorityGate processors.Gate
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
+	// requestGate delays reading from clients. The consensus loop owns it too.
+	requestGate processors.Gate
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
 	// diskCtx ends with the error of a failed write or sync.
 	diskCtx  context.Context
 	failDisk context.CancelCauseFunc

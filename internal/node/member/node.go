@@ -196,6 +196,7 @@ func (n *node) requestDispatch() { wait.Notify(n.dispatchNeeded) }
 
 func (n *node) runDispatcher(ctx context.Context) error {
 	for ctx.Err() == nil {
+		n.requestGate.WaitUntilOpen(ctx.Done())
 		n.priorityGate.WaitUntilOpen(ctx.Done())
 		startTime := n.getTime()
 		step := n.hub.DispatchStep()

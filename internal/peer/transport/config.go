@@ -91,7 +91,7 @@ func (r Rejection) Error() string {
 
 // Config holds the parameters of New.
 type Config struct {
-	// WaitForTurn, if not nil, precedes each read of a UDP socket except ReceivePending's. It must return once done is closed.
+	// WaitForTurn, if not nil, precedes each read from a peer except ReceivePending's. It must return once done is closed.
 	WaitForTurn func(done <-chan struct{})
 	// ID and ClusterID may both be 0 until SetIdentity. Until then the transport
 	// only answers and sends discovery queries.

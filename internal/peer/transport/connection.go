@@ -222,6 +222,9 @@ func (s *session) readFrames(source io.Reader) error {
 	defer s.link.handler.FinishDelivery()
 	reader := bufio.NewReaderSize(deliveringReader{source, s.link.handler}, readBufferBytes)
 	for {
+		if waitForTurn := s.transport.config.WaitForTurn; waitForTurn != nil {
+			waitForTurn(s.ctx.Done())
+		}
 		f, payload, err := readFrame(reader)
 		if err != nil {
 			return err

@@ -71,15 +71,10 @@ type Census struct {
 	shardRevisions [censusShardCount]uint64
 	peers          map[uint64]*censusTable
 	servingPeers   []uint64
-	// peerLost is closed and replaced when a peer leaves servingPeers.
-	peerLost chan struct{}
 }
 
 func newCensus(networkIdentity string) *Census {
-	return &Census{
-		networkIdentity: networkIdentity, local: censusTable{incarnation: rand.Uint64() | 1},
-		peers: make(map[uint64]*censusTable), peerLost: make(chan struct{}),
-	}
+	return &Census{networkIdentity: networkIdentity, local: censusTable{incarnation: rand.Uint64() | 1}, peers: make(map[uint64]*censusTable)}
 }
 
 // computeKey returns 0 for the invalid source of a Unix socket.
@@ -166,11 +161,10 @@ func (c *Census) countLocked(key clientKey) connectionCounts {
 	return counts
 }
 
-// countConnections also returns a channel that is closed when a peer stops serving.
-func (c *Census) countConnections(key clientKey) (connectionCounts, <-chan struct{}) {
+func (c *Census) countConnections(key clientKey) connectionCounts {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.countLocked(key), c.peerLost
+	return c.countLocked(key)
 }
 
 // countSimilar counts the connections that have the address of conn and its certificate, or its :authority.
@@ -181,15 +175,12 @@ func (c *Census) countSimilar(conn *Connection) (byCertificate, byAuthority conn
 	return c.countLocked(cmp.Or(keys.certificate, keys.address)), c.countLocked(keys.authority)
 }
 
-// SetServingPeers names the peers that are an alternative for their clients now.
-func (c *Census) SetServingPeers(ids []uint64) {
+func (c *Census) replaceServingPeers(ids []uint64) (hasLostPeer bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if slices.ContainsFunc(c.servingPeers, func(id uint64) bool { return !slices.Contains(ids, id) }) {
-		close(c.peerLost)
-		c.peerLost = make(chan struct{})
-	}
+	hasLostPeer = slices.ContainsFunc(c.servingPeers, func(id uint64) bool { return !slices.Contains(ids, id) })
 	c.servingPeers = ids
+	return hasLostPeer
 }
 
 // RetainPeers forgets the counts of all peers but ids.

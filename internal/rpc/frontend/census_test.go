@@ -27,7 +27,7 @@ func fetchCensus(t *testing.T, local, peer *Census) (responseBytes int) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	local.SetServingPeers([]uint64{1})
+	local.replaceServingPeers([]uint64{1})
 	return responseBytes
 }
 
@@ -59,7 +59,7 @@ func TestHasAlternative(t *testing.T) {
 		if fetchCensus(t, local, peer); conn.HasAlternative() != test.isExpected {
 			t.Errorf("%s: HasAlternative is %v", name, !test.isExpected)
 		}
-		if local.SetServingPeers(nil); conn.HasAlternative() {
+		if local.replaceServingPeers(nil); conn.HasAlternative() {
 			t.Errorf("%s: HasAlternative is true without a serving peer", name)
 		}
 	}

@@ -24,7 +24,6 @@ type client struct {
 	keys  clientKeys
 	kind  atomic.Uint32
 	check endpointCheck
-	stall stallCheck
 	// trial is set from the start of a trial until the connection passes it.
 	trial atomic.Pointer[trial]
 	// hasReturnedRequest is set by a request that an earlier trial redirected.
@@ -38,15 +37,6 @@ type client struct {
 	lastRequestTime atomic.Int64
 	// redirect is the redirected request whose return is awaited, or nil.
 	redirect atomic.Pointer[awaitedRequest]
-}
-
-// stallCheck is the state of drainStalledConnections, whose goroutine owns all but awaitsAnswer.
-type stallCheck struct {
-	awaitsAnswer atomic.Bool
-	// checkCount is the number of checks since the last ping.
-	checkCount int32
-	// The next ping waits until more than writtenBytes were written.
-	writtenBytes int64
 }
 
 type awaitedRequest struct{ hash uint64 }
@@ -108,9 +98,16 @@ func (c *Connection) RecordRedirect(request []byte) {
 		t.recordRedirect(awaited.hash)
 		return
 	}
-	c.waitForRetry(func() {
+	finish := func() {
 		if c.client.redirect.CompareAndSwap(awaited, nil) {
 			d.drainProvenConnection(c)
+		}
+	}
+	c.waitForRetry(finish)
+	// Under heavy loss a busy connection falls behind for good, and the answer waits in that backlog.
+	time.AfterFunc(d.timing.proofTimeout, func() {
+		if sample, _ := readLinkSample(c.socket.raw); sample.lossCount > 0 && c.HasAlternative() {
+			finish()
 		}
 	})
 }
@@ -129,13 +126,24 @@ func (c *Connection) HasAlternative() bool {
 	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSoleEndpoint.Load() || c.client.check.hasReturned.Load() {
 		return false
 	}
-	return c.hasMatchingConnections()
+	// Without a check, a serving peer must have connections for most of those with the address and certificate of c.
+	counts, _ := c.frontend.census.countSimilar(c)
+	return 2*counts.peer > counts.local || counts.peer > 0 && c.client.check.hasLeft.Load()
 }
 
-// hasMatchingConnections reports whether a serving peer has connections for most of those with the address and certificate of c.
-func (c *Connection) hasMatchingConnections() bool {
-	counts, _ := c.frontend.census.countSimilar(c)
-	return 2*counts.peer > counts.local
+func (c *Connection) hasAddressOnPeer() bool {
+	census := c.frontend.census
+	return census.countConnections(census.computeKey(c.getSource(), "")).peer > 0
+}
+
+// NeedsRedirect reports whether the redirect of a call would tell the current drain whether the client has an alternative.
+func (c *Connection) NeedsRedirect() bool {
+	return c.IsOnTrial() || c.IsPolled() && !c.client.check.hasLeft.Load() && c.hasAddressOnPeer()
+}
+
+// HasNoAlternative reports whether all endpoint checks have found that.
+func (c *Connection) HasNoAlternative() bool {
+	return c.client.check.hasReturned.Load() && c.client.check.count.Load() >= maxCheckCount
 }
 
 // IsOnTrial reports whether a drain has admitted the connection for a moment.

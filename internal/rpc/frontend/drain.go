@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/wait"
 )
 
@@ -23,6 +24,10 @@ const (
 	maxAcceptPause = 5 * time.Second
 	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
 	promptPingTimeout = 25 * time.Millisecond
+	// deferredRefusalTimeout outlasts the GOAWAYs of another server, whose excluded calls gRPC cannot repeat again.
+	deferredRefusalTimeout = 2 * time.Second
+	// starvedBatchSize is the number of GOAWAYs between two searches for waiting calls.
+	starvedBatchSize = 512
 	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
 	maxDoubtfulCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
@@ -52,10 +57,8 @@ type drainTiming struct {
 	refusalDuration time.Duration
 	// indirectInterval is the first period at which indirect connections are drained.
 	indirectInterval time.Duration
-	// stallTimeout is how long a client that is still served may take to answer a ping.
-	stallTimeout time.Duration
-	// moveDuration is how long after the end of a stream its client opens the next one.
-	moveDuration time.Duration
+	// proofTimeout is how long a client with a presumed alternative may take to repeat a redirected call.
+	proofTimeout time.Duration
 }
 
 var defaultDrainTiming = drainTiming{
@@ -63,7 +66,7 @@ var defaultDrainTiming = drainTiming{
 	minHold: 100 * time.Millisecond, maxHold: 19 * time.Second,
 	busyDuration: 500 * time.Millisecond, trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
 	refusalDuration: 500 * time.Millisecond, indirectInterval: time.Second,
-	stallTimeout: 2 * time.Second, moveDuration: time.Second,
+	proofTimeout: 2 * time.Second,
 }
 
 // drain is one period in which the clients that have an alternative are kept away.
@@ -77,19 +80,18 @@ type drain struct {
 	timing   drainTiming
 	// goAwayRate, per second, spreads a fleet's GOAWAYs, so that those of busy connections do not wait behind them.
 	goAwayRate float64
+	// mayRefuse is that of routing.Decision.
+	mayRefuse bool
 	// ctx ends with the drain.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// endpoints is the result of Config.ListEndpoints.
-	endpoints  []string
-	holds      holdTable
-	dependents dependentTable
+	endpoints []string
+	holds     holdTable
 	// extraPackets limits the connections that get two GOAWAYs and faster retransmissions.
 	extraPackets *rate.Limiter
-	// hasSentGoAways exempts the pollers from Config.PriorityGate, because the remaining clients leave only after a redirect or a ping.
-	hasSentGoAways atomic.Bool
-	// resumedTime is that of the latest ReleasePresumedClients, or nil.
-	resumedTime atomic.Pointer[time.Time]
+	// hasResumed is set by SetResumed, and hasPartialClients if some clients lack a connection to some serving peer.
+	hasResumed, hasPartialClients atomic.Bool
 	// deferred is nil until selectDirectConnections has run.
 	deferred atomic.Pointer[deferredConnections]
 }
@@ -126,9 +128,9 @@ func (f *Frontend) getDeferred() *deferredConnections {
 
 // StartDrain moves away the clients that have an alternative, until EndDrain. It does
 // not block. Only one goroutine may call these two, alternately.
-func (f *Frontend) StartDrain(goAwayRate float64) {
+func (f *Frontend) StartDrain(goAwayRate float64, mayRefuse bool) {
 	d := &drain{
-		frontend: f, timing: f.timing, goAwayRate: goAwayRate, endpoints: f.config.ListEndpoints(),
+		frontend: f, timing: f.timing, goAwayRate: goAwayRate, mayRefuse: mayRefuse, endpoints: f.config.ListEndpoints(),
 		extraPackets: rate.NewLimiter(trialsPerSecond, unpacedCount),
 	}
 	d.holds.initialize()
@@ -139,8 +141,8 @@ func (f *Frontend) StartDrain(goAwayRate float64) {
 		// The previous drain may still have to reopen a listener.
 		f.drainMutex.Lock()
 		defer f.drainMutex.Unlock()
+		defer f.config.PriorityGate.SetBypassed(false)
 		d.drainDirectConnections(isStarved)
-		go d.drainStalledConnections()
 		d.drainIndirectConnections()
 	}()
 }
@@ -149,6 +151,20 @@ func (f *Frontend) StartDrain(goAwayRate float64) {
 func (f *Frontend) EndDrain() {
 	if d := f.drain.Swap(nil); d != nil {
 		d.cancel()
+	}
+}
+
+// SetResumed says whether the pauses that caused the current drain have ended. Its trials then follow at once.
+func (f *Frontend) SetResumed(hasResumed bool) {
+	if d := f.drain.Load(); d != nil && !d.hasResumed.Swap(hasResumed) && hasResumed {
+		d.holds.requestTrials()
+	}
+}
+
+// SetServingPeers names the peers that are an alternative for their clients now.
+func (f *Frontend) SetServingPeers(ids []uint64) {
+	if hasLostPeer, d := f.census.replaceServingPeers(ids), f.drain.Load(); hasLostPeer && d != nil {
+		d.holds.requestTrials()
 	}
 }
 
@@ -214,40 +230,47 @@ func (d *drain) drainDirectConnections(isStarved bool) {
 	}
 	selected := sortBusyFirst(d.selectDirectConnections())
 	defer pauseCrowdedListeners(selected)()
-	remaining := selected
 	if isStarved {
-		busiest := selected[:min(len(selected), unpacedCount)]
-		d.writeFinalGoAways(busiest)
+		d.drainStarvedConnections(slices.Clone(selected))
 		gate.ReleaseHold()
-		remaining = selected[len(busiest):]
+	} else {
+		visitAtRate(d.ctx, selected, d.goAwayRate, d.drainDirectConnection)
 	}
-	visitAtRate(d.ctx, remaining, d.goAwayRate, d.drainDirectConnection)
-	d.hasSentGoAways.Store(true)
-	go d.trackMovingStreams(slices.Clone(selected))
+	// The remaining clients leave only after a redirect or a ping.
+	gate.SetBypassed(true)
 	if len(selected) > maxBurstConnections {
 		waitForDelivery(d.ctx, selected)
 	}
 }
 
-// writeFinalGoAways omits the first GOAWAY and its ping, so the clients repeat their unread calls elsewhere.
-func (d *drain) writeFinalGoAways(connections []*Connection) {
-	previousBytes := make([]int64, len(connections))
-	for index, conn := range connections {
-		previousBytes[index] = conn.GetWrittenBytes()
-		d.sendGoAway(conn, 0)
+// drainStarvedConnections takes over remaining. It prefers the connections on which a call waits, and then those with streams.
+func (d *drain) drainStarvedConnections(remaining []*Connection) {
+	// Redirecting the calls of a fleet would take longer than their timeouts.
+	var pingTimeout time.Duration
+	if len(remaining) <= maxBurstConnections {
+		pingTimeout = d.limitPingTimeout(0)
 	}
-	// A client may not read. The bound counts wake-ups, so that a pause does not exhaust it.
-	remainingCount := int(promptPingTimeout / goAwayInterval)
-	for index, conn := range connections {
-		for ; remainingCount > 0 && conn.GetWrittenBytes() == previousBytes[index] && !conn.IsClosed(); remainingCount-- {
-			time.Sleep(goAwayInterval)
+	for len(remaining) > 0 && d.ctx.Err() == nil {
+		next := listReadable(remaining)
+		for _, hasStream := range []bool{true, false} {
+			for _, conn := range remaining {
+				if len(next) < starvedBatchSize && conn.client.hasStream.Load() == hasStream {
+					next = append(next, conn)
+				}
+			}
 		}
+		for _, conn := range next {
+			if d.expectReconnection(conn) {
+				conn.grpc.DrainStarved(pingTimeout)
+			}
+		}
+		remaining = slices.DeleteFunc(remaining, (*Connection).IsDraining)
 	}
 }
 
 // selectDirectConnections must precede the first GOAWAY, which changes the counts.
 func (d *drain) selectDirectConnections() []*Connection {
-	balancers := make(map[netip.Addr]bool)
+	balancers, isThrottled := make(map[netip.Addr]bool), processors.IsThrottled()
 	busyTime := max(0, int64(d.frontend.monitor.getPunctualTime().Sub(clockOrigin)-d.timing.busyDuration))
 	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
 		if d.isIndirect(conn) {
@@ -263,13 +286,16 @@ func (d *drain) selectDirectConnections() []*Connection {
 	selected, _ = removeIfFew(selected, func(conn *Connection) bool {
 		return !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
 	})
-	// A reconnection over a lossy link can outlast a lease.
+	// A reconnection over a lossy link can outlast a lease. A throttled process could serve no such client.
 	selected, _ = removeIfFew(selected, func(conn *Connection) bool {
-		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime
+		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime && !isThrottled
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
 	selected, partial := removeIfFew(selected, func(conn *Connection) bool {
 		counts, _ := d.frontend.census.countSimilar(conn)
+		if counts.isPartial {
+			d.hasPartialClients.Store(true)
+		}
 		return counts.isPartial
 	})
 	d.deferred.Store(&deferredConnections{selectionTime: time.Now(), connections: partial})
@@ -306,17 +332,35 @@ func pauseCrowdedListeners(connections []*Connection) (resume func()) {
 	}
 }
 
-func (d *drain) drainDirectConnection(conn *Connection) { d.sendGoAway(conn, promptPingTimeout) }
+// expectReconnection precedes the GOAWAY of conn, and reports whether that is still needed.
+func (d *drain) expectReconnection(conn *Connection) bool {
+	if !conn.markDraining() || conn.IsClosed() {
+		return false
+	}
+	key := d.computeAddressKey(conn)
+	d.holds.expectConnection(key, trialNone)
+	d.holds.update(key, func(address *heldAddress) {
+		address.hasUnprovenClients = address.hasUnprovenClients || !conn.client.check.hasLeft.Load()
+	})
+	return true
+}
 
-func (d *drain) sendGoAway(conn *Connection, maxPingTimeout time.Duration) {
-	if d.recordAlternative(conn); conn.IsClosed() || !conn.markDraining() {
+// limitPingTimeout returns pingTimeout if the final GOAWAY may exclude calls in transit.
+func (d *drain) limitPingTimeout(pingTimeout time.Duration) time.Duration {
+	if d.mayRefuse {
+		return pingTimeout
+	}
+	return deferredRefusalTimeout
+}
+
+func (d *drain) drainDirectConnection(conn *Connection) {
+	if !d.expectReconnection(conn) {
 		return
 	}
-	d.holds.expectConnection(d.computeAddressKey(conn), trialNone)
 	// A fleet gets one packet for each connection. More would congest a slow link.
 	var pingTimeout time.Duration
 	if d.extraPackets.Allow() {
-		pingTimeout = maxPingTimeout
+		pingTimeout = promptPingTimeout
 		shortenRetransmissionTimeout(conn.socket.raw)
 	}
 	limitRetransmissionBackoff(conn.socket.raw)
@@ -324,7 +368,7 @@ func (d *drain) sendGoAway(conn *Connection, maxPingTimeout time.Duration) {
 		enableBBR(conn.socket.raw)
 	}
 	if conn.getClientKind() == ClientRetrying {
-		conn.grpc.DrainPromptly(pingTimeout)
+		conn.grpc.DrainPromptly(d.limitPingTimeout(pingTimeout))
 	} else {
 		conn.grpc.Drain()
 	}
@@ -332,8 +376,7 @@ func (d *drain) sendGoAway(conn *Connection, maxPingTimeout time.Duration) {
 
 // drainProvenConnection drains a connection whose client has repeated a call elsewhere.
 func (d *drain) drainProvenConnection(conn *Connection) {
-	counts, _ := d.frontend.census.countConnections(d.computeAddressKey(conn))
-	if d.ctx.Err() == nil && counts.peer > 0 && !d.isIndirect(conn) {
+	if d.ctx.Err() == nil && conn.hasAddressOnPeer() && !d.isIndirect(conn) {
 		d.drainDirectConnection(conn)
 	}
 }

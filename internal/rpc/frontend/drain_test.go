@@ -176,7 +176,7 @@ func (f *drainFixture) callUntilServed(client grpc_health_v1.HealthClient, s *te
 
 func (f *drainFixture) startDrain() {
 	fetchCensus(f.t, f.drained.census, f.peer.census)
-	f.drained.StartDrain(math.Inf(1))
+	f.drained.StartDrain(math.Inf(1), true)
 }
 
 func (f *drainFixture) waitForHeld(count int) {
@@ -221,7 +221,7 @@ func TestHeldClientIsServedWhenItsAlternativeStopsServing(t *testing.T) {
 	client := f.connect(f.drained, f.peer)
 	f.startDrain()
 	f.waitForHeld(1)
-	f.drained.census.SetServingPeers([]uint64{2})
+	f.drained.SetServingPeers([]uint64{2})
 	f.callUntilServed(client, f.drained, "")
 }
 
@@ -297,8 +297,8 @@ func TestClientOfOnlySomeServersStaysUntilItsNextCall(t *testing.T) {
 	f.connect(f.peer)
 	fetchCensus(t, f.drained.census, f.peer.census)
 	f.requireNoError(f.drained.census.UpdatePeer(2, newCensus("").AnswerRequest))
-	f.drained.census.SetServingPeers([]uint64{1, 2})
-	f.drained.StartDrain(math.Inf(1))
+	f.drained.SetServingPeers([]uint64{1, 2})
+	f.drained.StartDrain(math.Inf(1), true)
 	time.Sleep(100 * time.Millisecond)
 	f.call(sole, "")
 }

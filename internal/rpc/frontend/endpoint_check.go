@@ -66,7 +66,7 @@ func (c *Connection) CheckEndpoints(request []byte, refuse func()) (isRefused bo
 		read.recordRequest(now, xxhash.Sum64(request))
 		return false
 	}
-	if !f.checkTurn.includesTime(now) || !c.hasMatchingConnections() || c.IsDraining() || !f.checkLimiter.Allow() {
+	if !f.checkTurn.includesTime(now) || !c.hasAddressOnPeer() || c.IsDraining() || !f.checkLimiter.Allow() {
 		return false
 	}
 	if !c.namesThisServer() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,10 +40,10 @@ type heldAddress struct {
 	trialCount, strandedCount int
 	// The last times at which a trial ended with a GOAWAY, redirected a call, and missed a waiting client.
 	trialTime, redirectTime, missTime time.Time
-	// moveTime is the last time at which the ends of moved streams were still in transit.
-	moveTime time.Time
 	// redirectedHashes has up to maxVerifiedCount requests that the last regular trials redirected.
 	redirectedHashes []uint64
+	// hasUnprovenClients means that a client got its GOAWAY without a successful endpoint check.
+	hasUnprovenClients bool
 	// hasIndirectClients means that a held connection may be a balancer's, which arrived before the expected one.
 	hasIndirectClients bool
 	// released is closed and replaced to serve all held connections.
@@ -56,12 +57,12 @@ type holdTable struct {
 	trials, readmissions *rate.Limiter
 	// These two serve the first and the later trials of the addresses that probably have a waiting client.
 	urgentTrials, surplusTrials *rate.Limiter
+	// trialRequest is closed and replaced by requestTrials.
+	trialRequest atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex
 	// addresses is bounded by the keys in the peers' census.
 	addresses map[clientKey]*heldAddress
-	// releaseOnce runs releaseAllAddresses.
-	releaseOnce sync.Once
 }
 
 func (t *holdTable) initialize() {
@@ -70,7 +71,11 @@ func (t *holdTable) initialize() {
 	t.surplusTrials = rate.NewLimiter(trialsPerSecond, trialBurst)
 	t.readmissions = rate.NewLimiter(readmissionsPerSecond, unpacedCount)
 	t.addresses = make(map[clientKey]*heldAddress)
+	t.trialRequest.Store(new(make(chan struct{})))
 }
+
+// requestTrials shortens the current holds to drainTiming.firstHold.
+func (t *holdTable) requestTrials() { close(*t.trialRequest.Swap(new(make(chan struct{})))) }
 
 func (t *holdTable) expectConnection(key clientKey, kind trialKind) {
 	t.mutex.Lock()
@@ -141,7 +146,9 @@ func (t *holdTable) recordTrial(key clientKey, isStranded bool) {
 		address.strandedCount++
 	}
 	if address.strandedCount == minStrandedCount {
-		address.releaseConnections()
+		close(address.released)
+		address.released = make(chan struct{})
+		clear(address.expectedCounts[:])
 	}
 	if address.strandedCount == minStrandedCount || address.trialCount == minStrandedCount*strandedRatio {
 		address.trialCount, address.strandedCount = 0, 0
@@ -209,10 +216,10 @@ func (d *drain) holdConnection(conn *Connection) (*trial, error) {
 // waitForTrial returns once the connection has its turn for next, must be served, or was held for maxHold.
 func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool) {
 	startTime := time.Now()
-	if !d.waitWhileHeld(key, held, d.timing.minHold) {
+	if !d.waitWhileHeld(key, held, d.timing.minHold, false) {
 		return nil, false
 	}
-	counts, _ := d.frontend.census.countConnections(key)
+	counts := d.frontend.census.countConnections(key)
 	next = &trial{drain: d, key: key, kind: trialRegular, released: held.released}
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
 	d.holds.update(key, func(address *heldAddress) {
@@ -223,7 +230,7 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 		switch recentTime := startTime.Add(-d.timing.firstHold); {
 		case held.lastTrial == trialNone && hasSurplus:
 			duration, limiter = d.timing.firstHold, d.holds.urgentTrials
-		case held.lastTrial == trialNone:
+		case held.lastTrial == trialNone && address.hasUnprovenClients:
 			duration = d.timing.firstHold
 		case held.lastTrial != trialExtended && address.missTime.After(recentTime):
 			duration, next.kind = 0, trialExtended
@@ -232,20 +239,16 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 		}
 		next.acceptsAnyCall = next.kind == trialExtended && hasSurplus || address.countAway() > maxVerifiedCount
 	})
-	if !d.waitWhileHeld(key, held, duration-time.Since(startTime)) {
+	if !d.waitWhileHeld(key, held, min(duration, d.timing.firstHold)-time.Since(startTime), false) ||
+		!d.waitWhileHeld(key, held, duration-time.Since(startTime), true) {
 		return nil, false
-	}
-	for !next.hasSurplus && next.kind == trialRegular && d.hasMovingStreams(key) {
-		if !d.waitWhileHeld(key, held, d.timing.moveDuration/stallCheckCount) {
-			return nil, false
-		}
 	}
 	// A starved process would send the GOAWAY seconds after the preface. A few clients get their first
 	// trials nevertheless, because the lease of one without an alternative would not outlast the wait.
 	isRepeated := held.lastTrial != trialNone && next.kind == trialRegular
-	mayWait := !next.hasSurplus && (isRepeated || d.frontend.CountHeldConnections() > maxDoubtfulCount)
+	mayWait := !next.hasSurplus && !d.hasPartialClients.Load() && (isRepeated || d.frontend.CountHeldConnections() > maxDoubtfulCount)
 	for mayWait && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {
-		if !d.waitWhileHeld(key, held, d.timing.surplusHold) {
+		if !d.waitWhileHeld(key, held, d.timing.surplusHold, true) {
 			return nil, false
 		}
 	}
@@ -253,19 +256,22 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 	if !hasTurn {
 		next = nil
 	}
-	return next, d.waitWhileHeld(key, held, delay)
+	return next, d.waitWhileHeld(key, held, delay, false)
 }
 
-// waitWhileHeld waits for duration. It returns false as soon as the connection must be served instead.
-func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration) bool {
+// waitWhileHeld waits for duration, or with endsOnRequest until requestTrials. It returns false as soon as the connection must be served instead.
+func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration, endsOnRequest bool) bool {
 	timeout := time.After(duration)
 	for {
-		counts, peerLost := d.frontend.census.countConnections(key)
-		if counts.peer == 0 {
+		trialRequest := *d.holds.trialRequest.Load()
+		if d.frontend.census.countConnections(key).peer == 0 {
 			return false
 		}
 		select {
-		case <-peerLost:
+		case <-trialRequest:
+			if endsOnRequest {
+				timeout = time.After(0)
+			}
 		case <-timeout:
 			return true
 		case <-held.inputEnded:

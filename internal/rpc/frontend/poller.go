@@ -110,9 +110,7 @@ func (p *poller) run() {
 			conn.polled.writeUnsent()
 		}
 		if ready&readable != 0 {
-			if d := conn.frontend.drain.Load(); d == nil || !d.hasSentGoAways.Load() {
-				conn.frontend.waitForPriorityGate()
-			}
+			conn.frontend.waitForPriorityGate()
 			conn.readInput(buffers)
 		}
 	})
@@ -150,4 +148,21 @@ func (c *Connection) readInput(buffers *readBuffers) {
 		c.polled.setPaused(true)
 		c.frontend.handleDisconnection(c)
 	}
+}
+
+// listReadable returns the connections that have unread input.
+func listReadable(connections []*Connection) (result []*Connection) {
+	polled := make([]unix.PollFd, len(connections))
+	for index, conn := range connections {
+		polled[index].Fd = -1
+		// A descriptor that is reused meanwhile only changes the result.
+		_ = conn.socket.raw.Control(func(descriptor uintptr) { polled[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN} })
+	}
+	_, _ = unix.Poll(polled, 0)
+	for index, conn := range connections {
+		if polled[index].Revents != 0 {
+			result = append(result, conn)
+		}
+	}
+	return result
 }

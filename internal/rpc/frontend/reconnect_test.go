@@ -12,7 +12,7 @@ func TestReconnectionDuringADrainIsNotHeld(t *testing.T) {
 	conn := f.drained.ListConnections()[0]
 	conn.SetSoleEndpoint(true)
 	f.startDrain()
-	f.waitUntil("the drain has selected its connections", f.drained.drain.Load().hasSentGoAways.Load)
+	f.waitUntil("the drain has selected its connections", func() bool { return f.drained.drain.Load().deferred.Load() != nil })
 	if !conn.RequestReconnection(0) {
 		t.Fatal("RequestReconnection returned false during a drain")
 	}

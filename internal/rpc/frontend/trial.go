@@ -62,7 +62,7 @@ func (t *trial) serve(conn *Connection) {
 		}
 	}
 	switch {
-	case d.hasResumed():
+	case d.hasResumed.Load() && d.frontend.CountHeldConnections() <= maxBurstConnections:
 		// A busy client reads the preface late, so trialDuration counts from its first answer.
 		conn.grpc.Ping(func() {
 			time.Sleep(d.timing.trialDuration)
@@ -101,7 +101,17 @@ func (t *trial) finish(conn *Connection) {
 	if conn.markDraining(); t.hasSurplus {
 		conn.grpc.Drain()
 	} else {
-		conn.grpc.DrainPromptly(promptPingTimeout)
+		conn.grpc.DrainPromptly(t.drain.limitPingTimeout(promptPingTimeout))
+	}
+}
+
+// isReleased reports whether the connection stays, whatever the trial shows.
+func (t *trial) isReleased() bool {
+	select {
+	case <-t.released:
+		return true
+	default:
+		return t.drain.ctx.Err() != nil
 	}
 }
 

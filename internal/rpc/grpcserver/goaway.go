@@ -71,6 +71,31 @@ func (c *Connection) DrainForStop() {
 func (c *Connection) DrainPromptly(pingTimeout time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.drainPromptly(pingTimeout)
+}
+
+// DrainStarved is DrainPromptly for a process that lacks CPU time. It writes on the calling
+// goroutine unless that could block, and makes the client repeat its unanswered reads.
+func (c *Connection) DrainStarved(pingTimeout time.Duration) {
+	hasRoom := !c.transport.HasUndeliveredData()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ownsOutput := hasRoom && !c.output.isFlushing && !c.isClosed
+	c.output.isFlushing = c.output.isFlushing || ownsOutput
+	c.drainPromptly(pingTimeout)
+	for id, s := range c.streams {
+		if isRepeatable := c.server.config.IsRepeatable; isRepeatable != nil && isRepeatable(s.call.method.fullName) && !s.hasSentHeaders {
+			c.resetStream(id, http2.ErrCodeRefusedStream)
+		}
+	}
+	if ownsOutput {
+		c.output.isFlushing = false
+		c.flush()
+	}
+	c.startFlush()
+}
+
+func (c *Connection) drainPromptly(pingTimeout time.Duration) {
 	if c.lastLargeStreamID != 0 && (c.lastStreamID-c.lastLargeStreamID)/2 < recentCallCount {
 		c.announceDrain(drainPingTimeout)
 	} else {

@@ -145,3 +145,29 @@ func TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete(t *testing.T) {
 		})
 	}
 }
+
+func TestStarvedDrainRefusesOnlyARepeatableCall(t *testing.T) {
+	for _, isRepeatable := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, transport := startRecordedConnection(t, 100)
+			c.server.config.IsRepeatable = func(string) bool { return isRepeatable }
+			var input bytes.Buffer
+			framer := http2.NewFramer(&input, &transport.output)
+			testhttp2.WriteRequest(framer, 3, unaryPath)
+			c.Receive(input.Bytes())
+			synctest.Wait()
+			c.DrainStarved(0)
+			isRefused, goAwayCount := false, 0
+			// No other goroutine has to run first.
+			for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+				isRefused = isRefused || frame.Header().Type == http2.FrameRSTStream && frame.Header().StreamID == 3
+				if frame.Header().Type == http2.FrameGoAway {
+					goAwayCount++
+				}
+			}
+			if isRefused != isRepeatable || goAwayCount != 1 {
+				t.Errorf("isRepeatable=%t: isRefused=%t and goAwayCount=%d, expected one GOAWAY", isRepeatable, isRefused, goAwayCount)
+			}
+		})
+	}
+}

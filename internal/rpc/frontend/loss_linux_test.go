@@ -1,9 +1,11 @@
 package frontend
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 
 	"steadykv.example/steadykv/internal/testing/testhttp2"
@@ -28,27 +30,9 @@ func TestServedConnectionIsDrainedWhenItStalls(t *testing.T) {
 	f.losePackets(client, conn)
 	f.setAcceptedBytes(client, 1<<20)
 	f.startDrain()
+	// The client answers no ping.
+	conn.RecordRedirect([]byte("request"))
 	f.waitUntil("the connection is drained", conn.IsDraining)
-}
-
-func TestNoTrialBeginsWhileStreamsOfItsAddressMove(t *testing.T) {
-	t.Parallel()
-	f := newDrainFixture(t, false)
-	f.drained.timing.firstHold, f.drained.timing.moveDuration = time.Second, 3*time.Second
-	client, conn := f.connectRawClient()
-	conn.RecordStream()
-	conn.client.lastRequestTime.Store(0)
-	f.losePackets(client, conn)
-	f.startDrain()
-	f.waitUntil("the GOAWAY is sent", conn.IsDraining)
-	time.Sleep(100 * time.Millisecond) // The next connection is expected just after that.
-	testhttp2.Dial(t, f.drained.address)
-	f.waitForHeld(1)
-	if time.Sleep(2 * time.Second); f.drained.CountHeldConnections() != 1 {
-		t.Fatal("the trial began before the client had seen the end of its streams")
-	}
-	f.setAcceptedBytes(client, 1<<20)
-	f.waitForHeld(0)
 }
 
 func TestConnectionThatLosesPacketsSwitchesToBBR(t *testing.T) {
@@ -80,5 +64,26 @@ func TestConnectionThatLosesPacketsSwitchesToBBR(t *testing.T) {
 			})
 			return name == "bbr"
 		})
+	}
+}
+
+// gRPC could not repeat a call that the GOAWAY of another server has excluded already.
+func TestSecondSlowServerExcludesNoCallInTransit(t *testing.T) {
+	t.Parallel()
+	for _, isStarved := range []bool{false, true} {
+		f := newDrainFixture(t, false)
+		client, conn := f.connectRawClient()
+		conn.client.check.hasLeft.Store(true)
+		if isStarved {
+			f.drained.config.PriorityGate.OpenUntil(time.Now().Add(-time.Millisecond))
+		}
+		fetchCensus(t, f.drained.census, f.peer.census)
+		startTime := time.Now()
+		f.drained.StartDrain(math.Inf(1), false)
+		for testhttp2.ReadFrame[*http2.GoAwayFrame](t, client).LastStreamID == math.MaxInt32 {
+		}
+		if elapsed := time.Since(startTime); elapsed < deferredRefusalTimeout {
+			t.Errorf("isStarved=%t: the final GOAWAY came after %v, expected at least %v", isStarved, elapsed, deferredRefusalTimeout)
+		}
 	}
 }
