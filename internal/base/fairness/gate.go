@@ -27,6 +27,8 @@ const (
 	contentionHoldTime = time.Second
 	// maxRestDuration bounds the time for which a call that exceeds the window keeps it after its end.
 	maxRestDuration = time.Second
+	// maxPacedRoundDuration bounds window.pacingInterval.
+	maxPacedRoundDuration = 300 * time.Millisecond
 )
 
 // Cluster is what lies behind a Gate. Its methods must not block.
@@ -228,17 +230,17 @@ func (g *Gate) admitWaiting(now time.Time) {
 
 // Leave ends a call that Enter has admitted. Only the latency of a successful call says something about the load.
 func (g *Gate) Leave(call *Call, hasSucceeded bool) {
-	now := time.Now()
+	now, delays := time.Now(), g.cluster.GetDelays()
 	latency, occupiedCost := now.Sub(call.startTime), call.occupiedCost
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if hasSucceeded && g.window.addSample(now, getLatencyClass(call.Kind, call.Cost), latency) && g.window.endRound(now, g.cluster.GetDelays()) {
+	if hasSucceeded && g.window.addSample(now, getLatencyClass(call.Kind, call.Cost), latency, delays.Lag) && g.window.endRound(now, delays.Commit) {
 		g.history.halveRates()
 	}
 	if hasSucceeded && occupiedCost > 0 && occupiedCost < call.Cost && g.queue.getNext() != nil {
 		// The call takes less of the window than it costs, so it takes it for longer.
 		rest := min(time.Duration(float64(latency)*(float64(call.Cost)/float64(occupiedCost)-1)), maxRestDuration)
-		g.leftAt = now.Add(rest)
+		g.leftAt, g.window.pacingInterval = now.Add(rest), min(latency+rest, maxPacedRoundDuration)
 		time.AfterFunc(rest, func() {
 			g.mutex.Lock()
 			defer g.mutex.Unlock()

@@ -230,6 +230,23 @@ func TestFloodOnLongLinksUsesTheCapacityWithABoundedDelay(t *testing.T) {
 	})
 }
 
+// The capacity is that of a leader with a link of 1 Gbit/s and four followers.
+func TestLargeWritesOfFiveMembersArePaced(t *testing.T) {
+	const duration = 30 * time.Second
+	runCluster(t, "flood", func(c *testCluster) {
+		c.capacity, c.gates = 30<<20, append(c.gates, NewGate(c), NewGate(c), NewGate(c))
+		protected := testLoad{prefix: "/registry/", cost: CallCost, costRate: 500 * CallCost}
+		c.offer(protected, 3*time.Second)
+		c.calls.Wait()
+		flood, result := c.offer(testLoad{prefix: "/flood/", cost: 1 << 20, costRate: 5 * c.capacity}, duration), c.offer(protected, duration)
+		c.calls.Wait()
+		utilization := (flood.servedCost + result.servedCost) / duration.Seconds() / c.capacity
+		if utilization < 0.85 || result.getP99() > 170*time.Millisecond {
+			c.t.Errorf("utilization=%.2f and p99=%v, expected at least 0.85 and at most one write of each member", utilization, result.getP99())
+		}
+	})
+}
+
 func TestStallRefusesNothing(t *testing.T) {
 	errRedirect := errors.New("redirect")
 	for _, stallError := range []error{nil, errRedirect} {

@@ -39,7 +39,6 @@ const (
 
 // Each latency class has a base latency of its own. Writes are in the classes below readClass, by size.
 const (
-	firstLargeClass   = 3
 	readClass         = 5
 	latencyClassCount = readClass + 1
 	// maxSmallCost is the highest cost in class 0. Each further class reaches four times as high.
@@ -63,13 +62,15 @@ type window struct {
 	// means has the moving average of the rounds' latencies, and bases its minimum.
 	means, bases [latencyClassCount]time.Duration
 	// latency is that of the last round, and excess its part above the base.
-	latency, excess time.Duration
-	// largeBase is the base of the recent writes from firstLargeClass on.
-	target, largeBase    time.Duration
+	latency, excess      time.Duration
+	target               time.Duration
 	isDelayed, isProbing bool
 
 	roundStart time.Time
-	sums       [latencyClassCount]latencySum
+	lagSum     latencySum
+	// pacingInterval is the time between the calls that exceed the window. A shorter round would see only some of their effect.
+	pacingInterval time.Duration
+	sums           [latencyClassCount]latencySum
 	// isFull is set once the limit has held back a call in this round. wasFull is that of the previous
 	// round, in which this round's samples began.
 	isFull, wasFull bool
@@ -102,32 +103,36 @@ func (w *window) getLimit() int64 {
 }
 
 // addSample records a call that has succeeded, and reports whether it ends the round.
-func (w *window) addSample(now time.Time, latencyClass int, latency time.Duration) (endsRound bool) {
+func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Duration) (endsRound bool) {
+	w.lagSum.total += lag
+	w.lagSum.count++
 	w.sums[latencyClass].total += latency
 	w.sums[latencyClass].count++
-	return now.Sub(w.roundStart) >= max(minRoundDuration, w.latency)
+	return now.Sub(w.roundStart) >= max(minRoundDuration, w.latency, w.pacingInterval)
 }
 
 // endRound reports whether the delay keeps rising although the window is at its minimum.
-func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
-	base := w.measureRound()
+func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun bool) {
+	base, lag := w.measureRound(), w.lagSum.total/time.Duration(w.lagSum.count)
+	w.lagSum, w.pacingInterval = latencySum{}, w.pacingInterval*15/16
 	// A round's samples were admitted in the previous one, behind the calls of the one before.
 	w.smallRoundCount++
 	if w.limit > smallWindowCost {
 		w.smallRoundCount = 0
 	}
-	if rise := min(w.latency, delays.Commit) - base; rise > 0 && w.smallRoundCount >= 2 {
+	if rise := min(w.latency, commitLatency) - base; rise > 0 && w.smallRoundCount >= 2 {
 		base = w.raiseBases(base, rise)
 		if rise >= severeDelay {
 			w.limit = w.getIdleLimit(base)
 		}
 	}
-	delay := max(w.latency-base, delays.Lag)
+	delay := max(w.latency-base, lag)
 	w.isDelayed = delay > w.target
 	if !w.isProbing {
 		w.resize(base, delay)
 	}
-	if delays.Lag <= w.target && w.limit <= 2*minWindowCost && w.smallRoundCount >= 2 {
+	// A queue of large writes is never a base: a member that took it for one would squeeze its peers, which would follow.
+	if lag <= w.target && w.limit <= 2*minWindowCost && w.smallRoundCount >= 2 && w.pacingInterval < minRoundDuration {
 		isOverrun = w.examineHighDelay(now, base, delay)
 	} else {
 		w.high.roundCount = 0
@@ -140,8 +145,6 @@ func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
 // measureRound sets the latency and returns the base of the smallest writes in the round, or else of its reads.
 func (w *window) measureRound() (base time.Duration) {
 	smallest := slices.IndexFunc(w.sums[:], func(sum latencySum) bool { return sum.count > 0 })
-	// Few rounds have a large write.
-	w.largeBase -= w.largeBase / 16
 	for class, sum := range w.sums {
 		if sum.count == 0 {
 			continue
@@ -157,18 +160,15 @@ func (w *window) measureRound() (base time.Duration) {
 		if class == smallest {
 			w.latency, base = latency, w.bases[class]
 			w.excess = latency - base
-		} else if class >= firstLargeClass && class != readClass {
-			w.largeBase = max(w.largeBase, w.bases[class])
 		}
 	}
 	w.setTarget(base)
 	return base
 }
 
-// setTarget allows for the large writes, because a small one cannot overtake them on a link.
 func (w *window) setTarget(base time.Duration) {
 	halvingCount := max(math.Log2(largeWindowCost/float64(w.limit)), 0)
-	w.target = max(minDelayTarget, max(base, w.largeBase)*3/4) + time.Duration(halvingCount*float64(targetPerHalving))
+	w.target = max(minDelayTarget, base*3/4) + time.Duration(halvingCount*float64(targetPerHalving))
 }
 
 func (w *window) getIdleLimit(base time.Duration) int64 {
@@ -210,7 +210,9 @@ func (w *window) examineHighDelay(now time.Time, base, delay time.Duration) (isR
 	if mean <= w.target*3/2 || delay < mean/2 {
 		return false
 	}
-	w.raiseBases(base, mean)
+	if w.isFull || w.wasFull {
+		w.raiseBases(base, mean)
+	}
 	return false
 }
 

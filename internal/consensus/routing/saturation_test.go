@@ -180,3 +180,16 @@ func TestLargeCopiesExcusePausesOnlyForTheirBudget(t *testing.T) {
 	c.run(largeWriteBudget)
 	c.expectHandoffs(1)
 }
+
+// Admission paces such a flood, so the links are idle for a second at times.
+func TestPacedFloodOfLargeWritesCausesNoHandoff(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.byteRate *= 2
+	for range 10 {
+		c.setFault(1, fault{isSendingLargeWrite: true})
+		c.run(2 * time.Second)
+		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 100 * millisecond})
+		c.run(500 * millisecond)
+	}
+	c.expectHandoffs(0)
+}
