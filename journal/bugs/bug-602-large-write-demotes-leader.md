@@ -31,10 +31,10 @@ With the five members on two shared cores, the same test failed 11 of 20 runs be
 **Cost.** While entries above 512 KiB are in transit, a leader with faulty links hands off up to 7 s later. So does a starved leader that pauses only while it copies entries of 4 MiB or more;
 if those writes take less than half of its time, it stays.
 
-**Open.** A put can still cause a single leader change, after which it commits.
+**One copy.** On a busy machine one copy alone could outlast the silence timeout, and a model tester saw puts of 30 MB change the leader in 3 of 7 runs. The proposer of a batch of 4 MiB or more
+now announces it in its probes for 30 ms, and all members give the leader the 600 ms of a congested one until it is applied. A leader that dies just then is replaced that much later.
+`replica.TestFollowersWaitLongerForALeaderThatCopiesALargeWrite` shows it.
 
-- On a busy machine, one copy alone may outlast the silence timeout, so `TestPutOf30MegabytesCausesNoElection` is allowed to fail.
-- Puts that saturate the links for over 7 s, or that are below 512 KiB on very slow links, can cause a handoff, as other load does.
-- The leader sees only the first link of a relayed route.
+**A lasting flood.** [Admission](../fairness.md) paces large puts, and the rate beside them no longer becomes the leader's normal one, so their queue stays load beyond the 7 s (`routing.TestPacedFloodOfLargeWritesCausesNoHandoff`).
 
-A model tester could not confirm the gain of e322674: puts of 30 MB changed the leader in 3 of 7 runs, with and without it.
+**Open.** Puts that add under 4 MB/s and still saturate the links for over 7 s can cause a handoff, as other load does. The leader sees only the first link of a relayed route.

@@ -9,7 +9,6 @@ import (
 
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/peer/transport"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -85,7 +84,6 @@ func TestLargeWriteKeepsTheLeader(t *testing.T) {
 
 func TestPutOf30MegabytesCausesNoElection(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 602, "the term rose")
 	const valueBytes = 30_000_000
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-request-bytes=33000000"}})
 	for _, member := range cluster.Members {

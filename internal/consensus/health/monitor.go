@@ -68,6 +68,8 @@ type Report struct {
 	AcceptsDeadlines bool `json:"-"`
 	// ClaimsMaintenance means that the member runs a long trim or checkpoint, or is about to. It is sent only with AcceptsDeadlines.
 	ClaimsMaintenance bool `json:"claims_maintenance,omitzero"`
+	// HasLargeProposal means that the member has a write whose copies may silence the leader. It too is sent only with AcceptsDeadlines.
+	HasLargeProposal bool `json:"-"`
 }
 
 // HistoryGap is the range of revisions that a pending backfill lacks. It is zero if there is none or it is unknown.

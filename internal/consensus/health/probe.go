@@ -30,7 +30,8 @@ import (
 //	clients   optional: uv connections, uv watch streams, share of slow
 //	          connections, time round trip
 //	gap       after clients, during a backfill or before features: v first revision, v last revision
-//	features  boolean accepts deadlines, optional boolean claims maintenance, then any
+//	features  boolean accepts deadlines, optional booleans claims maintenance and
+//	          has large proposal, then any
 //	          later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round, except on the links of sparse.go.
@@ -156,7 +157,10 @@ func appendProbeTrailer(data []byte, report *Report) []byte {
 		if report.AcceptsDeadlines {
 			data = wire.AppendBool(data, true)
 		}
-		if report.AcceptsDeadlines && report.ClaimsMaintenance {
+		if report.AcceptsDeadlines && (report.ClaimsMaintenance || report.HasLargeProposal) {
+			data = wire.AppendBool(data, report.ClaimsMaintenance)
+		}
+		if report.AcceptsDeadlines && report.HasLargeProposal {
 			data = wire.AppendBool(data, true)
 		}
 	}
@@ -238,5 +242,6 @@ func decodeProbe(data []byte, p *probe) error {
 	}
 	p.row.report.AcceptsDeadlines = reader.Remaining() > 0 && reader.Bool()
 	p.row.report.ClaimsMaintenance = p.row.report.AcceptsDeadlines && reader.Remaining() > 0 && reader.Bool()
+	p.row.report.HasLargeProposal = p.row.report.AcceptsDeadlines && reader.Remaining() > 0 && reader.Bool()
 	return reader.Err()
 }

@@ -155,7 +155,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	hasQueue := commitDelay > 0 || delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
 	// A fault that precedes a rise of the load remains a fault.
 	hasLargeWrite := t.updateLargeWrites(s, elapsed)
-	t.isLoad = (t.throughput.update(elapsed, s.CommittedBytes, hasQueue || hasLargeWrite) || hasLargeWrite) && !t.isSlow()
+	t.isLoad = (t.throughput.update(elapsed, s.CommittedBytes, hasQueue || s.Now < t.largeWriteUntil) || hasLargeWrite) && !t.isSlow()
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
 	isInformed := s.QuorumSilence == 0
 	t.silenceUntil = max(t.silenceUntil, s.Now+s.QuorumSilence)

@@ -25,7 +25,7 @@ func servesWithoutFault(member *health.MemberStatus) bool {
 }
 
 // update runs at each tick.
-func (m *trailingMeter) update(runningTime time.Duration, s *routing.Signals) {
+func (m *trailingMeter) update(runningTime, quorumSyncDuration time.Duration, s *routing.Signals) {
 	if len(m.samples) < maxLagSamples {
 		m.samples = append(m.samples, lagSample{s.Self.Report.AppliedIndex, runningTime})
 	}
@@ -47,20 +47,8 @@ func (m *trailingMeter) update(runningTime time.Duration, s *routing.Signals) {
 	}
 	m.samples = slices.DeleteFunc(m.samples, func(sample lagSample) bool { return sample.index <= lowestIndex })
 	m.lag.Store(int64(lag))
-	m.commitLatency.Store(int64(estimateCommitLatency(s)))
-}
-
-// estimateCommitLatency returns two round trips and a quorum's sync. The round trip is that of the best
-// peer, because a load fills the leader's links but not those between followers.
-func estimateCommitLatency(s *routing.Signals) time.Duration {
-	syncs := append(make([]time.Duration, 0, 8), s.Self.Disk.MeanSync)
-	for i := range s.Peers {
-		if peer := &s.Peers[i]; peer.IsHeard && !peer.IsLearner {
-			syncs = append(syncs, peer.Disk.MeanSync)
-		}
-	}
-	slices.Sort(syncs)
-	return 2*s.Delays.BestRoundTrip + syncs[len(syncs)/2]
+	// A load fills the leader's links, but not those of the best peer.
+	m.commitLatency.Store(int64(2*s.Delays.BestRoundTrip + quorumSyncDuration))
 }
 
 // GetDelays takes no lock.

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"crypto/rand"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 // silenceNetwork measures how many bytes its member copies between two heartbeats to member 2.
@@ -55,6 +60,22 @@ func TestOnlyThePauseOfLargeCopyIsReportedAsSuch(t *testing.T) {
 		c.now += 5 * TickInterval
 		if leader.Step(c.now); leader.serving.signals.PauseHasLargeCopy != expected {
 			t.Errorf("PauseHasLargeCopy=%t, expected %t", !expected, expected)
+		}
+	}
+}
+
+func TestFollowersWaitLongerForALeaderThatCopiesALargeWrite(t *testing.T) {
+	for _, valueBytes := range []int{1, largeCopyBytes} {
+		c, value := newChangeCluster(t, 3), make([]byte, valueBytes)
+		leader, proposer, witness := c.members[0], c.members[1], c.members[2]
+		term := witness.status.Term
+		rand.Read(value)
+		proposer.Propose(state.NewPutCommand(&pb.PutRequest{Key: []byte("key"), Value: value}), func(state.Result, error) {})
+		c.runFor(largeBatchNotice)
+		leader.isStopped = true
+		c.runFor(450 * time.Millisecond)
+		if hasKeptTerm, isLarge := witness.status.Term == term, valueBytes == largeCopyBytes; hasKeptTerm != isLarge {
+			t.Errorf("valueBytes=%d: hasKeptTerm=%t, expected %t", valueBytes, hasKeptTerm, isLarge)
 		}
 	}
 }

@@ -51,7 +51,8 @@ type proposal struct {
 
 // batch is the unit of replication and deduplication. It is one log entry.
 type batch struct {
-	requests []proposal
+	requests     []proposal
+	commandBytes int
 	// header and frameBytes are zero until the batch is first sent. From then on it may commit.
 	header            state.BatchHeader
 	frameBytes        int
@@ -150,7 +151,7 @@ func (p *proposals) accept(requests []proposal) {
 			byteCount += len(requests[count].command)
 			count++
 		}
-		p.unsent = append(p.unsent, &batch{requests: slices.Clone(requests[:count]), createdAt: p.now})
+		p.unsent = append(p.unsent, &batch{requests: slices.Clone(requests[:count]), commandBytes: byteCount, createdAt: p.now})
 		requests = requests[count:]
 	}
 }
@@ -194,7 +195,7 @@ func (p *proposals) send(isImporting bool) {
 		return
 	}
 	windowBytes := min(maxSentBytes+min(p.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
-	for len(p.unsent) > 0 && (p.sentBytes < windowBytes || p.unsent[0].isExpiry) {
+	for len(p.unsent) > 0 && (p.sentBytes < windowBytes || p.unsent[0].isExpiry) && !p.awaitsNotice(p.unsent[0]) {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]
 		p.removeAbandoned(pending)

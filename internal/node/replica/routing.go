@@ -93,7 +93,7 @@ func (r *Replica) collectSignals() {
 	}
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
-	r.serving.trailing.update(r.runningTime, s)
+	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), s)
 	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
 	}
@@ -114,7 +114,7 @@ func (r *Replica) buildReport() health.Report {
 		IsPromoted: r.status.IsPromoted && !r.status.MayHaveAbandonedEntries, HasCompleteHistory: environment.HasCompleteHistory,
 		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap, AcceptsDeadlines: true,
 		IsDiskFull: environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
-		ClaimsMaintenance: environment.ClaimsMaintenance,
+		ClaimsMaintenance: environment.ClaimsMaintenance, HasLargeProposal: r.proposals.hasLargeBatch(),
 		Clients: health.ClientReport{
 			IsKnown:         true,
 			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
