@@ -19,6 +19,7 @@ type listener struct {
 	frontend *Frontend
 	network  string
 	kind     PortKind
+	port     int
 	// tls is nil for a URL without TLS.
 	tls *tls.Config
 
