@@ -153,7 +153,7 @@ func (c *call) canRedirect(now time.Time) bool {
 
 // shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
 func (c *call) shouldRedirect(serveCost time.Duration) bool {
-	if c.isProxyWithAlternative() || c.isRetriedByClient() && c.connection.IsDeclared() {
+	if c.isProxyWithAlternative() {
 		return true
 	}
 	// After a trial, a client without an alternative could return only at the next one.

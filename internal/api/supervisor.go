@@ -38,7 +38,6 @@ type supervisor struct {
 // supervise runs a supervisor until ctx ends.
 func (s *Server) supervise(ctx context.Context) {
 	v := supervisor{server: s, mover: mover{registry: &s.streams}, lastLeaderTime: time.Now()}
-	s.frontend.DeclareFailoverPort(s.config.FailoverClientPort)
 	ticker := time.NewTicker(frontend.SampleInterval)
 	defer ticker.Stop()
 	for {

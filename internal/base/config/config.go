@@ -32,8 +32,6 @@ type Config struct {
 	ListenPeerURLs       []url.URL
 	AdvertiseClientURLs  []url.URL
 	AdvertisePeerURLs    []url.URL
-	// FailoverClientPort, unless 0, selects the ListenClientURLs whose clients all have other endpoints.
-	FailoverClientPort int
 
 	// InitialCluster is in the order of first appearance and includes Name.
 	InitialCluster      []Peer

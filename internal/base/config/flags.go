@@ -72,7 +72,6 @@ func (p *parser) defineClientFlags() {
 	f := p.flags
 	f.Var((*urlsValue)(&p.ListenClientURLs), "listen-client-urls", "URLs to listen on for gRPC and HTTP clients (default "+defaultClientURL+").")
 	f.Var((*urlsValue)(&p.ListenClientHTTPURLs), "listen-client-http-urls", "URLs to listen on for HTTP only. --listen-client-urls then serves gRPC only.")
-	f.IntVar(&p.FailoverClientPort, "failover-client-port", 0, "Port of those --listen-client-urls whose clients all have other members as endpoints. A drain closes these listeners.")
 	f.Var((*urlsValue)(&p.AdvertiseClientURLs), "advertise-client-urls", "Client URLs reported by MemberList (default: --listen-client-urls).")
 	f.IntVar(&p.MaxRequestBytes, "max-request-bytes", 1536<<10, "Maximum size of a request.")
 	f.IntVar(&p.MaxTxnOperations, "max-txn-ops", 128, "Maximum number of operations in a transaction.")

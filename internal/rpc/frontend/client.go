@@ -128,7 +128,7 @@ func (c *Connection) HasAlternative() bool {
 	}
 	// Without a check, a serving peer must have connections for most of those with the address and certificate of c.
 	counts, _ := c.frontend.census.countSimilar(c)
-	return c.IsDeclared() || 2*counts.peer > counts.local || counts.peer > 0 && c.client.check.hasLeft.Load()
+	return 2*counts.peer > counts.local || counts.peer > 0 && c.client.check.hasLeft.Load()
 }
 
 func (c *Connection) hasAddressOnPeer() bool {

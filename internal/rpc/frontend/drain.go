@@ -142,7 +142,6 @@ func (f *Frontend) StartDrain(goAwayRate float64, mayRefuse bool) {
 		f.drainMutex.Lock()
 		defer f.drainMutex.Unlock()
 		defer f.config.PriorityGate.SetBypassed(false)
-		defer f.closeDeclaredListeners()()
 		d.drainDirectConnections(isStarved)
 		d.drainIndirectConnections()
 	}()
@@ -307,7 +306,7 @@ func (d *drain) selectDirectConnections() []*Connection {
 // maxDoubtfulCount. The redirect of their next call shows whether they have an alternative.
 func removeIfFew(selected []*Connection, isDoubtful func(*Connection) bool) (remaining, doubtful []*Connection) {
 	for _, conn := range selected {
-		if !conn.IsDeclared() && conn.getClientKind() == ClientRetrying && !conn.client.check.hasLeft.Load() && isDoubtful(conn) {
+		if conn.getClientKind() == ClientRetrying && !conn.client.check.hasLeft.Load() && isDoubtful(conn) {
 			if doubtful = append(doubtful, conn); len(doubtful) > maxDoubtfulCount {
 				return selected, nil
 			}
@@ -322,7 +321,7 @@ func pauseCrowdedListeners(connections []*Connection) (resume func()) {
 	counts := make(map[*listener]int)
 	var resumers []func()
 	for _, conn := range connections {
-		if counts[conn.listener]++; counts[conn.listener] == maxBurstConnections+1 && !conn.IsDeclared() {
+		if counts[conn.listener]++; counts[conn.listener] == maxBurstConnections+1 {
 			resumers = append(resumers, conn.listener.pauseAccepting())
 		}
 	}
@@ -337,9 +336,6 @@ func pauseCrowdedListeners(connections []*Connection) (resume func()) {
 func (d *drain) expectReconnection(conn *Connection) bool {
 	if !conn.markDraining() || conn.IsClosed() {
 		return false
-	}
-	if conn.IsDeclared() {
-		return true
 	}
 	key := d.computeAddressKey(conn)
 	d.holds.expectConnection(key, trialNone)

@@ -58,7 +58,7 @@ func (t *checkTurn) includesTime(now time.Time) bool {
 // CheckEndpoints takes the request of each read. It returns true if it has called refuse, which must send REFUSED_STREAM.
 func (c *Connection) CheckEndpoints(request []byte, refuse func()) (isRefused bool) {
 	f, check := c.frontend, &c.client.check
-	if c.getClientKind() != ClientRetrying || check.count.Load() >= maxCheckCount || c.IsDeclared() {
+	if c.getClientKind() != ClientRetrying || check.count.Load() >= maxCheckCount {
 		return false
 	}
 	now := time.Now()

@@ -15,7 +15,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,7 +84,6 @@ type Frontend struct {
 	listeners    []*listener
 	census       *Census
 	checkTurn    checkTurn
-	failoverPort atomic.Int64
 	checkLimiter *rate.Limiter
 	// reconnections has a *time.Time for the source address of each RequestReconnection within reconnectionHold.
 	reconnections sync.Map
@@ -170,7 +168,6 @@ func (f *Frontend) Listen(urls []url.URL, kind PortKind, serverTLS *tls.Config) 
 			removeStaleSocket(address)
 		}
 		l := &listener{frontend: f, network: network, kind: kind, tls: portTLS}
-		l.port, _ = strconv.Atoi(u.Port()) // A Unix socket has none.
 		if err := l.open(address); err != nil {
 			return fmt.Errorf("listen on %s: %w", u.String(), err)
 		}

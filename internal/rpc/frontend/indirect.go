@@ -15,7 +15,7 @@ import (
 // servers. A dialer tries a name's next address only if this one refuses the connection.
 func (d *drain) isIndirect(conn *Connection) bool {
 	// Only this server has the path of a Unix socket, whose listener must stay open.
-	if conn.listener.network == "unix" || conn.IsDeclared() {
+	if conn.listener.network == "unix" {
 		return false
 	}
 	authority, _ := conn.grpc.GetAuthority()

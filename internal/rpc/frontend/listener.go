@@ -19,7 +19,6 @@ type listener struct {
 	frontend *Frontend
 	network  string
 	kind     PortKind
-	port     int
 	// tls is nil for a URL without TLS.
 	tls *tls.Config
 
