@@ -17,6 +17,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The order of abandoned writes](abandoned-writes.md)
 - [Batching of requests in the consensus loop](batching.md)
 - [The lease clock](lease-clock.md)
+- [Lease grace](lease-grace.md)
 - [State machine: deduplication, lease deadlines and hash checks](state-machine.md)
 
 ## Clusters and versions
@@ -55,6 +56,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Slow, stalled and cut links](slow-links.md)
 - [A sudden rise of the round trip](sudden-delay.md)
 - [Health verdicts and the handoff policy](health-verdicts.md)
+- [Zones, priorities and delays that move](zones.md)
 
 ## Routing and the proxy
 
