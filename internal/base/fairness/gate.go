@@ -23,7 +23,8 @@ const (
 	// After maxStallDuration more it admits all calls, which then share the fate of those in flight.
 	maxStallDuration = 2 * time.Second
 	sweepInterval    = 20 * time.Millisecond
-	// contentionHoldTime is how long the history stands still after a call has waited.
+	// The history stands still while calls wait, and for contentionHoldTime after one has waited for minContendedWait.
+	minContendedWait   = 100 * time.Millisecond
 	contentionHoldTime = time.Second
 	// maxRestDuration bounds the time for which a call that exceeds the window keeps it after its end.
 	maxRestDuration = time.Second
@@ -157,6 +158,7 @@ func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
 		g.leftAt = now
 	}
 	g.occupiedCost += cost
+	g.window.peakCost = max(g.window.peakCost, g.occupiedCost)
 	call.startTime, call.occupiedCost = now, cost
 	return true
 }
@@ -178,7 +180,6 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 	g.history.setShares(flow)
 	g.queue.add(flow, added)
 	g.countWaiting(call.Source, 1)
-	g.contendedAt = now
 	if g.arrivals.Len() > maxWaitingCalls {
 		g.refuseOldest(now)
 	}
@@ -271,8 +272,11 @@ func (g *Gate) sweep() {
 	}
 	g.sweptAt = now
 	for g.arrivals.Len() > 0 {
-		oldest := g.arrivals.Front().Value.(*waiter)
-		if g.activeTime-oldest.activeTime <= maxQueueDelay+windowGrowthRounds*max(g.window.target, g.window.latency) {
+		waitDuration := g.activeTime - g.arrivals.Front().Value.(*waiter).activeTime
+		if waitDuration >= minContendedWait {
+			g.contendedAt = now
+		}
+		if waitDuration <= maxQueueDelay+windowGrowthRounds*max(g.window.target, g.window.latency) {
 			break
 		}
 		g.refuseOldest(now)
@@ -280,7 +284,6 @@ func (g *Gate) sweep() {
 	g.admitWaiting(now)
 	g.isSweeping = g.arrivals.Len() > 0
 	if g.isSweeping {
-		g.contendedAt = now
 		time.AfterFunc(sweepInterval, g.sweep)
 	}
 }

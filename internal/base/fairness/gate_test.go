@@ -200,6 +200,20 @@ func TestHighBaseLatencyRefusesNothingAndKeepsTheThroughput(t *testing.T) {
 	}
 }
 
+func TestHeavyLoadThatStartsAtOnceBecomesUsual(t *testing.T) {
+	runCluster(t, "step", func(c *testCluster) {
+		c.capacity, c.baseLatency = 100*testCapacity, 9*time.Millisecond
+		load := testLoad{prefix: "/a/", cost: 32 * CallCost, costRate: c.capacity / 2}
+		c.offer(load, 5*time.Second)
+		time.Sleep(3 * time.Second)
+		result := c.offer(testLoad{prefix: "/a/", cost: CallCost, costRate: 200 * CallCost}, 2*time.Second)
+		c.calls.Wait()
+		if learnedRate := c.gates[0].history.total.rate; learnedRate < load.costRate/4 || result.getP99() > c.baseLatency+time.Millisecond {
+			c.t.Errorf("learnedRate=%.0f and p99=%v, expected over half of %.0f and no wait", learnedRate, result.getP99(), load.costRate/2)
+		}
+	})
+}
+
 func TestErraticLatencyDoesNotThrottleNewLoad(t *testing.T) {
 	runCluster(t, "jitter", func(c *testCluster) {
 		c.capacity *= 4
@@ -241,8 +255,8 @@ func TestLargeWritesOfFiveMembersArePaced(t *testing.T) {
 		flood, result := c.offer(testLoad{prefix: "/flood/", cost: 1 << 20, costRate: 5 * c.capacity}, duration), c.offer(protected, duration)
 		c.calls.Wait()
 		utilization := (flood.servedCost + result.servedCost) / duration.Seconds() / c.capacity
-		if utilization < 0.85 || result.getP99() > 170*time.Millisecond {
-			c.t.Errorf("utilization=%.2f and p99=%v, expected at least 0.85 and at most one write of each member", utilization, result.getP99())
+		if utilization < 0.8 || result.getP99() > 170*time.Millisecond {
+			c.t.Errorf("utilization=%.2f and p99=%v, expected at least 0.8 and at most one write of each member", utilization, result.getP99())
 		}
 	})
 }

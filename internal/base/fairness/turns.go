@@ -49,7 +49,7 @@ func (t *Turns) waitForTurn(ctx context.Context, connection uint64, flow Flow, c
 	t.queue.add(&flow, waiting)
 	t.mutex.Unlock()
 	select {
-	case <-waiting.result:
+	case <-waiting.result: //nolint:errcheck // passTurn sends nil.
 	case <-ctx.Done():
 	}
 	t.mutex.Lock()

@@ -74,6 +74,8 @@ type window struct {
 	// isFull is set once the limit has held back a call in this round. wasFull is that of the previous
 	// round, in which this round's samples began.
 	isFull, wasFull bool
+	// peakCost is the most that was in the window during this round.
+	peakCost int64
 	// smallRoundCount counts the consecutive rounds with a limit of up to smallWindowCost.
 	smallRoundCount int
 	high            highDelay
@@ -114,7 +116,7 @@ func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Du
 // endRound reports whether the delay keeps rising although the window is at its minimum.
 func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun bool) {
 	base, lag := w.measureRound(), w.lagSum.total/time.Duration(w.lagSum.count)
-	w.lagSum, w.pacingInterval = latencySum{}, w.pacingInterval*15/16
+	w.pacingInterval -= w.pacingInterval / 16
 	// A round's samples were admitted in the previous one, behind the calls of the one before.
 	w.smallRoundCount++
 	if w.limit > smallWindowCost {
@@ -138,7 +140,8 @@ func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun
 		w.high.roundCount = 0
 	}
 	w.isProbing = base > minDelayTarget/2 && isProbeTime(now, base+w.target)
-	w.roundStart, w.sums, w.wasFull, w.isFull = now, [latencyClassCount]latencySum{}, w.isFull, false
+	w.roundStart, w.sums, w.lagSum = now, [latencyClassCount]latencySum{}, latencySum{}
+	w.wasFull, w.isFull, w.peakCost = w.isFull, false, 0
 	return isOverrun
 }
 
@@ -186,7 +189,7 @@ func (w *window) resize(base, delay time.Duration) {
 		limit = min(limit, max(w.limit, w.getIdleLimit(base)))
 	case !w.isDelayed && !w.isFull:
 		// An unused window proves nothing about the capacity.
-		limit = min(limit, max(w.limit-w.limit/8, w.getIdleLimit(base)))
+		limit = min(limit, max(w.limit-w.limit/32, 2*w.peakCost, w.getIdleLimit(base)))
 	}
 	w.limit = limit
 }
