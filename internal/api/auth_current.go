@@ -76,8 +76,6 @@ func (c *call) needsCurrentAuthState() bool {
 // confirmDisabledAuth refreshes authConfirmedAt while auth is disabled, until ctx ends.
 // The reads overlap, so that a confirmation is at most one interval older than a round trip.
 func (s *Server) confirmDisabledAuth(ctx context.Context) {
-	ticker := time.NewTicker(disabledAuthRefreshInterval)
-	defer ticker.Stop()
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	// A later read that has finished first is replaced by an earlier time, which is safe.
@@ -89,6 +87,10 @@ func (s *Server) confirmDisabledAuth(ctx context.Context) {
 		}
 	}
 	readers.Go(confirm)
+	// Members with synchronized clocks then share a round, so that the leader's idle work does not grow with the replicas.
+	_ = wait.Sleep(ctx, time.Until(time.Now().Truncate(disabledAuthRefreshInterval).Add(disabledAuthRefreshInterval)))
+	ticker := time.NewTicker(disabledAuthRefreshInterval)
+	defer ticker.Stop()
 	for range disabledAuthLifetime / disabledAuthRefreshInterval {
 		readers.Go(func() {
 			for {

@@ -5,7 +5,9 @@ import "time"
 const (
 	// sizeSearchInterval separates the searches of a link whose data is delivered in time.
 	sizeSearchInterval = time.Second
-	sizeProbeInterval  = 2 * time.Millisecond
+	// sparseSizeSearchInterval applies instead to a sparse link, on which a padded ping would be most of the bytes.
+	sparseSizeSearchInterval = 30 * time.Second
+	sizeProbeInterval        = 2 * time.Millisecond
 	// maxSizeProbeLosses consecutive losses rule a size out. At 30% loss, 1 search in 15,000 errs.
 	maxSizeProbeLosses = 8
 	// sizeResolution is the width of the interval at which a search ends.
@@ -96,6 +98,9 @@ func (c *channel) updatePacketSize(now time.Duration) {
 	}
 	c.detector.sizeProbeOutcome = stateInFlight
 	c.size.finishProbe(now, outcome == stateAcknowledged)
+	if c.fallback.isSparse && c.size.probeBytes == 0 {
+		c.size.nextProbeAt = now + sparseSizeSearchInterval
+	}
 	if c.size.packetBytes < previousBytes && c.path.isDegraded {
 		c.rewindStream() // A retransmission would have its segment's previous size.
 	}
