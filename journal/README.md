@@ -18,6 +18,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Batching of requests in the consensus loop](batching.md)
 - [The lease clock](lease-clock.md)
 - [Lease grace](lease-grace.md)
+- [Learners as the serving tier](replica-feed.md)
 - [State machine: deduplication, lease deadlines and hash checks](state-machine.md)
 
 ## Clusters and versions

@@ -1,0 +1,47 @@
+# Learners as the serving tier
+
+## Problem
+
+200,000 agents need more machines for their connections than there are voters. Learners served every call correctly, but at `ce72930` 16 of them made the
+leader send five times the bytes per write, and 40 did not all start to serve. All pairs of members probed at 100 Hz. A probe held 32 links, so the 29th learner
+could not be relayed. Four dead learners kept a slow voter from draining, and one held the cluster version and the trimming of every log.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A stateless proxy tier | Not built. It pays the same socket cost, needs its own history and permission checks, and still sends every distinct watch and read to a voter. |
+| Followers feed all learners (a prototype) | The leader's cost stayed flat up to 40. Two followers would feed 30 each, and a learner heard no other learner, so it could not redirect a client. |
+| A tree that learners negotiate | Not built. It needs links on demand between any two learners, and refusals that name a next candidate. |
+| **A plan from the configuration, within groups** | Chosen. Every learner computes the same sources, so there is nothing to agree on, and the links are fixed. |
+
+## Design
+
+- **A feed message is an append that the leader could have sent.** A source sends only committed entries, and only once it has committed in its term. The learner
+  then uses a follower's code for gaps, conflicts, recoveries and imports. `model/feed.go` checks this rule and that of read indexes; weakening either gives a counterexample.
+- **The leader keeps a heartbeat of 5 Hz.** Promotions, foreign disks, removals and the stop of an outdated release therefore work unchanged.
+- **Groups** of at most 8 in one zone link to each other. A learner's source is a voter or has a lower ID, which excludes cycles in every configuration.
+- **Selection** only affects speed. Lag is the source's announced commit index against what any probe or heartbeat has shown. The learner's own index would
+  make it leave a good source while it works off a backlog. After two slow sources it stays, because the cause is then the load or the learner.
+- **Trimming** keeps the last 0.6 to 1.2 s for learners, whatever their progress. A learner imports only after two sources have lacked its next entry.
+- **Tokens** travel within a group and along subscriptions. **Hashes** are reported only by voters; a learner still stops if they outvote it.
+  **Proposer sessions** needed no change: 256 exceed the 64 members, and a forgotten session admits new batches.
+- **`steadykv replica` ignores `--max-learners`.** Raising that default would change what etcd's `member add --learner` returns.
+
+## What failed
+
+| First version | Symptom | Fix |
+|---|---|---|
+| A learner repeated its requests only when its own source changed | A write waited 500 ms when the source's source failed | Sources pass on each reset of their route |
+| Probes at 10 Hz on an unchanged transport | A datagram without an acknowledgement for 40 ms counts as a UDP fault, so all were copied to TCP: the idle leader sent 4,600 packets/s with 32 learners | A sparse link allows 200 ms more: 2,830 packets/s |
+| No rule for drains during a join | One of 16 joiners drained itself for the load of its import, and was ready after 35 s. Another copied from the leader, the first peer that it heard. Write p99 was 56 ms. | No drain before a learner is ready, and 500 ms for the first probes: 5 to 7 s, and 20 to 31 ms |
+| A learner asked only its links for a damaged value | It never learned that a value is lost (simulator seed 10158) | It dials the other groups for that call |
+| The simulator promoted its learners without a bound | With 7 voters it declared `disk-copies` 2 and restored 3 disks, which loses writes as documented | Promotions keep its bound of voters |
+| Each member confirms every 150 ms that auth is disabled | 32 learners caused over 200 rounds/s on an idle leader | The wall clock aligns these reads |
+
+## Open
+
+- Reads of a lease's remaining time, membership changes and the check after an outage go to the leader directly.
+- Every learner links to every voter, and the voters that hold idle records poll each learner. Both are linear.
+- A member's idle cost is mostly wake-ups: about 0.1 cores for a learner on the test machine.
+- The growth of deliveries and reads from 4 to 16 replicas, and separate machines, are not measured.
