@@ -85,9 +85,14 @@ func joinAsReplica(ctx context.Context, flags *clientFlags, settings *config.Con
 			break
 		}
 	}
-	if errors.Is(err, rpctypes.ErrTooManyLearners) {
+	switch {
+	case errors.Is(err, rpctypes.ErrTooManyLearners):
 		return fmt.Errorf("%w; --max-learners limits replicas too until the cluster version is 4", err)
-	} else if err != nil {
+	case errors.Is(err, rpctypes.ErrUserEmpty), errors.Is(err, rpctypes.ErrPermissionDenied):
+		return fmt.Errorf("%w; pass --user or --cert of a user with the root role", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%w; check --endpoints and the TLS flags, and that `steadykv status` shows a leader", err)
+	case err != nil:
 		return err
 	}
 	settings.InitialCluster, settings.HasOutdatedInitialCluster = []config.Peer{self}, false

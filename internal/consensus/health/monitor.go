@@ -324,7 +324,7 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 	}
 	// An outage is reported as silence while it lasts, and not as loss afterwards. Neither are the probes that this one overtakes when a delay ends.
 	isOvertaking := decoded.sentAt-p.sentAt >= now-p.heardAt+minOvertakingTime
-	if isOvertaking || now-p.heardAt >= m.getSilenceTimeout() || p.incarnation != decoded.incarnation {
+	if isOvertaking || now-p.heardAt >= m.getSilenceTimeout() || p.incarnation != decoded.incarnation || p.isRenumbered(decoded.sequence) {
 		p.received = sequenceWindow{}
 	}
 	if !p.received.add(decoded.sequence) {

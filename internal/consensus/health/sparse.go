@@ -16,6 +16,12 @@ func (m *Monitor) getProbeGap(peer Member) time.Duration {
 	return 0
 }
 
+// isRenumbered reports whether p has lost its skippedProbeCount for this member, by replaying a configuration without it.
+// So many lost probes would have been silence.
+func (p *peer) isRenumbered(sequence uint64) bool {
+	return p.isSparse() && sequence > p.received.newest+silenceProbes
+}
+
 // isReportedToAll reports whether every probe has the link to p.
 func (m *Monitor) isReportedToAll(p *peer) bool { return m.isFed || !p.IsFed }
 

@@ -50,3 +50,20 @@ func TestProbesCoverTheLargestCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnerThatForgetsAVoterBrieflyShowsNoLoss(t *testing.T) {
+	members := []Member{{ID: 1}, {ID: 2, IsLearner: true, IsFed: true}}
+	voter, learner := New(Config{ID: 1, Incarnation: 1}, 0), New(Config{ID: 2, Incarnation: 2}, 0)
+	voter.SetMembers(0, members)
+	learner.SetMembers(0, members)
+	for now := DefaultProbeInterval; now <= 2*time.Second; now += DefaultProbeInterval {
+		if now == time.Second {
+			learner.SetMembers(now, members[1:])
+			learner.SetMembers(now, members)
+		}
+		learner.Tick(now, Report{}, Slowness{}, func(_ uint64, probe []byte) { _ = voter.HandleProbe(now, 2, probe) })
+	}
+	if loss := voter.GetReceiveLoss(2); loss != 0 {
+		t.Errorf("the voter measures a loss of %v", loss)
+	}
+}
