@@ -81,6 +81,6 @@ func computeBudget(s *Signals, own condition) budget {
 
 // maySoonDrain accepts a peer with any symptom, because its probes are late when it or this member is slow.
 func maySoonDrain(peer *health.MemberStatus) bool {
-	hasSymptom := peer.Silence > MaxQuorumSilence || Mode(peer.Report.Mode) != ModeServe || scaleDuration(slowTimePeriod, peer.SlowShare) >= minSlowTime/2
+	hasSymptom := peer.Silence > MaxQuorumSilence || Mode(peer.Report.Mode) != ModeServe || scaleDuration(slowTimePeriod, peer.SlowShare) >= minSlowTime
 	return hasSymptom && peer.Silence < maxUnavailableDuration
 }

@@ -25,7 +25,9 @@ const (
 	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
 	promptPingTimeout = 25 * time.Millisecond
 	// deferredRefusalTimeout outlasts the GOAWAYs of another server, whose excluded calls gRPC cannot repeat again.
-	deferredRefusalTimeout = 2 * time.Second
+	// Over a lossy link the calls in transit wait for it. A starved process needs starvedRefusalTimeout to read them.
+	deferredRefusalTimeout = 500 * time.Millisecond
+	starvedRefusalTimeout  = 2 * time.Second
 	// starvedBatchSize is the number of GOAWAYs between two searches for waiting calls.
 	starvedBatchSize = 512
 	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
@@ -247,8 +249,8 @@ func (d *drain) drainDirectConnections(isStarved bool) {
 func (d *drain) drainStarvedConnections(remaining []*Connection) {
 	// Redirecting the calls of a fleet would take longer than their timeouts.
 	var pingTimeout time.Duration
-	if len(remaining) <= maxBurstConnections {
-		pingTimeout = d.limitPingTimeout(0)
+	if !d.mayRefuse && len(remaining) <= maxBurstConnections {
+		pingTimeout = starvedRefusalTimeout
 	}
 	for len(remaining) > 0 && d.ctx.Err() == nil {
 		next := listReadable(remaining)
