@@ -260,14 +260,14 @@ func (s *Store) NewRelocator(shouldMove func(address uint64) bool, write ValueWr
 // Step relocates one batch. After an error it may be called again.
 func (r *Relocator) Step() (isDone bool, err error) {
 	s := r.store
+	scratch, buffer := s.getStepBuffer() // It may allocate megabytes, so it precedes the lock.
+	defer scratch.Release()
 	x, err := s.beginSession(modeInspect)
 	defer x.end()
 	if err != nil {
 		return false, err
 	}
-	var scratch *pool.Buffer
-	scratch, x.buffer = s.getStepBuffer()
-	defer scratch.Release()
+	x.buffer = buffer
 	items, size, next := r.items[:0], 0, *r
 	collect := func(version *versionRecord) {
 		if version.length > 0 && (version.condition != conditionIntact || r.shouldMove(version.address)) {
