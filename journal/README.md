@@ -35,6 +35,8 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [How much a log sync covers, and how many run at once](log-syncs.md)
 - [The MVCC index](mvcc-index.md)
 - [Cache misses in apply, trim, checkpoints and restart](index-cache-misses.md)
+- [Ranges over deleted keys](deleted-keys.md)
+- [Turns at maintenance, and less of it](maintenance-turns.md)
 - [The state is in DATA_DIRECTORY/member](member-directory.md)
 - [Telling a torn tail from corruption, and an old disk from a current one](torn-tail-or-corruption.md)
 - [Error classes](error-classes.md)
@@ -88,6 +90,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Watch memory](watch-memory.md)
 - [Watches of a fleet](watch-fleet.md)
 - [The change ring, and back pressure from watches](change-ring.md)
+- [Evicting expensive watches, and back pressure from the dispatcher](watch-back-pressure.md)
 - [Resuming idle watches of clientv3](idle-watches.md)
 - [GOMAXPROCS and the collector after the fleet's rewrite](runtime-defaults.md)
 

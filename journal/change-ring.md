@@ -45,7 +45,7 @@ The drop comes at about 600 MB of log, so the first checkpoint is the likely cau
 
 ## Back pressure: built and removed
 
-**A saturated dispatcher still falls behind silently.** Commit `c3fe907` has one attempt, with its tests.
+Commit `c3fe907` has a first attempt, with its tests. [The second](watch-back-pressure.md) is in use.
 
 | Option | Outcome |
 |---|---|

@@ -1,0 +1,57 @@
+# Turns at maintenance, and less of it
+
+## Problem
+
+Members have the same log, so their checkpoints ended within 20 ms of each other. At the target, a second without maintenance has a write p99 of 11 to 14 ms.
+**The seconds of the first checkpoint had 18 to 166 ms**, in the two runs without CPU steal, which supports the [suspected cause](change-ring.md) of the lost throughput.
+On one member with a compaction every 10 s, checkpoints for cleaning also followed each other at once.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A delay by the member's rank | Not built. A delay of each checkpoint gives the members different periods, and lengthens the last one's replay. |
+| Time slots by the wall clock or the revision | Not built. A slot must be as long as a job, which members would have to agree on. |
+| **One flag in the probes** | Chosen. It needs no clock or estimate, and a failure only costs the staggering. |
+| Incremental checkpoints | Not built. Loading versions in revision order costs nearly as much as replaying them; only a sorted load is 12 times as fast. Sorted runs would need a merge, and a new way to count each segment's live bytes. |
+
+Beside the turns, the replay is now a quarter of the versions instead of an eighth, but at most 3 million revisions. That halves the checkpoints at 11 million versions,
+and shortens the longest replay at 55 million from 8.2 million revisions to about 4.5. **By calculation that restart takes 12 to 14 s instead of 17 to 22; it was not measured.**
+A checkpoint that only frees space waits for ten times the last one's duration. Maintenance yields its processor between batches, so that it is not preempted with the lock.
+The list of free records no longer grows by copying under the lock, which only the first trim did.
+
+## Five members at the target
+
+    steadykv-bench run --server "GOMAXPROCS=6 steadykv" --data-root /dev/shm --scale 5 --value-size 256 --duration 36s --warmup 2s --cooldown 0s \
+        --baseline-fsync --lean-client --faults disk-stall --compaction-interval 12s
+
+Alternating runs on an otherwise idle 32-vCPU machine, with one member under the CPU profiler. The commits also differ by [the dispatcher's speed](watch-back-pressure.md) and unrelated work, so no gain is isolated.
+
+| Commit | Write p99, ms | Worst second, ms | Watch p99, ms | Failed writes | CPU steal |
+|---|---|---|---|---|---|
+| `88fafc0` | 203, 56, 45 | failed, 205, 166 | 451, 75, 74 | 9,604, 0, 0 | 4%, 0, 0 |
+| `5e0dee8f` | 46, 24, 22 | 145, 74, 42 | 82, 38, 23 | 0, 0, 0 | 0, 0, 0 |
+
+**The goal of 20 ms is missed.** While one member checkpoints, most seconds have 15 to 20 ms. The worst ones are at a compaction, or have two checkpoints at once.
+A checkpoint takes 7 to 9 s, of which about 4 s are CPU time, so five fill the interval of 36 s. In the first round two members therefore became overdue and overlapped.
+Whether later rounds spread out was not measured. A faster scan, or fewer syncs of the checkpoint, would leave more slack.
+
+## The cleaner
+
+| Option | Outcome |
+|---|---|
+| Move only current values | An earlier prototype: 90% fewer copies, 45% more space. A segment then needs a second pass if no compaction comes. |
+| **Count a superseded value eight times when selecting segments** | Chosen, while compactions are periodic and the disk is under 60% full. In `TestCleanerAwaitsPeriodicCompactions` it copies 62 KB instead of 379, and has 73 segments instead of 51. |
+
+## Stalls on a shared disk
+
+Five members had 600,000 keys of 4 KB, 15,000 writes/s and a compaction every 20 s, on the ext4 disk of a busy machine, before these changes. Another process timed one `fdatasync` every 10 ms. One run of 60 s:
+
+| Second | Disk writes, MB | Slowest sync, ms |
+|---|---|---|
+| No maintenance | 180-200 | 2-7 |
+| Five checkpoints at once | 220-270 | 2-9 |
+| Five cleaners, which also read 110-250 MB | 300-370 | 4-15 |
+| No maintenance, and another program's writes | 329, 932 | 43, 176 |
+
+The two worst seconds, with a write p99 of 80 and 252 ms, were those of the last row. So in this run the members' maintenance caused no stall, and its disk pacing is unchanged.
