@@ -169,7 +169,7 @@ func (p *Policy) getEstimator(kind Kind) *delayEstimator {
 
 // getTolerance returns by how much a healthy member may be slower than another. Trials need the writes' view of an overload.
 func (p *Policy) getTolerance(kind Kind) time.Duration {
-	return max(p.getEstimator(kind).getDelay()/3, p.writeDelay.getDelay()/3, minDelay)
+	return max(p.getEstimator(kind).getDelay()/3, p.writeDelay.getDelay()/3, minDelay, p.ownDelay.getMargin())
 }
 
 // addCopy requires fewer than MaxCopies unanswered copies.

@@ -175,5 +175,5 @@ func (p *Policy) PreferLocalMember(isLocal func(url string) bool) {
 func (e *Endpoint) IsPreferred() bool { return e.isPreferred }
 
 func (p *Policy) isDialOverdue(e *Endpoint, now time.Time) bool {
-	return !e.dialTime.IsZero() && p.isDue(e.dialTime.Add(dialStagger), now)
+	return !e.dialTime.IsZero() && p.isDue(e.dialTime.Add(dialStagger+p.ownDelay.getMargin()), now)
 }

@@ -154,7 +154,7 @@ func (p *Policy) finishTrial(m *Member, hasPassed bool, now time.Time) {
 // GetStallTimeout returns the time without an answer that counts against a member even if no other
 // member is faster, because all connected ones may be hung or cut off. It is the timeout of a trial.
 func (p *Policy) GetStallTimeout() time.Duration {
-	return minStallTimeout + 4*max(p.readDelay.getDelay(), p.writeDelay.getDelay())
+	return minStallTimeout + 4*max(p.readDelay.getDelay(), p.writeDelay.getDelay()) + 2*p.ownDelay.getMargin()
 }
 
 // StartPings returns the members that must be sent a request that needs neither a
@@ -192,7 +192,7 @@ func (p *Policy) RecordRedirectedPing(m *Member, now time.Time) { m.redirectTime
 func (p *Policy) checkSilence(m *Member, timeout time.Duration, now time.Time) bool {
 	elapsed := now.Sub(m.pingTime)
 	isFaster := func(other *Member) bool {
-		margin := other.roundTrip + queueingFactor*(other.roundTrip-other.minRoundTrip)
+		margin := other.roundTrip + queueingFactor*(other.roundTrip-other.minRoundTrip) + p.ownDelay.getMargin()
 		return !other.isPingPending && !other.pingTime.Before(m.pingTime) && elapsed >= timeout+margin
 	}
 	if m.isPingPending && !m.isSilent && slices.ContainsFunc(p.members, isFaster) {

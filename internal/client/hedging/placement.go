@@ -137,7 +137,7 @@ func (p *Policy) canDial(parallelCount int, now time.Time) bool {
 		if e.dialTime.IsZero() {
 			continue
 		}
-		if totalCount++; !p.isDue(e.dialTime.Add(dialStagger), now) {
+		if totalCount++; !p.isDue(e.dialTime.Add(dialStagger+p.ownDelay.getMargin()), now) {
 			recentCount++
 		}
 	}
@@ -149,7 +149,7 @@ func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
 	if e != nil {
 		e.dialTime, p.dialing.dueTime, plan.Dials = now, time.Time{}, append(plan.Dials, e)
 		p.Statistics.Dials++
-		p.wakeAt(now.Add(dialStagger))
+		p.wakeAt(now.Add(dialStagger + p.ownDelay.getMargin()))
 	}
 	return e != nil
 }

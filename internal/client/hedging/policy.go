@@ -47,6 +47,7 @@ type Policy struct {
 	pingTime              time.Time
 	readDelay, writeDelay delayEstimator
 	budget                budget
+	ownDelay              ownDelay
 }
 
 // New returns a Policy for the given URLs. Proxies need different seeds.
@@ -71,7 +72,9 @@ type Plan struct {
 
 // Maintain evaluates the members and the endpoints.
 func (p *Policy) Maintain(now time.Time) (plan Plan) {
+	dueTime := p.wakeTime
 	p.wakeTime = time.Time{}
+	p.recordOwnDelay(dueTime, now)
 	p.admitArrivals(now, &plan)
 	p.checkPings(now)
 	p.retireSurplus(now, &plan)

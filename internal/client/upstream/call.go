@@ -118,10 +118,9 @@ type execution struct {
 	isRetired, hasTriedRetirement bool
 
 	changed chan struct{}
-	timer   *time.Timer
 }
 
-var executions = sync.Pool{New: func() any { return &execution{changed: make(chan struct{}, 1), timer: time.NewTimer(defaultTimeout)} }}
+var executions = sync.Pool{New: func() any { return &execution{changed: make(chan struct{}, 1)} }}
 
 // execute returns VerdictPending with its error if the call ended for a reason other than its copies.
 func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buffer, verdict hedging.Verdict, err error) {
@@ -131,7 +130,6 @@ func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buf
 	x := executions.Get().(*execution)
 	x.operation, x.cluster = op, c
 	verdict, err = x.run(ctx)
-	x.timer.Stop()
 	response, isSending := x.response, x.isSending()
 	c.mutex.Lock()
 	if verdict != hedging.VerdictAnswered && x.state.MayHaveEffect() && !x.isRetired && (op.kind == hedging.KindWrite || op.kind == hedging.KindOnce) {
@@ -196,9 +194,8 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 			// The first case is the trial of a member whose connection has just been closed.
 			return hedging.VerdictPending, rpctypes.ErrGRPCTimeout
 		}
-		x.timer.Reset(step.WakeTime.Sub(now))
 		select {
-		case <-x.timer.C:
+		case <-time.After(step.WakeTime.Sub(now)):
 		case <-ctx.Done():
 			return hedging.VerdictPending, convertContextError(ctx)
 		case <-x.changed:
@@ -337,6 +334,6 @@ func (x *execution) finishAndUnlock() {
 	for index := range x.copies {
 		x.closeCopy(index)
 	}
-	*x = execution{changed: x.changed, timer: x.timer}
+	*x = execution{changed: x.changed}
 	executions.Put(x)
 }

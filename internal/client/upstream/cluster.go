@@ -89,7 +89,9 @@ func (c *Cluster) update(change func(now time.Time)) {
 func (c *Cluster) unlock() {
 	if wakeTime := c.policy.GetWakeTime(); !wakeTime.Equal(c.maintenanceTime) && !wakeTime.IsZero() && c.ctx.Err() == nil {
 		c.maintenanceTime = wakeTime
-		c.maintenanceTimer.Reset(time.Until(wakeTime))
+		// After Reset of a pending timer, the runtime scans all timers of its processor, which a large program has many of.
+		c.maintenanceTimer.Stop()
+		c.maintenanceTimer = time.AfterFunc(time.Until(wakeTime), c.maintain)
 	}
 	c.mutex.Unlock()
 }
