@@ -61,7 +61,8 @@ func listOutcomes(ctx context.Context, client *clientv3.Client) (outcomes []stri
 	record("progress", client.RequestProgress(ctx))
 	record("close", client.Close())
 	for response := range responses {
-		if response.Err() != nil && !errors.Is(response.Err(), context.Canceled) {
+		// clientv3 passes on the cancellation of its stream only if that wins a race with its context.
+		if response.Err() != nil && !clientv3.IsConnCanceled(response.Err()) {
 			record("closed watch", response.Err())
 		}
 	}
