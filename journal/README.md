@@ -73,6 +73,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Clients other than clientv3 with all endpoints](other-clients.md)
 - [A proxy's choice of members and copies](hedging.md)
 - [Streams and tokens behind the proxy](proxy-streams.md)
+- [The Go package, replicas and probes](go-package.md)
 
 ## Calls and watches
 
