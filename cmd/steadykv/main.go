@@ -62,6 +62,8 @@ func newRootCommand() *cobra.Command {
 		newReplicaCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
+		newLimitCommand(),
+		newUsageCommand(),
 		newSnapshotCommand(),
 		newVersionCommand(),
 	)

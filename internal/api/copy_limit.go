@@ -27,12 +27,7 @@ func (s *Server) handleDiskCopies(writer http.ResponseWriter, request *http.Requ
 
 // commitOperatorChange answers request, and reports whether it has committed change.
 func (s *Server) commitOperatorChange(writer http.ResponseWriter, request *http.Request, change raft.Change) bool {
-	// The credentials of a lagging member may have been revoked.
-	if err := s.reader.WaitLinearizable(request.Context()); err != nil {
-		http.Error(writer, "the member has no current leader; run `steadykv status`", http.StatusServiceUnavailable)
-		return false
-	}
-	if !s.admitOperator(writer, request) {
+	if !s.admitCurrentOperator(writer, request) {
 		return false
 	}
 	err := s.admin.ChangeMembership(request.Context(), change)

@@ -56,6 +56,9 @@ func (a *callAdmission) needsGate() bool {
 // runInTurn calls run once the gate has admitted the call. That precedes every other wait and
 // the decoding, so a flood holds nothing but its requests, and is not forwarded to busy peers.
 func (a *callAdmission) runInTurn(run func() error) error {
+	if err := a.applyLimits(); err != nil {
+		return err
+	}
 	if !a.needsGate() {
 		return run()
 	}

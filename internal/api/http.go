@@ -55,6 +55,9 @@ func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
 	mux.HandleFunc("POST "+DiskCopiesPath, s.handleDiskCopies)
 	mux.HandleFunc("POST "+PlacementPath, s.handlePlacement)
+	mux.HandleFunc("GET "+LimitsPath, s.handleListLimits)
+	mux.HandleFunc("POST "+LimitsPath, s.handleChangeLimit)
+	mux.HandleFunc("GET "+UsagePath, s.handleUsage)
 	if options.FaultyDisk != nil {
 		mux.HandleFunc("PUT "+FaultsPath, func(writer http.ResponseWriter, request *http.Request) {
 			s.handleFaults(writer, request, options.FaultyDisk)
@@ -95,6 +98,15 @@ func (s *Server) admitOperator(writer http.ResponseWriter, request *http.Request
 		writeStatusError(writer, err)
 	}
 	return err == nil
+}
+
+// admitCurrentOperator is admitOperator after a linearizable read, because the credentials of a lagging member may have been revoked.
+func (s *Server) admitCurrentOperator(writer http.ResponseWriter, request *http.Request) bool {
+	if err := s.reader.WaitLinearizable(request.Context()); err != nil {
+		http.Error(writer, "the member has no current leader; run `steadykv status`", http.StatusServiceUnavailable)
+		return false
+	}
+	return s.admitOperator(writer, request)
 }
 
 func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
 	"steadykv.example/steadykv/internal/node/member"
@@ -70,6 +71,9 @@ type Admin interface {
 	MoveLeader(ctx context.Context, target uint64) error
 	// AcceptUnverifiedDisks lets a majority that cannot verify its disks elect a leader whose log reaches minLog.
 	AcceptUnverifiedDisks(minLog raft.LogEnd) error
+	// ListLimits and MeasureUsage describe Reader's Machine.
+	ListLimits() []member.LimitStatus
+	MeasureUsage(ctx context.Context, query mvcc.UsageQuery) (member.Usage, error)
 	// GetLoggedAuth returns the auth state that authorizes AcceptUnverifiedDisks, or nil before the data is loaded.
 	GetLoggedAuth() *auth.State
 }

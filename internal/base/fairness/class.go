@@ -59,6 +59,8 @@ type Class struct {
 	Connection uint64
 	Kind       Kind
 	Cost       int64
+	// IsCritical is set if an operator has given User or a prefix of Key that priority.
+	IsCritical bool
 }
 
 // Classify returns the Key, Kind and Cost of the encoded request of a gRPC method. It does not

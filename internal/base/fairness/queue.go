@@ -9,6 +9,9 @@ import (
 // levelCount is the depth of the tree of flows: the user, each prefix and the connection.
 const levelCount = PrefixDepth + 2
 
+// criticalWeight is the weight of a user's critical calls relative to all its siblings. It is finite, so that a critical flood starves no other call.
+const criticalWeight = 8
+
 var hashSeed = maphash.MakeSeed()
 
 // Flow is the path of a Class in the tree of users, their prefixes and the connections that use those.
@@ -17,11 +20,16 @@ type Flow struct {
 	ids [levelCount]uint64
 	// shares has the part of its parent's load that each level had before an overload, or 0.
 	shares [levelCount]float32
+	// isCritical separates the first level from the same user's other calls.
+	isCritical bool
 }
 
 // NewFlow returns the Flow of class, without a history.
 func NewFlow(class Class) (flow Flow) {
 	flow.ids[0] = maphash.String(hashSeed, class.User)
+	if class.IsCritical {
+		flow.ids[0], flow.isCritical = ^flow.ids[0], true
+	}
 	for depth := 1; depth <= PrefixDepth; depth++ {
 		flow.ids[depth] = maphash.Comparable(hashSeed, [2]uint64{flow.ids[depth-1], maphash.Bytes(hashSeed, GetPrefix(class.Key, depth))})
 	}
@@ -59,9 +67,10 @@ type node struct {
 	parent   *node
 	children nodeHeap
 	// waiters is empty unless the node is a leaf.
-	waiters   list.List
-	heapIndex int
-	share     float32
+	waiters    list.List
+	heapIndex  int
+	share      float32
+	isCritical bool
 	// next is the call that this node would serve.
 	next *waiter
 	// start and finish are those of next in the parent's virtualTime.
@@ -82,7 +91,7 @@ func (q *queue) add(flow *Flow, added *waiter) {
 	for level, id := range flow.ids {
 		child := q.nodes[id]
 		if child == nil {
-			child = &node{id: id, parent: parent, share: flow.shares[level], start: parent.virtualTime, finish: parent.virtualTime}
+			child = &node{id: id, parent: parent, share: flow.shares[level], isCritical: level == 0 && flow.isCritical, start: parent.virtualTime, finish: parent.virtualTime}
 			q.nodes[id] = child
 			heap.Push(&parent.children, child)
 		}
@@ -134,6 +143,9 @@ func (q *queue) updatePath(leaf *node) {
 // getWeight is 1 without a history. A node that had half of its parent's load weighs as much as all
 // its siblings together, so a flood cannot dilute it with new prefixes or connections.
 func (n *node) getWeight() float64 {
+	if n.isCritical {
+		return criticalWeight * max(1, float64(len(n.parent.children)-1))
+	}
 	return max(1, float64(len(n.parent.children)-1)*min(1, 2*float64(n.share)))
 }
 

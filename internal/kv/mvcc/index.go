@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/pool"
 )
 
@@ -129,7 +130,8 @@ type index struct {
 	loggedValues     map[uint64][]byte
 	loggedValueBytes int
 
-	stats Stats
+	stats          Stats
+	prefixCounters keyrange.PrefixMap[*PrefixCounter]
 	// liveHash is the sum of computeHash over the live keys.
 	liveHash uint64
 }
@@ -358,6 +360,9 @@ func (x *index) countLive(version *versionRecord, sign int64) {
 	x.stats.CurrentBytes += sign * x.getVersionBytes(version)
 	x.stats.CurrentIndexBytes += sign * (x.getKeyIndexBytes(version.keyID) + versionIndexBytes)
 	x.stats.CurrentValueBytes += sign * getBlockBytes(version.length)
+	if !x.prefixCounters.IsEmpty() {
+		x.countPrefixBytes(version, sign)
+	}
 }
 
 // getResidentValue returns the stored value in arena memory, or nil.

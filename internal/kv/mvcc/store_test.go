@@ -43,15 +43,6 @@ func TestValidateTxn(t *testing.T) {
 	}
 }
 
-func TestRejectPutsCoversTheBranchNotTaken(t *testing.T) {
-	store := newTestStore(t, Config{})
-	encoded := AppendTxn(nil, &pb.TxnRequest{Failure: []*pb.RequestOp{makePut("a", "")}})
-	_, err := store.ApplyTxn(encoded, 0, ApplyOptions{RejectPuts: true})
-	requireSameOutcome(t, nil, nil, nil, err, rpctypes.ErrGRPCNoSpace)
-	_, err = store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("a")}), 0, ApplyOptions{RejectPuts: true})
-	requireNoError(t, err)
-}
-
 func TestRecentHistoryIsResidentAndOldHistoryIsVerified(t *testing.T) {
 	store := newTestStore(t, Config{RecentHistoryBytes: 2 * minRecentValueCost})
 	for i := range 5 {

@@ -30,7 +30,8 @@ const (
 type ApplyOptions struct {
 	NeedsResponse bool             // build a Result
 	HasLease      func(int64) bool // nil accepts every lease
-	RejectPuts    bool             // fail with ErrGRPCNoSpace if a branch has a Put
+	// Refusal, unless nil, is returned instead of any change. The compares are evaluated first, because CompareResults records them.
+	Refusal error
 	// KeepsLock lets ApplyTxn return with the store locked, so that a series of
 	// transactions waits for readers once. The caller must call ReleaseLock
 	// before it blocks or calls any other method that locks.
@@ -104,8 +105,7 @@ type transaction struct {
 	options ApplyOptions
 	address uint64
 	// steps are the operations of the taken branches, in prefix order.
-	steps  []operation
-	hasPut bool // in any branch
+	steps []operation
 	// comparedKeyCount is the sum of countComparedKeys.
 	comparedKeyCount int
 }
@@ -128,8 +128,8 @@ func (t *transaction) run(encoded []byte) (*Result, error) {
 	if results := t.options.CompareResults; results != nil {
 		results.TxnCount++
 	}
-	if t.hasPut && t.options.RejectPuts {
-		return nil, rpctypes.ErrGRPCNoSpace
+	if t.options.Refusal != nil {
+		return nil, t.options.Refusal
 	}
 	for i := range t.steps {
 		if err := t.checkStep(&t.steps[i]); err != nil {
@@ -167,7 +167,6 @@ func (t *transaction) planTxn(reader *wire.Reader, isTaken bool, depth int) (err
 		for range count {
 			var step operation
 			step.read(reader)
-			t.hasPut = t.hasPut || step.kind == kindPut
 			if step.kind == kindTxn {
 				if err := t.planTxn(reader, isBranchTaken, depth+1); err != nil {
 					return err

@@ -1,8 +1,10 @@
 package mvcc
 
 import (
+	"cmp"
 	"unsafe"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
@@ -53,22 +55,74 @@ func (s Stats) GetQuotaUsage() Usage {
 	return s.makeUsage(max(s.RetainedBytes-s.BoundaryBytes, s.CurrentBytes), max(s.IndexBytes-s.BoundaryIndexBytes, s.CurrentIndexBytes))
 }
 
-// CountPuts returns the number of puts in all branches of an encoded transaction.
-func CountPuts(encoded []byte) int { return countPuts(readTxnVersion(wire.NewReader(encoded)), 0) }
+// Put describes a put of an encoded transaction.
+type Put struct {
+	// Key aliases the transaction.
+	Key   []byte
+	Lease int64
+	// KeepsValue is set for a put with ignore_value. Size then has no value.
+	KeepsValue bool
+	Size       KeySize
+}
 
-func countPuts(reader *wire.Reader, depth int) (putCount int) {
+// KeySize is the size of one version of a key.
+type KeySize struct {
+	// StoredBytes is its part of Stats.CurrentBytes. It depends on the compressor, so it may differ between members.
+	StoredBytes int64
+	// ValueBytes is the uncompressed length of the value, or else the stored one while that is unknown.
+	ValueBytes int64
+}
+
+// AppendPuts appends the puts in all branches of an encoded transaction to puts.
+func AppendPuts(puts []Put, encoded []byte) []Put {
+	return appendPuts(puts, readTxnVersion(wire.NewReader(encoded)), 0)
+}
+
+func appendPuts(puts []Put, reader *wire.Reader, depth int) []Put {
 	for range reader.Count() {
 		readComparison(reader)
 	}
 	for range 2 {
 		for range reader.Count() {
 			var step operation
-			if step.read(reader); step.kind == kindPut {
-				putCount++
+			step.read(reader)
+			if step.kind == kindPut {
+				puts = append(puts, step.describePut())
 			} else if step.kind == kindTxn && depth < maxTxnDepth {
-				putCount += countPuts(reader, depth+1)
+				puts = appendPuts(puts, reader, depth+1)
 			}
 		}
 	}
-	return putCount
+	return puts
+}
+
+func (o *operation) describePut() Put {
+	put := Put{Key: o.query.keys.Key, Lease: o.lease, KeepsValue: o.flags&flagIgnoreValue != 0}
+	put.Size.StoredBytes = int64(len(put.Key) + len(o.stored) + versionOverheadBytes)
+	if len(o.stored) > storedHeaderBytes {
+		put.Size.ValueBytes = int64(getDecodedLength(o.stored))
+	}
+	return put
+}
+
+// GetKeySize returns the size of the latest version of key, or zeros if that is not live.
+func (s *Store) GetKeySize(key []byte) (size KeySize, isLive bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	version := s.findLiveVersion(s.findKey(key), latestRevision)
+	if version == nil {
+		return KeySize{}, false
+	}
+	size = KeySize{StoredBytes: s.getVersionBytes(version), ValueBytes: int64(cmp.Or(version.getValueLength(), version.length))}
+	if version.isResident() && version.length > storedHeaderBytes {
+		size.ValueBytes = int64(getDecodedLength(s.getResidentValue(version)))
+	}
+	return size, true
+}
+
+// CountPrefixKeys returns the number of live keys with prefix, in logarithmic time.
+func (s *Store) CountPrefixKeys(prefix keyrange.Prefix) int64 {
+	x, _ := s.beginSession(modeInspect) // a closed store has no keys
+	defer x.end()
+	return x.countLatest(makePrefixRange([]byte(prefix)))
 }

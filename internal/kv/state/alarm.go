@@ -11,7 +11,7 @@ import (
 )
 
 // Alarm is a condition that one member raised for the whole cluster. Under
-// NOSPACE, puts and lease grants fail. Under CORRUPT, every client write fails.
+// NOSPACE, most puts and lease grants fail; see FitsReserve. Under CORRUPT, every client write fails.
 type Alarm struct {
 	MemberID uint64
 	Type     pb.AlarmType

@@ -15,6 +15,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
+	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
@@ -59,6 +60,8 @@ type batch struct {
 	member  uint64
 	isLocal bool
 	outcome Outcome
+	// command is the one that is being applied.
+	command Command
 }
 
 // Apply executes a committed entry. Entries must arrive in order without gaps.
@@ -153,6 +156,7 @@ func isClientError(err error) bool {
 
 // applyCommand executes command, whose first byte is stored at address.
 func (m *Machine) applyCommand(current *batch, command Command, address uint64) Result {
+	current.command = command
 	reader := wire.NewReader(command)
 	write, isIdentified, kind := readIdentity(reader)
 	if kind == kindSkipped {
@@ -185,12 +189,16 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	if kind != kindTxn {
 		m.store.ReleaseLock()
 	}
+	refusal := m.checkAddition(current.command)
+	if refusal != nil && kind != kindTxn {
+		return Result{Err: refusal}
+	}
 	var result Result
 	switch kind {
 	case kindTxn:
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
-			NeedsResponse: current.isLocal, HasLease: m.hasLease, RejectPuts: m.HasAlarm(pb.AlarmType_NOSPACE), KeepsLock: true,
+			NeedsResponse: current.isLocal, HasLease: m.hasLease, Refusal: refusal, KeepsLock: true,
 			CompareResults: &m.compares.current, DigestPolicy: m.getDigestPolicy(), MaxComparedKeys: m.getMaxComparedKeys(),
 		})
 	case kindCompact:
@@ -205,6 +213,8 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	case kindAlarm:
 		isActive := reader.Bool()
 		result.Alarms = m.setAlarm(readAlarm(reader), isActive)
+	case kindLimit:
+		result.Err = m.changeLimit(limit.ReadChange(reader))
 	case kindAuth:
 		result.Err = m.auth.Apply(auth.ReadChange(reader))
 	case kindTokenKey:
@@ -273,8 +283,6 @@ func (m *Machine) CheckLeaseAccess(user *auth.User, id int64, isPermitted func(*
 
 func (m *Machine) grantLease(current *batch, granted lease.Lease) error {
 	switch {
-	case m.HasAlarm(pb.AlarmType_NOSPACE):
-		return rpctypes.ErrGRPCNoSpace
 	case granted.ID == 0:
 		return rpctypes.ErrGRPCLeaseNotFound
 	case !granted.IsValid():
@@ -282,6 +290,7 @@ func (m *Machine) grantLease(current *batch, granted lease.Lease) error {
 	case !m.leases.Add(granted):
 		return rpctypes.ErrGRPCLeaseExist
 	}
+	m.recordLeaseOwner(granted.ID, current.command)
 	current.outcome.LeaseChanges = append(current.outcome.LeaseChanges, lease.Change{Lease: granted})
 	return nil
 }
@@ -294,6 +303,7 @@ func (m *Machine) revokeLease(current *batch, id int64) error {
 	// The keys go first, so a reader that finds no lease finds none of its keys.
 	m.store.DeleteLeaseKeys(id)
 	m.leases.Remove(id)
+	m.leaseOwners.Remove(id)
 	current.outcome.LeaseChanges = append(current.outcome.LeaseChanges, lease.Change{Lease: revoked, IsRevoked: true})
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
+	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
@@ -19,6 +20,8 @@ const (
 	captureVersionWithRequests = 2
 	// captureVersionWithGaps is written with a revision gap or a pending jump. Release 0.4.0 cannot read it.
 	captureVersionWithGaps = 3
+	// captureVersionWithLimits is written with a limit or a lease owner.
+	captureVersionWithLimits = 4
 )
 
 // Metadata is the replicated state other than keys and membership.
@@ -26,6 +29,9 @@ type Metadata struct {
 	Leases *lease.Table
 	Auth   *auth.State
 	Alarms []Alarm
+	// Limits and LeaseOwners are nil if they are empty.
+	Limits      *limit.Table
+	LeaseOwners *limit.LeaseOwners
 	// Origin identifies the backup and the options that the cluster was
 	// restored from. It is 0 for a cluster that started empty.
 	Origin uint64
@@ -80,6 +86,7 @@ func (m *Machine) captureLocked() *Capture {
 		Metadata: Metadata{
 			Leases: m.leases.Clone(), Auth: m.Auth(), Alarms: m.Alarms(), Origin: m.Origin(), sessions: m.sessions.clone(),
 			requests: m.requests.Clone(), PendingJump: m.pendingJump, RevisionGaps: m.store.RevisionGaps(),
+			Limits: m.limits.Load(), LeaseOwners: m.leaseOwners.Clone(),
 		},
 	}
 }
@@ -89,6 +96,8 @@ func (m *Machine) installLocked(capture *Capture) {
 	m.auth.Replace(capture.Auth)
 	m.leases.Replace(capture.Leases)
 	m.alarms.Store(&capture.Alarms)
+	m.limits.Store(capture.Limits)
+	m.leaseOwners.Replace(capture.LeaseOwners)
 	m.origin.Store(capture.Origin)
 	m.pendingJump = capture.PendingJump
 	m.store.SetRevisionGaps(capture.RevisionGaps)
@@ -103,10 +112,13 @@ func (m *Machine) installLocked(capture *Capture) {
 //	version byte | length uvarint | raft.AppendPosition | revision varint |
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
 //	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
-//	from version 2: requestid.AppendTable | in version 3: pending jump byte | mvcc.AppendRevisionGaps
+//	from version 2: requestid.AppendTable | from version 3: pending jump byte | mvcc.AppendRevisionGaps |
+//	from version 4: limit.AppendTable | limit.AppendLeaseOwners
 func AppendCapture(destination []byte, capture *Capture) []byte {
 	formatVersion := byte(captureVersion)
-	if len(capture.RevisionGaps) > 0 || capture.PendingJump != JumpNone {
+	if capture.Limits != nil || capture.LeaseOwners != nil {
+		formatVersion = captureVersionWithLimits
+	} else if len(capture.RevisionGaps) > 0 || capture.PendingJump != JumpNone {
 		formatVersion = captureVersionWithGaps
 	} else if capture.requests.CountSlots() > 0 {
 		formatVersion = captureVersionWithRequests
@@ -126,13 +138,16 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 	if formatVersion >= captureVersionWithGaps {
 		destination = mvcc.AppendRevisionGaps(append(destination, byte(capture.PendingJump)), capture.RevisionGaps)
 	}
+	if formatVersion >= captureVersionWithLimits {
+		destination = limit.AppendLeaseOwners(limit.AppendTable(destination, capture.Limits), capture.LeaseOwners)
+	}
 	return destination
 }
 
 // DecodeCapture decodes the output of AppendCapture. The result does not alias data.
 func DecodeCapture(data []byte) (*Capture, error) {
 	reader := wire.NewReader(data)
-	formatVersion := reader.Version("format", captureVersionWithGaps)
+	formatVersion := reader.Version("format", captureVersionWithLimits)
 	encodedPosition := reader.Bytes()
 	capture := &Capture{
 		Revision: reader.Varint(), CompactRevision: reader.Varint(),
@@ -150,6 +165,9 @@ func DecodeCapture(data []byte) (*Capture, error) {
 	}
 	if formatVersion >= captureVersionWithGaps {
 		capture.PendingJump, capture.RevisionGaps = PendingJump(reader.Byte()), mvcc.ReadRevisionGaps(reader, capture.Revision)
+	}
+	if formatVersion >= captureVersionWithLimits {
+		capture.Limits, capture.LeaseOwners = limit.ReadTable(reader), limit.ReadLeaseOwners(reader)
 	}
 	if capture.PendingJump > JumpCompactingHistory {
 		reader.Fail(fmt.Sprintf("unknown pending jump %d", capture.PendingJump))

@@ -39,6 +39,7 @@ const (
 	kindRetirement                  // nothing; only after kindIdentified
 	kindSkipped                     // nothing
 	kindFenced                      // requestid.AppendFence | a command of another kind
+	kindLimit                       // limit.AppendChange
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.

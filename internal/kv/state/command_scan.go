@@ -5,7 +5,6 @@ import (
 
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
-	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 // LeaseMemoryBytes estimates a lease's memory in the table, the leader's timers, the key store and a checkpoint.
@@ -29,26 +28,18 @@ func iterateCommands(entry *raft.Entry) iter.Seq[Command] {
 
 // splitKind returns the kind and the payload of c, without its identity and its guard.
 func (c Command) splitKind() (kind byte, payload []byte) {
-	reader := wire.NewReader(c)
-	if _, _, kind = readIdentity(reader); kind == kindGuarded {
-		readGuard(reader)
-		kind = reader.Byte()
-	}
-	return kind, reader.Raw(reader.Remaining())
+	kind, _, payload = c.splitUser()
+	return kind, payload
 }
 
-// EstimateGrowth returns about the most that c adds to the memory or the disk use of a member.
-// It is 0 exactly for the commands that NOSPACE permits.
-func (c Command) EstimateGrowth() int64 {
-	switch kind, payload := c.splitKind(); kind {
-	case kindLeaseGrant:
-		return LeaseMemoryBytes
-	case kindTxn:
-		if putCount := mvcc.CountPuts(payload); putCount > 0 {
-			return int64(len(c)) + int64(putCount)*mvcc.PutOverheadBytes
-		}
+// splitUser is splitKind with the user of the guard, if there is one.
+func (c Command) splitUser() (kind byte, user, payload []byte) {
+	reader := wire.NewReader(c)
+	if _, _, kind = readIdentity(reader); kind == kindGuarded {
+		_, user, _ = readGuard(reader)
+		kind = reader.Byte()
 	}
-	return 0
+	return kind, user, reader.Raw(reader.Remaining())
 }
 
 // VisitLeaseRequests calls visit with the lease ID of each grant and revocation that

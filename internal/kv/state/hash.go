@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
@@ -30,7 +31,7 @@ type hashCheck struct {
 	reports map[uint64]uint64 // the reported hashes that differ from local, by member ID
 }
 
-// Hash returns a hash of the revision and its gaps, the keys, leases and auth state in constant
+// Hash returns a hash of the revision and its gaps, the keys, leases, limits and auth state in constant
 // time, with the index of the last applied entry.
 func (m *Machine) Hash() HashRecord {
 	m.applyMutex.Lock()
@@ -43,9 +44,12 @@ func (m *Machine) computeHash() uint64 {
 	for _, part := range [...]uint64{uint64(m.store.Revision()), m.store.Hash(), m.leases.Hash(), m.Auth().Hash()} {
 		encoded = binary.LittleEndian.AppendUint64(encoded, part)
 	}
-	// Without gaps, the hash is that of cluster version 3.
+	// Without gaps and limits, the hash is that of cluster version 3.
 	if gaps := m.store.RevisionGaps(); len(gaps) > 0 {
 		encoded = mvcc.AppendRevisionGaps(encoded, gaps)
+	}
+	if limits, ownerHash := m.limits.Load(), m.leaseOwners.Hash(); limits != nil || ownerHash != 0 {
+		encoded = binary.LittleEndian.AppendUint64(limit.AppendTable(encoded, limits), ownerHash)
 	}
 	return xxhash.Sum64(encoded)
 }

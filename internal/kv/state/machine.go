@@ -1,5 +1,5 @@
 // Package state is the replicated state machine. It applies committed entries
-// to the key store, the leases, the auth state and the alarms, and applies each
+// to the key store, the leases, the auth state, the alarms and the limits, and applies each
 // proposed batch at most once.
 package state
 
@@ -12,6 +12,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
+	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
@@ -35,6 +36,8 @@ type Machine struct {
 	hasLease                     func(id int64) bool // leases.Has, bound once
 	auth                         *auth.Store
 	alarms                       atomic.Pointer[[]Alarm]
+	limits                       atomic.Pointer[limit.Table]
+	leaseOwners                  limit.LeaseOwners
 	origin                       atomic.Uint64
 	sessionSlotCount             atomic.Int64
 	// clusterVersion is that of applied.
@@ -48,6 +51,8 @@ type Machine struct {
 	compares   compareLog
 	transfer   transferState
 	failure    error
+	// puts is the reusable buffer of checkAddition.
+	puts []mvcc.Put
 	// pendingJump is Metadata.PendingJump.
 	pendingJump PendingJump
 

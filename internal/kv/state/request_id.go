@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
@@ -24,6 +25,7 @@ const MaxFenceBytes = KindBytes + requestid.MaxFenceBytes
 var recordedErrors = []error{
 	nil, errUnlisted, rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCCorrupt, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist,
 	rpctypes.ErrGRPCLeaseTTLTooLarge, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCKeyNotFound, mvcc.ErrTxnTooExpensive,
+	limit.ErrExceeded,
 }
 
 var errUnlisted = status.Error(codes.Unknown, "steadykv: the write failed and changed nothing")

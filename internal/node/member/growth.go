@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/admission"
@@ -20,7 +19,7 @@ const (
 	minGrowthWindowBytes = 1 << 20
 	// maxGrowthFactor is about the highest ratio of a command's growth to its length.
 	maxGrowthFactor = 16
-	// maxExemptBytes is the length up to which a command that NOSPACE permits never waits.
+	// maxExemptBytes is the length up to which a command that is no state.Addition never waits.
 	maxExemptBytes = 1024
 	// growthTimeout bounds the wait for the window.
 	growthTimeout     = 5 * time.Second
@@ -48,7 +47,7 @@ func newGrowthWindow(limit mvcc.Usage) *growthWindow {
 	return &growthWindow{maxUnparsedBytes: windowBytes / maxGrowthFactor, budget: admission.NewByteBudget(windowBytes)}
 }
 
-// reserve never makes a command of up to maxExemptBytes wait that NOSPACE permits.
+// reserve never makes a command of up to maxExemptBytes wait that is no state.Addition.
 func (w *growthWindow) reserve(ctx context.Context, command state.Command) (growthReservation, error) {
 	length := int64(len(command))
 	if length <= w.maxUnparsedBytes && !w.isPaused.Load() {
@@ -86,21 +85,4 @@ func (w *growthWindow) release(reserved growthReservation) {
 	} else {
 		w.unparsedBytes.Add(-reserved.unparsedBytes)
 	}
-}
-
-// admitCommand reserves the growth of command. It refuses one that the applier would
-// refuse under NOSPACE, because the log entry alone would take disk space.
-func (n *node) admitCommand(ctx context.Context, command state.Command) (growthReservation, error) {
-	reserved, err := n.growth.reserve(ctx, command)
-	if err != nil || !n.machine.HasAlarm(pb.AlarmType_NOSPACE) || command.EstimateGrowth() == 0 {
-		return reserved, err
-	}
-	// Another member may have acknowledged a disarm.
-	if err = n.WaitLinearizable(ctx); err == nil && n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
-		err = rpctypes.ErrGRPCNoSpace
-	}
-	if err != nil {
-		n.growth.release(reserved)
-	}
-	return reserved, err
 }

@@ -166,6 +166,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.getValue(current))
 	}
 	output <- prometheus.MustNewConstMetric(c.id, prometheus.GaugeValue, 1, replica.FormatID(n.identity.ID))
+	n.collectPrefixMetrics(output)
 	self := current.replica.Members[0]
 	if !self.Verdict.IsHealthy() {
 		output <- prometheus.MustNewConstMetric(c.degraded, prometheus.GaugeValue, 1, self.Verdict.Code.String())

@@ -173,7 +173,7 @@ func (n *node) runApplier(ctx context.Context) error {
 			dispatchedAt = time.Now()
 			continue
 		}
-		n.quota.countAppliedBytes(len(entry.Data))
+		n.quota.countAppliedEntry(entry)
 		// Entries that commit together are dispatched together.
 		if !applier.HasBacklog() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
 			dispatchedAt = startedAt

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
@@ -28,6 +29,9 @@ type quota struct {
 	// toleratedFileBytes is the argument of quotaSample.getLevel.
 	toleratedFileBytes atomic.Int64
 	awaitedTrim        awaitedTrim
+	survey             *usageSurvey
+	reserve            *reserve
+	limits             *limitMeters
 
 	// The other fields belong to run.
 	peers    *quotaPeers
@@ -42,8 +46,9 @@ type quota struct {
 }
 
 func newQuota(n *node) *quota {
-	q := &quota{node: n, checkNeeded: make(chan struct{}, 1), history: revisionHistory{retention: minQuotaRetention}}
+	q := &quota{node: n, survey: newUsageSurvey(n), checkNeeded: make(chan struct{}, 1), history: revisionHistory{retention: minQuotaRetention}}
 	q.peers = newQuotaPeers(n, q.checkNeeded)
+	q.reserve, q.limits = newReserve(n.machine, new(q.takeSample())), newLimitMeters(n.machine)
 	return q
 }
 
@@ -62,9 +67,10 @@ func (q *quota) takeSample() quotaSample {
 	return sample
 }
 
-// countAppliedBytes makes the frequency of checks follow the write rate.
-func (q *quota) countAppliedBytes(byteCount int) {
-	if q.uncheckedBytes += int64(byteCount); q.uncheckedBytes > q.node.growth.maxUnparsedBytes {
+// countAppliedEntry makes the frequency of checks follow the write rate.
+func (q *quota) countAppliedEntry(entry *raft.Entry) {
+	q.countForeignAdditions(entry)
+	if q.uncheckedBytes += int64(len(entry.Data)); q.uncheckedBytes > q.node.growth.maxUnparsedBytes {
 		q.uncheckedBytes = 0
 		wait.Notify(q.checkNeeded)
 	}
@@ -116,6 +122,9 @@ func (q *quota) checkUsage(ctx context.Context) {
 	}
 	n.growth.isPaused.Store(level >= levelReclaiming && !hasAlarm)
 	revision := sample.chooseCompaction(q.history.getExpiredRevision(n.getTime()))
+	if hasAlarm {
+		revision = max(revision, q.reserve.chooseCompaction(n.getTime(), &sample))
+	}
 	switch {
 	case level == levelNormal:
 	case revision > max(sample.compactRevision, 0):
@@ -145,6 +154,8 @@ func (q *quota) raiseAlarm(ctx context.Context, leader uint64) {
 func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	q.history.observe(q.node.getTime(), sample.revision)
 	q.awaitedTrim.observeSample(sample, hasAlarm)
+	q.survey.observeSample(sample, hasAlarm, q.hadAlarm)
+	q.reserve.observeSample(q.node.getTime(), sample, hasAlarm)
 	isDisarmed := q.hadAlarm && !hasAlarm
 	if isDisarmed {
 		q.fullSample = nil

@@ -74,6 +74,9 @@ type quotaSample struct {
 	hasAwaitedTrim bool
 }
 
+// resourceCount is the number of quotas besides that of the files.
+const resourceCount = 4
+
 // resourceUsage is the state of one quota.
 type resourceUsage struct {
 	name                  string
@@ -84,7 +87,7 @@ func (r resourceUsage) getShare() float64 {
 	return float64(r.usedBytes) / float64(max(r.limitBytes, 1))
 }
 
-func (s *quotaSample) listResources(usage mvcc.Usage) [4]resourceUsage {
+func (s *quotaSample) listResources(usage mvcc.Usage) [resourceCount]resourceUsage {
 	leaseBytes := s.leaseCount * state.LeaseMemoryBytes
 	return [...]resourceUsage{
 		{"--quota-backend-bytes", usage.RetainedBytes, s.limit.RetainedBytes},

@@ -102,11 +102,11 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 	if err := n.checkCommandSize(command); err != nil {
 		return state.Result{}, err
 	}
-	reserved, err := n.admitCommand(ctx, command)
+	admitted, err := n.admitCommand(ctx, command)
 	if err != nil {
 		return state.Result{}, err
 	}
-	defer n.growth.release(reserved)
+	defer n.releaseCommand(admitted)
 	deadline, err := n.getWriteDeadline(ctx)
 	if err != nil {
 		return state.Result{}, err

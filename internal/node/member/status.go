@@ -121,6 +121,7 @@ func (m *Member) Status() Status {
 	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
 	quota := n.quota.takeSample()
 	status.QuotaBytes, status.Errors = quota.getReportedBytes(), quota.describeExcess()
+	status.Errors = append(status.Errors, n.quota.survey.describeLargestPrefixes()...)
 	status.CatchUp = n.describeCatchUp()
 	if core.Configuration.IsVoter(n.identity.ID) && !core.IsImporting {
 		status.LogEnd = core.WriteEnd

@@ -135,6 +135,7 @@ func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machi
 		Metadata: state.Metadata{
 			Leases: leases, Auth: capture.Auth.WithBumpedRevision(uint64(bump)), Origin: origin,
 			PendingJump: jump, RevisionGaps: capture.RevisionGaps.ListAbove(summary.CompactRevision),
+			Limits: capture.Limits, LeaseOwners: capture.LeaseOwners,
 		},
 	})
 	return summary, nil

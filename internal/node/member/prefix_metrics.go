@@ -1,0 +1,43 @@
+package member
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"steadykv.example/steadykv/internal/kv/limit"
+)
+
+var (
+	prefixLabels       = []string{"rank", "prefix"}
+	prefixKeysMetric   = prometheus.NewDesc("steadykv_prefix_keys", "Live keys of the largest prefixes, as of a recent scan.", prefixLabels, nil)
+	prefixCurrentBytes = prometheus.NewDesc("steadykv_prefix_current_bytes", "Stored bytes of those keys.", prefixLabels, nil)
+	prefixHistoryBytes = prometheus.NewDesc("steadykv_prefix_history_bytes", "Stored bytes of those prefixes that a compaction frees.", prefixLabels, nil)
+	limitRefusals      = prometheus.NewDesc("steadykv_limit_refusals_total", "Requests that this member refused for the current limits of a kind.", []string{"limit"}, nil)
+)
+
+// collectPrefixMetrics reports the last survey, and requests the next one.
+func (n *node) collectPrefixMetrics(output chan<- prometheus.Metric) {
+	for quantity := range limit.QuantityCount {
+		var refusalCount uint64
+		for _, meter := range n.quota.limits.getMeters().meters {
+			refusalCount += meter.refusalCounts[quantity].Load()
+		}
+		output <- prometheus.MustNewConstMetric(limitRefusals, prometheus.CounterValue, float64(refusalCount), quantity.String())
+	}
+	n.quota.survey.requestSurvey()
+	survey := n.quota.survey.latest.Load()
+	if survey == nil {
+		return
+	}
+	for index, usage := range survey.Prefixes {
+		// Metrics need no credentials, so with auth they name no key. A rank replaces a prefix that cannot be shown.
+		rank, prefix := "", usage.Prefix.String()
+		if n.machine.Auth().IsEnabled() || len(prefix) > maxShownPrefixBytes {
+			rank, prefix = strconv.Itoa(index+1), ""
+		}
+		output <- prometheus.MustNewConstMetric(prefixKeysMetric, prometheus.GaugeValue, float64(usage.KeyCount), rank, prefix)
+		output <- prometheus.MustNewConstMetric(prefixCurrentBytes, prometheus.GaugeValue, float64(usage.CurrentBytes), rank, prefix)
+		output <- prometheus.MustNewConstMetric(prefixHistoryBytes, prometheus.GaugeValue, float64(usage.HistoryBytes), rank, prefix)
+	}
+}
