@@ -21,7 +21,7 @@ const (
 	// A gate has stalled if no call has left it for minStallDuration and two latencies.
 	minStallDuration = 50 * time.Millisecond
 	// After maxStallDuration more it admits all calls, which then share the fate of those in flight.
-	maxStallDuration = 2 * time.Second
+	maxStallDuration = 6 * time.Second
 	sweepInterval    = 20 * time.Millisecond
 	// The history stands still while calls wait, and for contentionHoldTime after one has waited for minContendedWait.
 	minContendedWait   = 100 * time.Millisecond

@@ -265,7 +265,7 @@ func TestStallRefusesNothing(t *testing.T) {
 	errRedirect := errors.New("redirect")
 	for _, stallError := range []error{nil, errRedirect} {
 		runCluster(t, fmt.Sprint(stallError), func(c *testCluster) {
-			c.busyUntil, c.stallError = time.Now().Add(5*time.Second), stallError
+			c.busyUntil, c.stallError = time.Now().Add(10*time.Second), stallError
 			class := Class{Cost: idleWindowCost}
 			c.calls.Go(func() { _ = c.call(c.t.Context(), c.gates[0], class) })
 			synctest.Wait()

@@ -43,6 +43,8 @@ const (
 	latencyClassCount = readClass + 1
 	// maxSmallCost is the highest cost in class 0. Each further class reaches four times as high.
 	maxSmallCost = 32 << 10
+	// smallServiceTime is the first guess at the time for that cost.
+	smallServiceTime = time.Millisecond
 )
 
 func getLatencyClass(kind Kind, cost int64) int {
@@ -115,7 +117,7 @@ func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Du
 
 // endRound reports whether the delay keeps rising although the window is at its minimum.
 func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun bool) {
-	base, lag := w.measureRound(), w.lagSum.total/time.Duration(w.lagSum.count)
+	base, lag := w.measureRound(commitLatency), w.lagSum.total/time.Duration(w.lagSum.count)
 	w.pacingInterval -= w.pacingInterval / 16
 	// A round's samples were admitted in the previous one, behind the calls of the one before.
 	w.smallRoundCount++
@@ -146,7 +148,7 @@ func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun
 }
 
 // measureRound sets the latency and returns the base of the smallest writes in the round, or else of its reads.
-func (w *window) measureRound() (base time.Duration) {
+func (w *window) measureRound(commitLatency time.Duration) (base time.Duration) {
 	smallest := slices.IndexFunc(w.sums[:], func(sum latencySum) bool { return sum.count > 0 })
 	for class, sum := range w.sums {
 		if sum.count == 0 {
@@ -154,8 +156,8 @@ func (w *window) measureRound() (base time.Duration) {
 		}
 		latency := max(sum.total/time.Duration(sum.count), 1)
 		if w.bases[class] == 0 {
-			// The first sample may include a queue, which other classes have measured.
-			w.bases[class] = max(latency-w.excess, latency/8, 1)
+			// The first sample may include a queue. Other classes have measured it, or the links and disks do not explain it.
+			w.bases[class] = max(min(latency-w.excess, 2*commitLatency+smallServiceTime<<(2*(class%readClass))), latency/32, 1)
 			w.means[class] = latency
 		}
 		w.means[class] += (latency - w.means[class]) / 4
