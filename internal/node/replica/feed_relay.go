@@ -50,6 +50,8 @@ type feedRelay struct {
 	// batches is in order of creation, and queryCount is the sum of their countQueries.
 	batches    []*relayBatch
 	queryCount int
+	// hasProposals is set from relayProposal to the next send.
+	hasProposals bool
 	// sentAt is when a batch of each kind was last sent for the first time.
 	sentAt [queryRenewLease + 1]time.Duration
 }
@@ -64,7 +66,8 @@ func (f *feedRelay) relaysFor(id uint64) bool { return !f.isLeader() && f.peers.
 // learner cannot see. Its repetitions would otherwise fill the queue in which this member's acknowledgements wait.
 func (f *feedRelay) relayProposal(kind frameKind, payload []byte) {
 	if upstream := f.getUpstream(); upstream != 0 && f.route.links.getUnacknowledgedAge(upstream) < resendInterval/2+2*f.route.monitor.GetRoundTrip(upstream) {
-		f.outbox.add(upstream, sealFrame(append(f.outbox.newFrame(kind, len(payload)), payload...)))
+		f.outbox.addDelayable(upstream, sealFrame(append(f.outbox.newFrame(kind, len(payload)), payload...)))
+		f.hasProposals = true
 	}
 }
 
@@ -95,12 +98,14 @@ func (f *feedRelay) ensureOpenBatch(request queryRequest) *relayBatch {
 }
 
 // send sends the batches that are due, and drops those whose callers have timed out.
-func (f *feedRelay) send() {
+// It reports whether this Step has relayed a proposal, which starts a batch delay like the member's own.
+func (f *feedRelay) send() (hasProposals bool) {
+	hasProposals, f.hasProposals = f.hasProposals, false
 	for len(f.batches) > 0 && f.now-f.batches[0].createdAt > f.config.RequestTimeout {
 		f.removeBatch(0)
 	}
 	if f.status.Leader == 0 {
-		return
+		return hasProposals
 	}
 	if f.resendsAll {
 		f.core.ReportUpstreamReset()
@@ -122,6 +127,7 @@ func (f *feedRelay) send() {
 		batch.isSent = true
 		f.route.sendQuery(batch.request, false)
 	}
+	return hasProposals
 }
 
 func (f *feedRelay) removeBatch(index int) {

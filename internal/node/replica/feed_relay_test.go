@@ -167,3 +167,18 @@ func TestLearnerRefusesReadIndexFromBeyondARecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnerBatchesOnlyWritesThatOverlap(t *testing.T) {
+	f := newFeedFixture(t, 4)
+	r := f.replica
+	r.config.MaxBatchDelay, r.inbox.timer.schedule = time.Millisecond, func(time.Duration) {}
+	for index, expected := range []int{1, 2, 2, 2} {
+		r.Propose(state.NewCompactCommand(1), func(state.Result, error) {})
+		if r.Step(r.now); r.proposals.countSent() != expected {
+			t.Fatalf("%d batches are sent after %d writes, expected %d", r.proposals.countSent(), index+1, expected)
+		}
+	}
+	if r.Step(r.now + time.Millisecond); r.proposals.countSent() != 3 || len(f.payloads[frameCommandDeadlines][r.status.FeedSource]) != 3 {
+		t.Errorf("%d batches are sent after the delay, expected 3", r.proposals.countSent())
+	}
+}

@@ -173,7 +173,7 @@ func (p *proposals) send(isImporting bool) {
 	} else if p.now-p.progressAt >= minOutageDuration {
 		p.outageAt = p.now
 	}
-	if p.serving.mode == routing.ModeUnavailable || isImporting || p.route.isDiverting() && p.hasSent() {
+	if p.serving.mode == routing.ModeUnavailable || isImporting || p.route.isDiverting() && p.countSent() > 0 {
 		p.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	}
 	p.updateResumeIndex()
@@ -300,10 +300,10 @@ func (p *proposals) complete(sequence uint64, results []state.Result) {
 	}
 }
 
-func (p *proposals) hasSent() bool {
+func (p *proposals) countSent() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.sent) > 0
+	return len(p.sent)
 }
 
 func (p *proposals) failUnsent(isSelected func(*batch) bool, err error) {

@@ -226,7 +226,7 @@ func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 		r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+minOutageDuration
 		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
 		checkSent := func(step string, expected bool) {
-			if r.proposals.send(r.importState.isActive); r.proposals.hasSent() != expected {
+			if r.proposals.send(r.importState.isActive); (r.proposals.countSent() > 0) != expected {
 				t.Fatalf("isAnswered=%v, %s: hasSent=%v, expected %v", isAnswered, step, !expected, expected)
 			}
 		}
@@ -251,7 +251,7 @@ func TestWriteAfterHandoffWaitsForNoReadIndex(t *testing.T) {
 		r.proposals.leaderSeenAt, r.proposals.leaderSeenTerm, r.now = TickInterval, 1, 2*TickInterval
 		r.serving.mode, r.status.Leader, r.status.Term, r.status.LeaderChangeReason = routing.ModeServe, 2, term, raft.ReasonHandoff
 		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
-		if r.proposals.send(r.importState.isActive); r.proposals.hasSent() != expected {
+		if r.proposals.send(r.importState.isActive); (r.proposals.countSent() > 0) != expected {
 			t.Errorf("term=%d: hasSent=%v, expected %v", term, !expected, expected)
 		}
 	}

@@ -248,13 +248,13 @@ func (r *Replica) Step(now time.Duration) {
 		r.updateHistory()
 	}
 	r.updateImport()
-	isBatchDue, hasRequests := r.batching.isDue(&r.stepState), false
+	isBatchDue, hasRequests := r.isBatchDue(), false
 	if isBatchDue {
 		hasRequests = r.drainRequests()
 	}
 	r.proposals.send(r.importState.isActive)
 	r.queries.send(r.importState.isActive)
-	r.relay.send()
+	hasRequests = r.relay.send() && isBatchDue || hasRequests
 	r.resendsAll = false
 	if isBatchDue && r.isLeader() {
 		hasRequests = r.leader.startRequests() || hasRequests
@@ -262,6 +262,9 @@ func (r *Replica) Step(now time.Duration) {
 	r.leader.advance(isTick)
 	r.executeOutput()
 	r.leader.answerConfirmedQueries()
+	if hasRequests {
+		r.startLearnerDelay()
+	}
 	r.finishBatch(hasRequests)
 	r.core.ReleaseEntries(r.applied.Index)
 }
