@@ -14,6 +14,8 @@ const (
 	sourceLagTimeouts = 0.4
 	// probeSilenceTimeouts is the time without a probe after which a candidate counts as failed.
 	probeSilenceTimeouts = 1.5
+	// planSettleTimeouts is how long a learner keeps a ready source after the plan has changed, because joins change it many times.
+	planSettleTimeouts = 5
 	// failurePenaltyTimeouts and slowPenaltyTimeouts are how long a learner avoids a source that it has left.
 	failurePenaltyTimeouts = 15
 	slowPenaltyTimeouts    = 50
@@ -24,6 +26,8 @@ const (
 	maxSlowSources = 2
 	// maxTimeoutDoublings bounds the backoff that lets a large entry cross a slow link.
 	maxTimeoutDoublings = 5
+	// joinTimeoutDoublings applies to a learner that serves nobody yet, and whose replay loads each source that it tries.
+	joinTimeoutDoublings = 3
 )
 
 // sourceClass orders candidates, best first.
@@ -48,10 +52,11 @@ type sourceCandidate struct {
 
 // sourceSelector selects a learner's source. Its choice affects only speed.
 type sourceSelector struct {
-	// candidates is in the order of listSources for configuration and leaderID.
+	// candidates is in the order of listSources for configuration and leaderID, as of planTime.
 	configuration *Configuration
 	leaderID      uint64
 	candidates    []*sourceCandidate
+	planTime      time.Duration
 	// current is nil or one of candidates.
 	current *sourceCandidate
 
@@ -64,19 +69,20 @@ type sourceSelector struct {
 	targetTime  time.Duration
 	// doublingCount counts the sources in a row that the learner has left without progress.
 	doublingCount int
+	isJoining     bool
 }
 
 // updateCandidates keeps the last known leader while leaderID is 0.
-func (s *sourceSelector) updateCandidates(configuration *Configuration, id, leaderID uint64) {
+func (s *sourceSelector) updateCandidates(t *timing, configuration *Configuration, leaderID uint64) {
 	leaderID = cmp.Or(leaderID, s.leaderID)
 	if configuration == s.configuration && leaderID == s.leaderID {
 		return
 	}
 	var candidates []*sourceCandidate
-	for _, sourceID := range configuration.listSources(id, leaderID) {
+	for _, sourceID := range configuration.listSources(t.config.ID, leaderID) {
 		candidates = append(candidates, cmp.Or(s.findCandidate(sourceID), &sourceCandidate{id: sourceID}))
 	}
-	s.configuration, s.leaderID, s.candidates = configuration, leaderID, candidates
+	s.configuration, s.leaderID, s.candidates, s.planTime = configuration, leaderID, candidates, t.clock
 	if !slices.Contains(candidates, s.current) {
 		s.current = nil
 	}
@@ -110,7 +116,11 @@ func (s *sourceSelector) observeProbe(clock time.Duration, term uint64, probe Pr
 
 // getTimeout returns count margin units with the backoff, plus two round trips to the current source.
 func (s *sourceSelector) getTimeout(t *timing, count float64) time.Duration {
-	return time.Duration(count*float64(t.config.getMarginUnit()))<<s.doublingCount + 2*min(s.current.probe.RoundTrip, t.roundTrip)
+	doublingCount := s.doublingCount
+	if s.isJoining && s.current.probeTime != 0 {
+		doublingCount = max(doublingCount, joinTimeoutDoublings)
+	}
+	return time.Duration(count*float64(t.config.getMarginUnit()))<<doublingCount + 2*min(s.current.probe.RoundTrip, t.roundTrip)
 }
 
 func (s *sourceSelector) markFailed(t *timing) {
@@ -162,7 +172,7 @@ func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64) {
 	}
 }
 
-// selectSource returns the ID of the source from now on, or 0. It leaves a source that works only for a ready one, or to relieve the leader.
+// selectSource returns the ID of the source from now on, or 0.
 func (s *sourceSelector) selectSource(t *timing) uint64 {
 	if len(s.candidates) == 0 {
 		return 0
@@ -170,9 +180,20 @@ func (s *sourceSelector) selectSource(t *timing) uint64 {
 	best := slices.MinFunc(s.candidates, func(a, b *sourceCandidate) int {
 		return cmp.Or(cmp.Compare(s.classify(t, a), s.classify(t, b)), cmp.Compare(max(a.failedUntil, t.clock), max(b.failedUntil, t.clock)))
 	})
-	class := s.classify(t, best)
-	if best != s.current && (s.current == nil || class == sourceReady || class == sourceSlow && s.classify(t, s.current) == sourceLeader) {
+	if s.current == nil || best != s.current && s.isWorthSwitching(t, best) {
 		s.current, s.contactTime, s.targetTime, s.sourceIndex = best, t.clock, t.clock, 0
 	}
 	return s.current.id
+}
+
+// isWorthSwitching reports whether the learner leaves a source that works: for a ready one, or to relieve the leader.
+func (s *sourceSelector) isWorthSwitching(t *timing, best *sourceCandidate) bool {
+	switch bestClass := s.classify(t, best); s.classify(t, s.current) {
+	case sourceReady:
+		return t.clock-s.planTime >= t.getDiskTimeout(planSettleTimeouts)
+	case sourceLeader:
+		return bestClass <= sourceSlow
+	default:
+		return bestClass == sourceReady
+	}
 }

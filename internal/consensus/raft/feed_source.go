@@ -21,8 +21,12 @@ const (
 	feedIntervalsPerTimeout = 5
 	// subscriptionTimeouts is how many margin units a subscription outlasts its latest request.
 	subscriptionTimeouts = 5
-	// joinBatchDivisor gives the part of MaxAppendBytes that one output has for all learners that await their promotion.
-	joinBatchDivisor = 4
+	// All learners that await their promotion share joinBytesPerSecond of a source, beyond twice what it commits for each.
+	joinBytesPerSecond = 32 << 20
+	// maxJoinBurst bounds the unused part of that rate. It exceeds the period of ticks.
+	maxJoinBurst = 15 * time.Millisecond
+	// acknowledgementsPerAppend is the number of requests with which a learner acknowledges MaxAppendBytes.
+	acknowledgementsPerAppend = 8
 	// retentionTimeouts is for how many margin units, at least, members keep committed entries for the learners.
 	retentionTimeouts = 3
 )
@@ -46,6 +50,35 @@ type feedSource struct {
 	resetCount uint64
 	// firstOffset rotates the order in which subscriptions get entries.
 	firstOffset int
+	joinBudget  joinBudget
+}
+
+// joinBudget paces the replay of the log to learners that await their promotion, so that it delays no commit.
+type joinBudget struct {
+	// byteCount is negative after an entry that exceeded it.
+	byteCount int
+	// commitOffset is that of the commit index at refillTime.
+	commitOffset int
+	refillTime   time.Duration
+}
+
+func (b *joinBudget) refill(log *raftLog, clock time.Duration, joinerCount int) {
+	getRateBytes := func(duration time.Duration) int {
+		return int(min(duration, maxJoinBurst) * joinBytesPerSecond / time.Second)
+	}
+	commitOffset := log.getOffset(log.commitIndex)
+	committedBytes := 2 * joinerCount * max(commitOffset-b.commitOffset, 0)
+	b.byteCount = min(b.byteCount+getRateBytes(clock-b.refillTime), getRateBytes(maxJoinBurst)) + committedBytes
+	b.commitOffset, b.refillTime = commitOffset, clock
+}
+
+func (f *feedSource) countJoiners() (count int) {
+	for _, s := range f.subscriptions {
+		if !s.isPromoted {
+			count++
+		}
+	}
+	return count
 }
 
 // handleRequest returns false if the request needs a further subscription, and there is no room for it.
@@ -120,16 +153,17 @@ func (c *Core) sendFeeds() {
 		return
 	}
 	c.source.firstOffset = (c.source.firstOffset + 1) % len(subscriptions)
-	joinBytes := max(c.config.MaxAppendBytes/joinBatchDivisor, 1)
+	budget := &c.source.joinBudget
+	budget.refill(&c.log, c.clock, c.source.countJoiners())
 	for offset := range subscriptions {
 		s := subscriptions[(c.source.firstOffset+offset)%len(subscriptions)]
 		index := min(max(s.sentIndex, c.log.baseIndex), c.log.commitIndex)
 		var entries []*Entry
 		if s.isPromoted {
 			entries = s.takeEntries(&c.log, &c.config, c.config.MaxAppendBytes)
-		} else if joinBytes > 0 {
-			entries = s.takeEntries(&c.log, &c.config, joinBytes)
-			joinBytes -= c.log.getOffset(index+uint64(len(entries))) - c.log.getOffset(index)
+		} else if budget.byteCount > 0 {
+			entries = s.takeEntries(&c.log, &c.config, min(budget.byteCount, c.config.MaxAppendBytes))
+			budget.byteCount -= c.log.getOffset(index+uint64(len(entries))) - c.log.getOffset(index)
 		}
 		if len(entries) > 0 || c.clock-s.sendTime >= c.config.getFeedInterval() {
 			s.sendTime = c.clock

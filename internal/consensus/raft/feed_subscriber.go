@@ -70,7 +70,8 @@ func (c *Core) tickFeed() {
 		f.selector.current = nil
 		c.changeSource(0)
 	} else {
-		f.selector.updateCandidates(f.configuration, c.config.ID, c.leaderID)
+		f.selector.updateCandidates(&c.timing, f.configuration, c.leaderID)
+		f.selector.isJoining = !c.trust.isPromoted
 		if f.selector.current != nil {
 			f.selector.witnessIndex = max(f.selector.witnessIndex, c.leaderCommitIndex)
 			f.selector.detectFaults(&c.timing, c.log.commitIndex)
@@ -115,12 +116,13 @@ func (c *Core) changeSource(id uint64) {
 // sendFeedRequest starts, acknowledges and prolongs the subscription.
 func (c *Core) sendFeedRequest() {
 	f := &c.subscriber
-	acknowledgementBytes := min(c.config.MaxAppendBytes, c.config.MaxInflightBytes) / (2 * joinBatchDivisor)
+	acknowledgementBytes := min(c.config.MaxAppendBytes, c.config.MaxInflightBytes) / acknowledgementsPerAppend
 	if f.sourceID == 0 || c.clock-f.requestTime < c.config.getFeedInterval() && f.unreportedBytes <= acknowledgementBytes {
 		return
 	}
 	request := Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Index: c.log.commitIndex}
-	if !f.isApplierFull {
+	// A learner that knows no leader may have selected it.
+	if !f.isApplierFull && c.leaderID != 0 {
 		request.WindowBytes = c.log.getWindowBytes(&c.config)
 	}
 	f.requestTime, f.unreportedBytes = c.clock, 0

@@ -185,3 +185,29 @@ func TestLearnerWithoutLostWritesContinuesAfterRecovery(t *testing.T) {
 		c.failf("the learner accepts no read index")
 	}
 }
+
+func TestJoiningLearnersShareABoundedRate(t *testing.T) {
+	const learnerCount, duration = 4, 200 * time.Millisecond
+	c, leader := newRunningCluster(t, 2, 1, Config{})
+	c.runWithLoad(200*time.Millisecond, 32<<10)
+	var learners []*testNode
+	for range learnerCount {
+		learners = append(learners, c.addMember(true))
+		c.commitCommand()
+	}
+	byteCounts := map[uint64]int{}
+	c.block(func(message *Message) bool {
+		for _, entry := range message.Entries {
+			byteCounts[message.From] += len(entry.Data)
+		}
+		return false
+	})
+	c.start(learners...)
+	c.runFor(duration)
+	if limit := int(2 * duration * joinBytesPerSecond / time.Second); byteCounts[c.getOtherNodes(leader)[0].id] > limit {
+		c.failf("the members sent %v bytes in %v, expected at most %d", byteCounts, duration, limit)
+	}
+	if c.waitUntilPromoted(learners...); byteCounts[leader.id] > 64<<10 {
+		c.failf("the leader sent %d bytes, expected only the promotions", byteCounts[leader.id])
+	}
+}

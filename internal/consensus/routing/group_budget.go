@@ -23,3 +23,6 @@ func hasGroupCapacity(s *Signals) bool {
 	}
 	return groupSize < minBudgetedGroupSize || 2*drainedCount < groupSize
 }
+
+// isIdleLearner reports whether a drain would move no client of this fed learner, but keep new ones away. One that has just replayed the log looks starved.
+func (s *Signals) isIdleLearner() bool { return s.Self.IsFed && s.Clients.ConnectionCount == 0 }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"testing"
+	"time"
 
 	"steadykv.example/steadykv/internal/consensus/health"
 )
@@ -34,6 +35,17 @@ func TestJoiningLearnerDoesNotDrain(t *testing.T) {
 		view.Self.Report = health.Report{IsPromoted: true, HasCompleteHistory: hasJoined}
 		if computeBudget(&view, condition{hasSymptom: true}).mayDrain != hasJoined {
 			t.Errorf("hasJoined=%t, expected a drain only after the join", hasJoined)
+		}
+	}
+}
+
+func TestStarvedLearnerDrainsOnlyIfItHasClients(t *testing.T) {
+	for _, connectionCount := range []int{0, 1} {
+		output := runPhases(runFor(time.Second, setPause(250*millisecond), func(s *Signals) {
+			s.Self.IsFed, s.Self.Report.HasCompleteHistory, s.Clients.ConnectionCount = true, true, connectionCount
+		}))
+		if output.Decision.IsDrained != (connectionCount > 0) {
+			t.Errorf("isDrained=%t with %d connections", output.Decision.IsDrained, connectionCount)
 		}
 	}
 }

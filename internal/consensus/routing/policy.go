@@ -299,7 +299,7 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 		p.isDrainedForPauses, p.isDrainedAsLeader = false, false
 	}
 	isSecondDrain := s.Clients.ConnectionCount > MoveBurst && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.RequestsDrain }) > 0
-	p.requestsDrain = p.isDrained || p.slow.isSlow() && p.slow.clientTime >= drainClientTime && (!isSecondDrain || p.severeTime >= secondDrainSevereTime)
+	p.requestsDrain = p.isDrained || !s.isIdleLearner() && p.slow.isSlow() && p.slow.clientTime >= drainClientTime && (!isSecondDrain || p.severeTime >= secondDrainSevereTime)
 	if p.requestsDrain && !p.isDrained && budget.mayDrain {
 		minimum := drainHoldDowns * p.config.HoldDown
 		maximum := minimum << maxDrainDoublings

@@ -207,10 +207,9 @@ func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 			peers = append(peers, peer)
 		}
 	}
-	if r.isFed() && len(peers) > 0 {
-		// Equal peers share the learners' load. Member IDs are random.
-		offset := r.id % uint64(len(peers))
-		peers = slices.Concat(peers[offset:], peers[:offset])
+	if r.isFed() {
+		// Each learner has its own order, so that equal peers share their load. Member IDs are random.
+		slices.SortFunc(peers, func(a, b health.MemberStatus) int { return cmp.Compare(a.ID*(r.id|1), b.ID*(r.id|1)) })
 	}
 	getPenalty := func(peer health.MemberStatus) (penalty int) {
 		isOtherTier, isRemote := peer.IsFed != r.isFed(), r.isFed() && r.peers.FindMember(peer.ID).Zone != r.config.Zone

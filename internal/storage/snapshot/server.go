@@ -31,7 +31,7 @@ const (
 	// maxStreams bounds the source's memory. Further connections wait.
 	maxStreams = 8
 	// maxLearnerStreams further streams are for fed learners, which therefore delay no voter's catch-up, and take a bounded share of the source.
-	maxLearnerStreams = 2
+	maxLearnerStreams = 1
 	// receiverTimeout ends a stream whose receiver makes no progress.
 	receiverTimeout = 30 * time.Second
 )
@@ -72,16 +72,16 @@ func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
 		} else if err != nil {
 			return fmt.Errorf("accept a catch-up connection: %w", err)
 		}
-		slots := voterSlots
-		if s.IsFromLearner != nil && s.IsFromLearner(connection) {
+		slots, isLearner := voterSlots, s.IsFromLearner != nil && s.IsFromLearner(connection)
+		if isLearner {
 			slots = learnerSlots
 		}
-		streams.Go(func() { s.serveInSlot(ctx, connection, slots) })
+		streams.Go(func() { s.serveInSlot(ctx, connection, slots, isLearner) })
 	}
 }
 
 // serveInSlot waits for a slot no longer than the receiver waits for its first response.
-func (s *Source) serveInSlot(ctx context.Context, connection net.Conn, slots *semaphore.Weighted) {
+func (s *Source) serveInSlot(ctx context.Context, connection net.Conn, slots *semaphore.Weighted, isLearner bool) {
 	waitContext, cancel := context.WithTimeout(ctx, defaultSourceTimeout)
 	defer cancel()
 	if slots.Acquire(waitContext, 1) != nil {
@@ -89,11 +89,11 @@ func (s *Source) serveInSlot(ctx context.Context, connection net.Conn, slots *se
 		return
 	}
 	defer slots.Release(1)
-	s.serveConnection(ctx, connection)
+	s.serveConnection(ctx, connection, isLearner)
 }
 
 // serveConnection logs only an unreadable request: the receiver knows the cause of every other failure.
-func (s *Source) serveConnection(ctx context.Context, connection net.Conn) {
+func (s *Source) serveConnection(ctx context.Context, connection net.Conn, isLearner bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	var workers sync.WaitGroup
@@ -117,10 +117,17 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn) {
 	workers.Go(func() {
 		defer close(responses)
 		defer stream.Close()
-		for isLast := false; !isLast && send(ctx, unacknowledged, struct{}{}); {
-			var next []byte
-			if next, isLast = stream.Next(); !send(ctx, responses, next) {
+		var pacer learnerPacer
+		isPaced := isLearner && isBulkRequest(stream.request)
+		for send(ctx, unacknowledged, struct{}{}) {
+			startTime := time.Now()
+			next, isLast := stream.Next()
+			buildDuration := time.Since(startTime)
+			if !send(ctx, responses, next) || isLast {
 				return
+			}
+			if isPaced {
+				pacer.pause(ctx, buildDuration)
 			}
 		}
 	})

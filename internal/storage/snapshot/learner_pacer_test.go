@@ -1,0 +1,25 @@
+package snapshot
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/kv/mvcc"
+)
+
+func TestPauseGrowsWithTheWaitForAProcessor(t *testing.T) {
+	for lateness, expected := range map[time.Duration]time.Duration{timerResolution: 8 * time.Millisecond, 5 * time.Millisecond: 40 * time.Millisecond, time.Second: maxPause} {
+		if pause := (&learnerPacer{lateness}).computePause(time.Millisecond); pause != expected {
+			t.Errorf("pause=%v after lateness=%v, expected %v", pause, lateness, expected)
+		}
+	}
+}
+
+func TestOnlyTheFirstRoundAndTheHistoryArePaced(t *testing.T) {
+	first, err := decodeRequest(NewReceiver(ReceiverConfig{Machine: newMachine(t)}).NextRequest())
+	requireNoError(t, err)
+	history := request{importedIndex: 1, chunks: mvcc.ChunkRequest{IsHistory: true}}
+	if !isBulkRequest(first) || !isBulkRequest(history) || isBulkRequest(request{importedIndex: 1}) || isBulkRequest(request{isFinal: true}) {
+		t.Error("expected that only the first round and the history are paced")
+	}
+}
