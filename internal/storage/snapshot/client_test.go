@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,23 +102,25 @@ func TestImportEndsWithItsContext(t *testing.T) {
 }
 
 func TestLearnersTakeNoStreamFromAVoter(t *testing.T) {
-	const learnerCount = 2 * maxStreams
 	log := newTestLog(t, 1)
 	log.commit(state.NewPutCommand(&pb.PutRequest{Key: makeKey(0)}))
-	acceptedCount := 0
+	var isLearner atomic.Bool
+	classified := make(chan struct{}, 1)
 	listener := startSource(t, &Source{Machine: log.machine, IsFromLearner: func(net.Conn) bool {
-		acceptedCount++
-		return acceptedCount <= learnerCount
+		defer func() { classified <- struct{}{} }()
+		return isLearner.Load()
 	}})
-	// The learners send no request, so each one that gets a stream holds it for receiverTimeout.
+	// No receiver acknowledges or closes, so each one that gets a stream holds it for receiverTimeout.
 	var connection net.Conn
-	for range learnerCount + 1 {
+	for index := range 2*maxStreams + 1 {
+		isLearner.Store(index < 2*maxStreams)
 		var err error
 		connection, err = net.Dial("tcp", listener.Addr().String())
 		requireNoError(t, err)
 		defer connection.Close()
+		requireNoError(t, writeFrame(connection, newFirstRequest(t)))
+		<-classified
 	}
-	requireNoError(t, writeFrame(connection, NewReceiver(ReceiverConfig{Machine: newMachine(t)}).NextRequest()))
 	_, err := readFrame(connection, maxMessageBytes)
 	requireNoError(t, err)
 }

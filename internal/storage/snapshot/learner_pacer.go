@@ -19,7 +19,7 @@ const (
 // learnerPacer leaves most of a source's processor and disk to its own work while it copies its state to a learner.
 type learnerPacer struct{ lateness time.Duration }
 
-// isBulkRequest reports whether request may be slowed. The later rounds of an import must outpace the writes.
+// isBulkRequest reports whether request is the first of an empty member, or asks for history. The later rounds of an import must outpace the writes.
 func isBulkRequest(request request) bool {
 	return !request.isFinal && (request.chunks.IsHistory || request.importedIndex == 0)
 }

@@ -15,8 +15,14 @@ func TestPauseGrowsWithTheWaitForAProcessor(t *testing.T) {
 	}
 }
 
+func newFirstRequest(t *testing.T) []byte {
+	receiver := NewReceiver(ReceiverConfig{Machine: newMachine(t)})
+	receiver.BeginImport(1)
+	return receiver.NextRequest()
+}
+
 func TestOnlyTheFirstRoundAndTheHistoryArePaced(t *testing.T) {
-	first, err := decodeRequest(NewReceiver(ReceiverConfig{Machine: newMachine(t)}).NextRequest())
+	first, err := decodeRequest(newFirstRequest(t))
 	requireNoError(t, err)
 	history := request{importedIndex: 1, chunks: mvcc.ChunkRequest{IsHistory: true}}
 	if !isBulkRequest(first) || !isBulkRequest(history) || isBulkRequest(request{importedIndex: 1}) || isBulkRequest(request{isFinal: true}) {

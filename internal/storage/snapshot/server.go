@@ -30,7 +30,7 @@ const (
 
 	// maxStreams bounds the source's memory. Further connections wait.
 	maxStreams = 8
-	// maxLearnerStreams further streams are for fed learners, which therefore delay no voter's catch-up, and take a bounded share of the source.
+	// maxLearnerStreams further streams of each kind are for fed learners, which therefore delay no voter's catch-up, and take a bounded share of the source.
 	maxLearnerStreams = 1
 	// receiverTimeout ends a stream whose receiver makes no progress.
 	receiverTimeout = 30 * time.Second
@@ -59,7 +59,7 @@ func readFrame(reader io.Reader, maxBytes uint32) ([]byte, error) {
 // Serve answers the connections of listener, which it closes. It returns nil
 // once ctx has ended and every stream is closed.
 func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
-	voterSlots, learnerSlots := semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxLearnerStreams)
+	slots := newStreamSlots()
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -72,28 +72,35 @@ func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
 		} else if err != nil {
 			return fmt.Errorf("accept a catch-up connection: %w", err)
 		}
-		slots, isLearner := voterSlots, s.IsFromLearner != nil && s.IsFromLearner(connection)
-		if isLearner {
-			slots = learnerSlots
-		}
-		streams.Go(func() { s.serveInSlot(ctx, connection, slots, isLearner) })
+		streams.Go(func() { s.serveConnection(ctx, connection, slots) })
 	}
 }
 
-// serveInSlot waits for a slot no longer than the receiver waits for its first response.
-func (s *Source) serveInSlot(ctx context.Context, connection net.Conn, slots *semaphore.Weighted, isLearner bool) {
-	waitContext, cancel := context.WithTimeout(ctx, defaultSourceTimeout)
-	defer cancel()
-	if slots.Acquire(waitContext, 1) != nil {
-		_ = connection.Close()
-		return
+// streamSlots bounds the streams of a source. A learner's later rounds have their own slots, so that it finishes while others begin.
+type streamSlots struct{ voters, learnerBulk, learnerRounds *semaphore.Weighted }
+
+func newStreamSlots() streamSlots {
+	return streamSlots{semaphore.NewWeighted(maxStreams), semaphore.NewWeighted(maxLearnerStreams), semaphore.NewWeighted(maxLearnerStreams)}
+}
+
+// acquire waits no longer than the receiver waits for its first response. It returns nil if no slot became free.
+func (s streamSlots) acquire(ctx context.Context, isLearner, isBulk bool) (release func()) {
+	slots := s.voters
+	if isLearner && isBulk {
+		slots = s.learnerBulk
+	} else if isLearner {
+		slots = s.learnerRounds
 	}
-	defer slots.Release(1)
-	s.serveConnection(ctx, connection, isLearner)
+	ctx, cancel := context.WithTimeout(ctx, defaultSourceTimeout)
+	defer cancel()
+	if slots.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	return func() { slots.Release(1) }
 }
 
 // serveConnection logs only an unreadable request: the receiver knows the cause of every other failure.
-func (s *Source) serveConnection(ctx context.Context, connection net.Conn, isLearner bool) {
+func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots streamSlots) {
 	ctx, cancel := context.WithCancel(ctx)
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	var workers sync.WaitGroup
@@ -112,13 +119,18 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, isLea
 	if stream.request.chunks.IsHistory {
 		window = historyWindow
 	}
+	isLearner, isBulk := s.IsFromLearner != nil && s.IsFromLearner(connection), isBulkRequest(stream.request)
+	release := slots.acquire(ctx, isLearner, isBulk)
+	if release == nil {
+		return
+	}
+	defer release()
 	// The next response is built while the previous one is written.
 	unacknowledged, responses := make(chan struct{}, window), make(chan []byte)
 	workers.Go(func() {
 		defer close(responses)
 		defer stream.Close()
 		var pacer learnerPacer
-		isPaced := isLearner && isBulkRequest(stream.request)
 		for send(ctx, unacknowledged, struct{}{}) {
 			startTime := time.Now()
 			next, isLast := stream.Next()
@@ -126,7 +138,7 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, isLea
 			if !send(ctx, responses, next) || isLast {
 				return
 			}
-			if isPaced {
+			if isLearner && isBulk {
 				pacer.pause(ctx, buildDuration)
 			}
 		}

@@ -47,7 +47,7 @@ func TestSlowSourceIsReplacedOnlyByAFasterOne(t *testing.T) {
 							return nil, net.ErrClosed
 						}
 						dialed, accepted := net.Pipe()
-						go (&Source{Machine: log.machine}).serveConnection(ctx, accepted, false)
+						go (&Source{Machine: log.machine}).serveConnection(ctx, accepted, newStreamSlots())
 						return throttledConnection{dialed, test.sourceRates[peer]}, nil
 					},
 					GetUnsyncedBytes: func() int64 { return 0 },
