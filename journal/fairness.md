@@ -32,9 +32,55 @@ A call that waits in the gate has not been proposed and keeps its absolute deadl
 - **A minimum rate for every known flow.** The flood's first calls created hundreds of flows before the window was full. A flow now needs a second of history.
 - **Sparing every connection with usual calls.** A flood's first calls are within the member's usual rate, so the queue reached 26,000 calls. Now a usual call must overtake a waiting one.
 - **The lowest latency of one round as the base.** It is too low when latency is erratic. The base is the minimum of a moving average.
-- A member that first measures its base during a flood gets a larger window than its peers until the probes correct it: 390 against 64 KiB in the model.
+- **The first sample as the base.** A member that started during a flood kept a window of 390 KiB against its peer's 64 KiB in the model, and of 6 MiB on real links. Round trips and syncs now bound the first base.
+- **A higher target beside large writes.** Each member measured another, so one was squeezed, took the queue for its base, and squeezed the next: the model's median rose to 300 ms, against 34 ms with one target.
 
 ## The lease clock
 
 It dropped each step gap above 15 ms, which is one time slice of Go's scheduler. While a voter's CPU is congested and entries are in progress, it now tolerates six times as much,
 and expiries wait 250 ms longer for an outage that this hides. The cost is that repeated pauses below 150 ms can count against a lease during an overload.
+
+## Figures
+
+Five members with one CPU each, on a machine that others kept at a load of 30 to 100. The protected load is a tenth of the reference load with fewer keys and watches, from the lean client.
+Each row is one run of 6 to 14 s, from the flood's first instant, at different commits of this work. Capacity is what a closed loop got beside that load. No row with the gate failed a call or lost a lease.
+
+| Flood | Offered / capacity | Served / capacity | Write p99, ms | Watch p99 | Latest expiry after its TTL, s | Leader changes |
+|---|---|---|---|---|---|---|
+| Transactions, 5 connections, before | 5.0 | 0.88 | 1,987 calls failed | 4,915 | Over 10 | 0 |
+| The same, members on 8 shared CPUs, without the gate | 5.0 | 0.89 | 207 calls failed | 5,112 | 2.2 | 0 |
+| The same, with it | 5.0 | 0.83 | 70 | 72 | 0.3 | 0 |
+| Transactions, 2,000 connections and 1,000 invented prefixes | 5.0 | 0.97 | 99 | 100 | 0.5 | 0 |
+| Transactions through one proxy | 5.0 | 1.05 | 68 | 78 | 0.3 | 0 |
+| Small puts, 5 connections, before | 1.4 | 0.72 | 1,917 | 1,917 | Over 10 | 1 |
+| The same, members on 8 shared CPUs, without the gate | 1.4 | 0.91 | 393 | 365 | 0.8 | 0 |
+| The same, with it | 2.5 | 0.47 | 158 | 178 | 0.6 | 0 |
+| Small puts, 2,000 connections and 1,000 invented prefixes | 2.7 | 0.57 | 270 | 266 | 0.7 | 0 |
+| Small puts through one proxy | 5.0 | 1.30 | 60 | 59 | 0.2 | 0 |
+| Large puts, 2,000 connections | 5.0 | 1.28 | 80 | 348 | 0.9 | 0 |
+| Large puts, 1 Gbit/s, a third of that load, and a capacity of 25 a second | 5.0 | 0.65 | 258 | 270 | 0.3 | 0 |
+| Grants, 2,000 connections | 1.3 | 0.85 | 184 | 184 | 1.8 | 0 |
+| Lists, 2,000 connections and 20 prefixes | 3.6 | 1.21 | 154 | 158 | 0.8 | 0 |
+
+On the 8 shared CPUs a closed loop got 2,848 transactions or 110,000 small puts a second with the gate, and 3,094 or 91,000 without it. An uncongested call spends 0.2 µs in the gate (`BenchmarkUncongestedCall`).
+
+The full-size runs have not been made. On 32 cores they are:
+
+```sh
+taskset -c 20-31 steadykv-bench flood --member-cpus 0-3,4-7,8-11,12-15,16-19 --baseline-fsync --lean-client --runs 3
+# Repeat with each of:
+#   --proxies 2                                    through the proxy
+#   --clients 3000 --agents 3000                   15,000 connections of each kind, with one identity
+#   --flood-prefix /registry/events/               Kubernetes' one user
+#   --flood-prefixes 1000                          invented prefixes
+#   --kinds large-puts --peer-bytes-per-second 125000000 --scale 0.1
+```
+
+## Open
+
+- **Small calls.** A refusal on the poller costs about 5 µs, spread over HPACK, the stream's allocation and the trailers. At 2.5 times the capacity that is a third of a member's CPU, and the protected
+  client's socket waits its turn behind it. A proxy absorbs this. Next: refuse without decoding the header block again, and read a flooding socket less often.
+- **Large puts on slow links.** One put holds the leader's link for 33 ms, and five members do not coordinate. In the model, a utilization of 0.85 has a p99 of 122 ms. The real links also moved to UDP. Only the leader could space them.
+- **A handoff at the start** of a flood of 128 KiB puts over links of 8 MiB/s: the queue appears before the committed rate shows a surge, and the puts are too small for the rule of large writes.
+- The benchmark has no auth, so only the model tests the division among users.
+- The overload of the disks in [overload.md](overload.md#disks-as-the-bottleneck) has not been repeated with the gate.
