@@ -1,20 +1,13 @@
-# Bug 778: `NOSPACE` stays if another program's files are deleted while the members are stopped
+# Bug 778: `NOSPACE` stayed if another program's files were deleted while the members were stopped
 
-**Open.** No data is lost, and `etcdctl alarm disarm` ends it.
+**Found by** a model tester. No data was lost. Cluster version 3 still needs `etcdctl alarm disarm`.
 
-**Found by** a model tester. Release 04687cf has it too.
+**Cause.** A member cleared the alarm if the usage that justified it fitted the present capacity. That sample was only in memory.
 
-**Symptom.** Another program's files raise the alarm. All members stop, the files are deleted, and the members start.
-Every put then fails with `database space exceeded` on disks that are 15% full.
+**Fix.** At cluster version 4 the alarm's command names the full member and the capacity that it would have needed (`state.DiskShortage`).
+That member clears the alarm once it has the capacity and is not near any quota. If it is gone for good, an operator must.
 
-**Cause.** A member clears the alarm if `quota.fullSample`, the usage that justified it, fits the present capacity. That sample is only in
-memory, and a restarted member takes another only if it is still full.
+**Rejected, without building them.** Taking the first sample after a start would also clear a manual alarm, and a member with a larger disk would
+clear one that the others need. A local file cannot be written on a full disk.
 
-**Options.** These were rejected from reading the code. None was built, because no time was left to test one.
-
-- Take the first sample after a start as `fullSample`. `state.Alarm` has only a member ID and a type, so a restart would also clear an
-  operator's manual alarm. A member with a larger disk would clear an alarm that the full majority still needs.
-- Replicate the sample with the alarm. This changes a command, the checkpoint and the state hash, so it needs a cluster version gate.
-- Save the sample in a local file. This looks best, but the write must succeed on a full disk, and a stale file must not clear a later manual alarm.
-
-**Test.** `quota.TestAlarmEndsIfForeignFileIsDeletedWhileMembersAreStopped`, an expected failure.
+**Test.** `quota.TestAlarmEndsIfForeignFileIsDeletedWhileMembersAreStopped`, which was an expected failure.

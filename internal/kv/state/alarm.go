@@ -43,6 +43,9 @@ func (m *Machine) setAlarm(alarm Alarm, isActive bool) []Alarm {
 	case !wasActive:
 		alarms = slices.Insert(alarms, index, alarm)
 	}
+	if !isActive && alarm == m.GetDiskShortage().GetAlarm() {
+		m.diskShortage.Store(&DiskShortage{})
+	}
 	m.alarms.Store(&alarms)
 	return []Alarm{alarm}
 }

@@ -213,6 +213,8 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	case kindAlarm:
 		isActive := reader.Bool()
 		result.Alarms = m.setAlarm(readAlarm(reader), isActive)
+	case kindDiskShortage:
+		m.recordDiskShortage(readDiskShortage(reader))
 	case kindLimit:
 		result.Err = m.changeLimit(limit.ReadChange(reader))
 	case kindAuth:

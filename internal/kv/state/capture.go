@@ -20,15 +20,16 @@ const (
 	captureVersionWithRequests = 2
 	// captureVersionWithGaps is written with a revision gap or a pending jump. Release 0.4.0 cannot read it.
 	captureVersionWithGaps = 3
-	// captureVersionWithLimits is written with a limit or a lease owner.
+	// captureVersionWithLimits is written with a limit, a lease owner or a disk shortage.
 	captureVersionWithLimits = 4
 )
 
 // Metadata is the replicated state other than keys and membership.
 type Metadata struct {
-	Leases *lease.Table
-	Auth   *auth.State
-	Alarms []Alarm
+	Leases       *lease.Table
+	Auth         *auth.State
+	Alarms       []Alarm
+	DiskShortage DiskShortage
 	// Limits and LeaseOwners are nil if they are empty.
 	Limits      *limit.Table
 	LeaseOwners *limit.LeaseOwners
@@ -86,7 +87,7 @@ func (m *Machine) captureLocked() *Capture {
 		Metadata: Metadata{
 			Leases: m.leases.Clone(), Auth: m.Auth(), Alarms: m.Alarms(), Origin: m.Origin(), sessions: m.sessions.clone(),
 			requests: m.requests.Clone(), PendingJump: m.pendingJump, RevisionGaps: m.store.RevisionGaps(),
-			Limits: m.limits.Load(), LeaseOwners: m.leaseOwners.Clone(),
+			Limits: m.limits.Load(), LeaseOwners: m.leaseOwners.Clone(), DiskShortage: m.GetDiskShortage(),
 		},
 	}
 }
@@ -96,6 +97,7 @@ func (m *Machine) installLocked(capture *Capture) {
 	m.auth.Replace(capture.Auth)
 	m.leases.Replace(capture.Leases)
 	m.alarms.Store(&capture.Alarms)
+	m.diskShortage.Store(new(capture.DiskShortage))
 	m.limits.Store(capture.Limits)
 	m.leaseOwners.Replace(capture.LeaseOwners)
 	m.origin.Store(capture.Origin)
@@ -113,10 +115,10 @@ func (m *Machine) installLocked(capture *Capture) {
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
 //	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
 //	from version 2: requestid.AppendTable | from version 3: pending jump byte | mvcc.AppendRevisionGaps |
-//	from version 4: limit.AppendTable | limit.AppendLeaseOwners
+//	from version 4: limit.AppendTable | limit.AppendLeaseOwners | appendDiskShortage
 func AppendCapture(destination []byte, capture *Capture) []byte {
 	formatVersion := byte(captureVersion)
-	if capture.Limits != nil || capture.LeaseOwners != nil {
+	if capture.Limits != nil || capture.LeaseOwners != nil || capture.DiskShortage != (DiskShortage{}) {
 		formatVersion = captureVersionWithLimits
 	} else if len(capture.RevisionGaps) > 0 || capture.PendingJump != JumpNone {
 		formatVersion = captureVersionWithGaps
@@ -140,6 +142,7 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 	}
 	if formatVersion >= captureVersionWithLimits {
 		destination = limit.AppendLeaseOwners(limit.AppendTable(destination, capture.Limits), capture.LeaseOwners)
+		destination = appendDiskShortage(destination, capture.DiskShortage)
 	}
 	return destination
 }
@@ -167,7 +170,7 @@ func DecodeCapture(data []byte) (*Capture, error) {
 		capture.PendingJump, capture.RevisionGaps = PendingJump(reader.Byte()), mvcc.ReadRevisionGaps(reader, capture.Revision)
 	}
 	if formatVersion >= captureVersionWithLimits {
-		capture.Limits, capture.LeaseOwners = limit.ReadTable(reader), limit.ReadLeaseOwners(reader)
+		capture.Limits, capture.LeaseOwners, capture.DiskShortage = limit.ReadTable(reader), limit.ReadLeaseOwners(reader), readDiskShortage(reader)
 	}
 	if capture.PendingJump > JumpCompactingHistory {
 		reader.Fail(fmt.Sprintf("unknown pending jump %d", capture.PendingJump))

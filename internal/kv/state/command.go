@@ -23,23 +23,24 @@ type Command []byte
 const KindBytes = 1
 
 const (
-	kindTxn         byte = iota + 1 // mvcc.AppendTxn
-	kindCompact                     // revision
-	kindLeaseGrant                  // ID | TTL
-	kindLeaseRevoke                 // ID
-	kindLeaseExpiry                 // term | lease.AppendLeases
-	kindAlarm                       // active byte | member ID | type
-	kindAuth                        // auth.AppendChange
-	kindHashCheck                   // nothing
-	kindHashReport                  // index | hash
-	kindGuarded                     // auth revision | user | count | lease IDs | a command of another kind
-	kindTokenKey                    // key
-	kindOpenSession                 // requestid.AppendOpenRequest
-	kindIdentified                  // requestid.AppendID | digest | a command of another kind
-	kindRetirement                  // nothing; only after kindIdentified
-	kindSkipped                     // nothing
-	kindFenced                      // requestid.AppendFence | a command of another kind
-	kindLimit                       // limit.AppendChange
+	kindTxn          byte = iota + 1 // mvcc.AppendTxn
+	kindCompact                      // revision
+	kindLeaseGrant                   // ID | TTL
+	kindLeaseRevoke                  // ID
+	kindLeaseExpiry                  // term | lease.AppendLeases
+	kindAlarm                        // active byte | member ID | type
+	kindAuth                         // auth.AppendChange
+	kindHashCheck                    // nothing
+	kindHashReport                   // index | hash
+	kindGuarded                      // auth revision | user | count | lease IDs | a command of another kind
+	kindTokenKey                     // key
+	kindOpenSession                  // requestid.AppendOpenRequest
+	kindIdentified                   // requestid.AppendID | digest | a command of another kind
+	kindRetirement                   // nothing; only after kindIdentified
+	kindSkipped                      // nothing
+	kindFenced                       // requestid.AppendFence | a command of another kind
+	kindLimit                        // limit.AppendChange
+	kindDiskShortage                 // appendDiskShortage
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.

@@ -96,3 +96,17 @@ func BenchmarkApplyWithLimits(b *testing.B) {
 		})
 	}
 }
+
+func TestDiskShortageIsInCheckpointUntilItsAlarmIsCleared(t *testing.T) {
+	m, shortage := newVersion4Machine(t), DiskShortage{AlarmMemberID: 1, FullMemberID: 2, RequiredBytes: 3}
+	otherAlarm := Alarm{2, pb.AlarmType_NOSPACE}
+	m.expectError(nil, NewDiskShortageCommand(shortage), NewAlarmCommand(otherAlarm, true), NewAlarmCommand(otherAlarm, false))
+	loaded := m.reloadCheckpoint()
+	if loaded.GetDiskShortage() != shortage || !loaded.HasAlarm(pb.AlarmType_NOSPACE) {
+		t.Fatalf("the checkpoint has %+v and alarms %v, expected %+v and its alarm", loaded.GetDiskShortage(), loaded.Alarms(), shortage)
+	}
+	loaded.expectError(nil, NewAlarmCommand(shortage.GetAlarm(), false))
+	if loaded.GetDiskShortage() != (DiskShortage{}) {
+		t.Errorf("%+v remains after the disarm", loaded.GetDiskShortage())
+	}
+}

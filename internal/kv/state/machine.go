@@ -36,6 +36,7 @@ type Machine struct {
 	hasLease                     func(id int64) bool // leases.Has, bound once
 	auth                         *auth.Store
 	alarms                       atomic.Pointer[[]Alarm]
+	diskShortage                 atomic.Pointer[DiskShortage]
 	limits                       atomic.Pointer[limit.Table]
 	leaseOwners                  limit.LeaseOwners
 	origin                       atomic.Uint64
@@ -67,6 +68,7 @@ func NewMachine(config Config) *Machine {
 	machine.maxSessionSlots = cmp.Or(config.MaxSessionSlots, requestid.DefaultMaxSlots)
 	machine.hasLease = machine.leases.Has
 	machine.alarms.Store(new([]Alarm))
+	machine.diskShortage.Store(&DiskShortage{})
 	machine.clusterVersion.Store(uint32(version.Cluster1))
 	return machine
 }

@@ -40,9 +40,8 @@ type quota struct {
 	hadAlarm bool
 	// compactRevision is that of the last check.
 	compactRevision int64
-	// fullSample, unless nil, is the last sample that justified alarm.
-	fullSample *quotaSample
-	alarm      state.Alarm
+	// shortage is that of the last sample that justified the alarm.
+	shortage state.DiskShortage
 }
 
 func newQuota(n *node) *quota {
@@ -101,10 +100,10 @@ func (q *quota) checkUsage(ctx context.Context) {
 	level := sample.getLevel(q.toleratedFileBytes.Load())
 	q.delayTrim(sample.compactRevision, level == levelNormal && !hasAlarm)
 	q.freeCompactedHistory(&sample)
-	q.disarmIfSpaceWasAdded(ctx, &sample)
+	q.disarmIfSpaceWasAdded(ctx, &sample, level)
 
 	if hasAlarm && level == levelFull {
-		q.fullSample, q.alarm = &sample, alarms[alarmIndex]
+		q.shortage = q.describeShortage(&sample, alarms[alarmIndex].MemberID)
 	}
 	if level >= levelReclaiming {
 		n.storage.RequestMaintenance()
@@ -143,8 +142,8 @@ func (q *quota) raiseAlarm(ctx context.Context, leader uint64) {
 	if sample := q.takeSample(); sample.getLevel(q.toleratedFileBytes.Load()) == levelFull && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
 		n.logger.Error("the store exceeds its quota; raising NOSPACE", "causes", sample.describeExcess())
 		// With the leader's ID, members that act together raise one alarm.
-		q.fullSample, q.alarm = &sample, state.Alarm{MemberID: leader, Type: pb.AlarmType_NOSPACE}
-		if !n.proposeInternal(ctx, state.NewAlarmCommand(q.alarm, true)) {
+		q.shortage = q.describeShortage(&sample, leader)
+		if !n.proposeInternal(ctx, q.newAlarmCommand(state.Alarm{MemberID: leader, Type: pb.AlarmType_NOSPACE})) {
 			return
 		}
 	}
@@ -158,7 +157,7 @@ func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	q.reserve.observeSample(q.node.getTime(), sample, hasAlarm)
 	isDisarmed := q.hadAlarm && !hasAlarm
 	if isDisarmed {
-		q.fullSample = nil
+		q.shortage = state.DiskShortage{}
 	}
 	if isDisarmed || sample.compactRevision != q.compactRevision {
 		q.peers.minAppliedIndex.Store(q.node.machine.Applied().Index)
@@ -192,18 +191,4 @@ func (q *quota) freeCompactedHistory(sample *quotaSample) {
 		}
 	}
 	q.node.storage.RequestMaintenance()
-}
-
-// disarmIfSpaceWasAdded clears an alarm that the disk's present capacity would not have
-// caused. Another program's temporary file must not stop writes until an operator acts.
-func (q *quota) disarmIfSpaceWasAdded(ctx context.Context, sample *quotaSample) {
-	if q.fullSample == nil {
-		return
-	}
-	enlarged := *q.fullSample
-	enlarged.limit, enlarged.space.CapacityBytes = sample.limit, sample.space.CapacityBytes
-	if enlarged.getLevel(0) == levelNormal && q.node.proposeInternal(ctx, state.NewAlarmCommand(q.alarm, false)) {
-		q.node.logger.Info("the disk has more space; cleared NOSPACE", "capacity_bytes", sample.space.CapacityBytes)
-		q.fullSample = nil
-	}
 }

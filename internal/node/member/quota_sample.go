@@ -54,9 +54,13 @@ func computeQuotas(quotaBytes int64, memory admission.Limits, capacityBytes int6
 	}
 	if quotaBytes >= 0 {
 		limit.IndexBytes, limit.MemoryBytes = memory.StoreBytes, int64(memoryQuotaShare*float64(memory.TotalBytes))
-		limit.DiskBytes = int64(diskQuotaShare * float64(capacityBytes))
+		limit.DiskBytes = computeDiskQuota(capacityBytes)
 	}
 	return limit
+}
+
+func computeDiskQuota(capacityBytes int64) int64 {
+	return int64(diskQuotaShare * float64(capacityBytes))
 }
 
 // quotaSample is one member's usage and quotas at one moment.
