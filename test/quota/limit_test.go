@@ -103,6 +103,8 @@ func TestRatesBoundAllMembersTogetherAndNoDelete(t *testing.T) {
 	f.readKeptKey(f.client)
 
 	f.runLimitCommand("set", "--prefix="+fillPrefix, "--writes-per-second=0", "--reads-per-second=unlimited")
+	f.client = f.NewClient(f.Members[0])
+	requireErrorText(t, f.putValue(fillPrefix+"new", 1), "writes-per-second=0")
 	deleted, err := f.client.Delete(harness.NewContext(t), fillPrefix, clientv3.WithPrefix())
 	if err != nil || deleted.Deleted != 3*rate {
 		t.Errorf("Delete returned %v, %v, expected %d keys", deleted, err, 3*rate)

@@ -51,7 +51,8 @@ type limitMeter struct {
 type prefixSize struct {
 	counter *mvcc.PrefixCounter
 	// ready is closed after the scan or counterTimeout.
-	ready <-chan struct{}
+	ready      <-chan struct{}
+	isComplete atomic.Bool
 	// inflightBytes is the growth of this member's proposals that are not applied yet.
 	inflightBytes atomic.Int64
 }
@@ -92,7 +93,7 @@ func (m *limitMeters) buildMeters(table *limit.Table) *meterSet {
 			size := &prefixSize{counter: mvcc.NewPrefixCounter(listed.Prefix), ready: ctx.Done()}
 			meter.size, scans = size, append(scans, func() {
 				defer markReady()
-				_ = m.machine.Store().FillCounter(size.counter) // It fails only when the member stops.
+				size.isComplete.Store(m.machine.Store().FillCounter(size.counter) == nil)
 			})
 		}
 		if meter.size != nil {

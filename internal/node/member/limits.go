@@ -117,7 +117,7 @@ func (q *quota) countForeignAdditions(entry *raft.Entry) {
 	})
 }
 
-// LimitStatus is a limit with its use. A field is omitted unless the limit bounds it.
+// LimitStatus is a limit with its use. A field is omitted unless the limit bounds it, and UsedBytes during the first scan.
 type LimitStatus struct {
 	limit.Limit
 	UsedBytes  *int64 `json:"used_bytes,omitempty"`
@@ -145,6 +145,8 @@ func (m *limitMeter) getStatus(machine *state.Machine) LimitStatus {
 	status := LimitStatus{Limit: *m.limit, RefusalCounts: map[string]uint64{}}
 	if m.size != nil {
 		<-m.size.ready
+	}
+	if m.size != nil && m.size.isComplete.Load() {
 		status.UsedBytes = new(m.size.counter.GetBytes())
 	}
 	if m.limit.MaxKeys != nil {

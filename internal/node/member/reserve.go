@@ -21,8 +21,9 @@ const (
 	inflightDivisor = 128
 	// maxValueGrowthBytes is what an update may add to a value, for the varying fields of a leader's record.
 	maxValueGrowthBytes = 128
-	// growthCostFactor weighs those bytes once the room for current data is used up, because no compaction frees them.
-	growthCostFactor = 32
+	// growthCostFactor weighs new current data once half of its room is used, because no compaction frees it.
+	// A flood of leases then expires as fast as it is granted, and leaves the other half to new candidates.
+	growthCostFactor = 16
 	// reserveRetention is the history that a compaction for the reserve leaves.
 	reserveRetention = 10 * time.Second
 	// Files may exceed their quota by 1/fileReserveDivisor of the disk's capacity for any write, and twice that for a light one.
@@ -72,7 +73,7 @@ func computeReserveBytes(limit mvcc.Usage) int64 {
 func newReserve(machine *state.Machine, sample *quotaSample) *reserve {
 	r := &reserve{
 		machine: machine, history: revisionHistory{retention: reserveRetention},
-		ordinary: reserveTier{maxCurrentGrowth: 0.5, maxSpareGrowth: 1.5, maxGrowth: 2},
+		ordinary: reserveTier{maxCurrentGrowth: 1, maxSpareGrowth: 1.5, maxGrowth: 2},
 		critical: reserveTier{maxCurrentGrowth: 1.5, maxSpareGrowth: 2.5, maxGrowth: 3},
 	}
 	for _, tier := range []*reserveTier{&r.ordinary, &r.critical} {
@@ -131,9 +132,9 @@ type reserveWrite struct {
 	addsData    bool
 }
 
-// describeWrite leaves growthBytes and addsData to measureGrowth.
+// describeWrite leaves the growth of keys to measureGrowth.
 func (r *reserve) describeWrite(addition *state.Addition) reserveWrite {
-	write := reserveWrite{tier: &r.ordinary, flow: newReserveFlow(addition.User, addition.GetKey(0)), cost: addition.EstimateGrowth()}
+	write := reserveWrite{tier: &r.ordinary, flow: newReserveFlow(addition.User, addition.GetKey(0)), cost: addition.EstimateGrowth(), addsData: addition.IsGrant}
 	if r.machine.IsCritical(addition) {
 		write.tier = &r.critical
 	}
@@ -142,7 +143,6 @@ func (r *reserve) describeWrite(addition *state.Addition) reserveWrite {
 
 // measureGrowth reports whether write may grow the existing keys of addition as it does.
 func (r *reserve) measureGrowth(write *reserveWrite, addition *state.Addition) (isPermitted bool) {
-	write.addsData = addition.IsGrant
 	for _, put := range addition.Puts {
 		previous, isLive := r.machine.Store().GetKeySize(put.Key)
 		switch growthBytes := max(put.Size.ValueBytes-previous.ValueBytes, 0); {
@@ -184,12 +184,8 @@ func (r *reserve) admitAddition(ctx context.Context, getTime func() time.Duratio
 func (r *reserve) checkWrite(now time.Duration, write *reserveWrite, isFinal bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	tier, growth, cost := write.tier, &r.growth, float64(write.cost)
-	isCurrentFull := growth.current >= tier.maxCurrentGrowth
-	if isCurrentFull {
-		cost += growthCostFactor * float64(write.growthBytes)
-	}
-	if isCurrentFull && write.addsData || growth.total >= tier.maxGrowth || growth.files >= 2 ||
+	tier, growth, cost := write.tier, &r.growth, r.weighCost(write)
+	if write.addsData && growth.current >= tier.maxCurrentGrowth || growth.total >= tier.maxGrowth || growth.files >= 2 ||
 		!tier.ledger.permitsWrite(now, &write.flow, cost, growth.total < tier.maxSpareGrowth && growth.files < 1) {
 		return false
 	}
@@ -197,6 +193,17 @@ func (r *reserve) checkWrite(now time.Duration, write *reserveWrite, isFinal boo
 		tier.ledger.recordWrite(now, &write.flow, cost)
 	}
 	return true
+}
+
+// weighCost requires r.mutex.
+func (r *reserve) weighCost(write *reserveWrite) float64 {
+	switch {
+	case r.growth.current < write.tier.maxCurrentGrowth/2:
+		return float64(write.cost)
+	case write.addsData:
+		return growthCostFactor * float64(write.cost)
+	}
+	return float64(write.cost + growthCostFactor*write.growthBytes)
 }
 
 // recordForeignAddition counts an addition that another member has admitted.
@@ -208,7 +215,7 @@ func (r *reserve) recordForeignAddition(now time.Duration, addition *state.Addit
 	write := r.describeWrite(addition)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	write.tier.ledger.recordWrite(now, &write.flow, float64(write.cost))
+	write.tier.ledger.recordWrite(now, &write.flow, r.weighCost(&write))
 }
 
 // budgetShare is a part of a budget. The zero value is none.

@@ -13,6 +13,8 @@ const (
 	reserveBurstDuration  = 10 * time.Second
 	// shareWindow is the period in which the use of each flow is compared with its share.
 	shareWindow = 2 * time.Second
+	// maxLightLoad is the load below which a write is light.
+	maxLightLoad = 0.25
 	// maxLevelFlows bounds the flows of each level that one window records.
 	maxLevelFlows = 1 << 14
 	// flowLevelCount is the depth of the tree of flows: the user, and then each prefix.
@@ -46,9 +48,9 @@ type shareTree struct {
 
 // reserveLedger divides the rate of a reserve. The caller serializes all calls.
 //
-// Each node of the tree of flows divides its share equally among its active children. A write is light if any node
-// on its path is within its share. The highest such nodes are disjoint, so light writes together stay near the
-// rate. The other writes get only the upper half of the bucket, so they cannot starve a light one.
+// Each node of the tree of flows divides its share equally among its active children. The load of a write is the lowest
+// ratio of use to share on its path. The lower its load, the further
+// it may drain the bucket. So a flood stops at a level of the bucket at which every lighter flow still passes.
 type reserveLedger struct {
 	bucket            tokenBucket
 	current, previous shareTree
@@ -70,7 +72,11 @@ func (l *reserveLedger) setSize(sizeBytes int64) {
 }
 
 func (l *reserveLedger) advanceWindow(now time.Duration) {
-	if index := now / shareWindow; index > l.windowIndex {
+	index := now / shareWindow
+	if index > l.windowIndex+1 {
+		l.current = shareTree{}
+	}
+	if index > l.windowIndex {
 		l.previous, l.current, l.windowIndex = l.current, shareTree{nodes: map[uint64]flowUse{}}, index
 	}
 }
@@ -78,30 +84,26 @@ func (l *reserveLedger) advanceWindow(now time.Duration) {
 // permitsWrite reports whether flow may spend cost. Unless hasSpareSpace, only a light write may.
 func (l *reserveLedger) permitsWrite(now time.Duration, flow *reserveFlow, cost float64, hasSpareSpace bool) bool {
 	l.advanceWindow(now)
-	remainingTokens := l.bucket.getTokens(now) - cost
-	if hasSpareSpace && remainingTokens >= l.bucket.capacity/2 {
-		return true
-	}
-	return remainingTokens >= -l.bucket.maxDebt && l.isLight(flow, cost)
+	load := l.computeLoad(flow, cost)
+	minTokens := load*l.bucket.capacity/2 - (1-load)*l.bucket.maxDebt
+	return (hasSpareSpace || load < maxLightLoad) && l.bucket.getTokens(now)-cost >= minTokens
 }
 
-func (l *reserveLedger) isLight(flow *reserveFlow, cost float64) bool {
-	share, parentID := l.bucket.tokensPerSecond*shareWindow.Seconds(), uint64(0)
+// computeLoad returns at most 1. It covers both windows, so the start of one favors no flood.
+func (l *reserveLedger) computeLoad(flow *reserveFlow, cost float64) float64 {
+	load, share, parentID := 1.0, l.bucket.tokensPerSecond*2*shareWindow.Seconds(), uint64(0)
 	for level, id := range flow {
 		use, isActive := l.current.nodes[id]
 		siblingCount := l.current.nodes[parentID].childCount
 		if !isActive && l.current.levelCounts[level] >= maxLevelFlows {
-			return false
+			break
 		} else if !isActive {
 			siblingCount++
 		}
 		share /= float64(max(siblingCount, l.previous.nodes[parentID].childCount))
-		if use.cost+cost <= share {
-			return true
-		}
-		parentID = id
+		load, parentID = min(load, (l.previous.nodes[id].cost+use.cost+cost)/share), id
 	}
-	return false
+	return load
 }
 
 func (l *reserveLedger) recordWrite(now time.Duration, flow *reserveFlow, cost float64) {
