@@ -16,6 +16,7 @@ func TestDrainIsExpectedOnlyForARecentSymptomThatPeersLack(t *testing.T) {
 	}{
 		"pause":             {[]phase{pause}, true},
 		"lossy clients":     {[]phase{runFor(150*millisecond, addLossyClient, addLossyClient)}, true},
+		"busy peers":        {[]phase{pause, runTick(changePeers(4, func(peer *health.MemberStatus) { peer.SlowShare = 0.01 }))}, true},
 		"short pause":       {[]phase{runTick(setPause(50 * millisecond))}, false},
 		"past pause":        {[]phase{pause, runFor(time.Second)}, false},
 		"slow peers":        {[]phase{pause, runTick(slowPeers)}, false},

@@ -76,9 +76,9 @@ func (t *slowTime) isUnconfirmed() bool { return t.total > t.threshold && !t.isS
 
 func (t *slowTime) hasJustResumed(now time.Duration) bool { return now-t.resumedAt < confirmationTime }
 
-// isRising reports whether clientTime has begun to grow, and total is near its threshold.
+// isRising reports whether clientTime has begun to grow, and total exceeds peerFactor times the peers' slow time.
 func (t *slowTime) isRising(now time.Duration) bool {
-	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/3 && t.total+minSlowTime*2/3 > t.threshold
+	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/3 && t.total+minSlowTime > t.threshold
 }
 
 // getCode returns the cause with the largest part of total.
