@@ -114,3 +114,5 @@ and it is sent once: a client that misses it waits until it sends something itse
 | 64c1e05 | Leader | 12, 12, 12 | 2, 6, 60 | 3, 1, 5 |
 | fc17961 | Follower | 12, 11, 11 | 5, 1, 0 | 2, 9, 2 |
 | 64c1e05 | Follower | 12, 12, 12 | 1, 2, 0 | 2, 1, 3 |
+
+**Fourth fix.** Events stay out of a lossy socket, and `stalls.go` is gone; see [leaving quickly](../leaving-quickly.md). `TestDrainFindsFewEventsInALossySocket` covers it.

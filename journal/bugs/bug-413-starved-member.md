@@ -6,6 +6,6 @@
 
 **Cause.** The drain needs the processor or the link that is lacking, and accepted calls wait behind it. This is not confirmed.
 
-**Open.** No fix has been attempted. The fixes of bug 412 may help; that was not measured.
+**Partial fix.** A starved member [spends its CPU time on leaving](../leaving-quickly.md). Writes that it has accepted still wait for its log, and nothing has changed for a slow interface.
 
-**Test.** `TestSlowInterfaceFailsNoWrite` is an expected failure.
+**Test.** `TestSlowInterfaceFailsNoWrite` and `TestDrainOfStarvedMemberFailsNoWriteAndLosesNoLease` may fail.

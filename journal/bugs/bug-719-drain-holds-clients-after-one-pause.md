@@ -11,3 +11,4 @@
 - **Cost.** Each client with several endpoints has one more call redirected in such a drain. That call is slow if the member pauses again.
 - **Remainder.** [Bug 756](bug-756-late-retry-holds-client-again.md).
 - **Left to [bug 414](bug-414-fleet-events.md).** Drains during a link fault or continuing pauses, and those that hold over 1,024 connections, whose return could starve a throttled member again.
+- **Later.** An early trial [replaced that release](../leaving-quickly.md#heuristics).

@@ -1,0 +1,116 @@
+# Stock clients leave a lossy or starved member
+
+This continues [selective-drain.md](selective-drain.md) and [cpu-starvation.md](cpu-starvation.md). Five members and the generator had 12 CPUs of a shared machine with a load average of 20-130, and BBR.
+Windows lasted 6-12 s from the fault's onset. Most figures are single runs, and none is at the reference load.
+
+| Load | Options | Quota and cap |
+|---|---|---|
+| Small | `faults --scale 0.3 --keys 30000 --agents 200` (4,500 writes/s, 237 connections) | 6%, 30 Mbit/s |
+| Fleet | `fleet --shape 5000x5 --write-rate 5000 --read-rate 1000 --keys 30000 --list-rate 0 --lease-ttl 10s` | 7%, 33 Mbit/s |
+
+## Loss
+
+The end of a moved stream waited behind the events in the kernel. A connection now samples `TCP_INFO` after each 8 KiB that it writes. After a loss, and for 32 segments for each one,
+its watch streams take turns and dequeue only while under 4 KiB are unacknowledged. Once the policy expects a drain, they dequeue nothing. The limit applies only to a client
+with an alternative, and ends after 3 s without a drain. The final progress is unchanged, so bugs 692 and 697 stay closed.
+
+| Variant | `TestLossOnAllLinksDelaysNoWatch` passes |
+|---|---|
+| The limit, and a minimum retransmission timeout of 45 ms from the start | 10 of 12 |
+| That, and nothing while a drain is expected | 17 of 24 |
+| Chosen: that, but 45 ms only after a loss | 21 of 24 |
+
+These differences are within the noise. In a black hole the socket had 18 KB at the drain, against 70-75 KB. Under 30% loss, the connections that were still open 3 s after their GOAWAY had had
+0-12 KB, mostly with a timeout of 1 s and a congestion window of 1. So the rest is TCP's backoff, and **one to four streams in a run are still over 5 s late**.
+
+## A CPU quota
+
+A follower under 6% began its drain after 3.7 s. Each pause left a backlog, whose work overdrew the quota and lengthened the next pause. `member/starvation.go` has the new order of work.
+
+| Step, cumulative | Fleet, follower: failed calls | CPU time for 5,008 GOAWAYs |
+|---|---|---|
+| Before | 527, and 1 lost lease | |
+| No reading after a pause; GOAWAYs from one goroutine, first where a call waits | 1,335, and 143 lost leases | About 560 ms |
+| The peers' TCP readers wait too (with a profiler) | 2,138 | 670 ms |
+| One processor; the mover skips its count of movable streams; the gate closes after 60 ms | 0; 0 | 266 ms |
+
+The wrong guess was that the GOAWAYs themselves were the cost. They took 25-36 µs each, whereas the scheduler took 25% of the quota and the mover's scans 17%. The changes of the last row were not measured separately.
+`TCP_CORK`, which leaves the transmission to a kernel timer, showed no gain and was dropped.
+
+| Small load: failed calls | Leader | Follower | Both |
+|---|---|---|---|
+| Before | 383 | 907 | Not finished |
+| After | 0, 432 | 0, 0 | 1 |
+
+In the run with 432, slightly busy peers kept the member from expecting a drain, so it read a second backlog. That threshold is now lower. With the fleet, a leader failed no call, but 41 streams were over 5 s late.
+The fleet's write p99 stays above 100 ms for 5-6 s.
+
+## Two slow members
+
+gRPC repeats an excluded call once, so a call that crosses two final GOAWAYs fails. The member with the higher ID now delays its final GOAWAY, and redirects the calls in transit.
+With 200 ms of delay on two members, the fleet failed 48 writes before and none after; the generator was saturated in the second run.
+
+That is too expensive for a starved member with a fleet: it failed 12,141 calls, and 4,866 where noise made a single victim defer. Both now exclude calls if they have over 1,024 connections, which failed 787.
+
+## The declared listener
+
+Commit `4fa50358` has it: `--failover-client-port` declares that all clientv3s of a port have other endpoints, and a drain closes that listener. Cells are failed calls; streams over 5 s late; the worst second's p99 in ms.
+
+| Fault | Default | Declared |
+|---|---|---|
+| Quota, leader | 0; 0; 3,932 | 0; 0; 1,655 |
+| Quota, follower | 0; 0; 664 | 0; 0; 1,688 |
+| Quota, both | 1; 0; 2,982 | 1; 0; 2,294 |
+| Quota, leader of the fleet | 0; 41; 3,178 | 0; 0; 2,064 |
+| 30% loss, both | 0; 1; 2,818 | 0; 4; 1,163 |
+| 200 ms, both | 0; 0; 1,999 | 0; 0; 2,130 |
+
+It was faster in four of six pairs, probably because no trial readmits a busy client, but it failed as many calls. It replaces no code, because clients with only etcd's flags need the default policy. `20f6550a` removed it.
+
+## Heuristics
+
+Each was disabled for one run of six drain tests in `test/clients`, which the unchanged server passes.
+
+| Heuristic | Without it | Verdict |
+|---|---|---|
+| Census | A watch with one endpoint gets no event; large puts fail | Kept. A learner fetches only from its group of 8 and the voters, and a voter from no fed learner. |
+| Hold | Clients with all endpoints return to the member | Kept |
+| Trial | A watch with one endpoint gets no event; large puts fail | Kept. An address whose clients all passed an endpoint check skips its first one. |
+| Endpoint check | A client with one endpoint times out | Kept, and extended to every address that a peer knows |
+| Retry tracker | Clients with one endpoint time out | Kept |
+| Release after a pause | Replaced by an early trial | Deleted |
+| Table of stranded clients | Replaced by an early trial when a peer stops serving | Deleted |
+| Stall checks, and waiting for moving streams | Replaced by a timeout of 2 s for a redirect's proof | Deleted |
+
+The three replacements passed those tests, but had no runs with a fleet of two endpoints.
+
+| Lines without tests | 0.4.0 | Now |
+|---|---|---|
+| `rpc/frontend` | 3,916 | @F@ |
+| `consensus/routing` | 944 | @R@ |
+| The API's census, mover, retry, route, supervisor and `watch_turn` files | 1,116 | @A@ |
+
+**The goal of fewer lines is missed.** About 300 of the new ones are for zones and leader placement.
+
+## `MaxUnaryRetries`
+
+A redirect fails a client that has no attempt left, and nothing on the wire shows that setting. `REFUSED_STREAM` needs no attempt, but a second refusal fails a write, and a cut-off member cannot know that it is the only one.
+So members instead avoid the redirects that gain nothing: for the lag of a pause under 2 s, on a drained member that is current, and on a drained member for a client whose endpoint checks all returned.
+**Lag and link faults still fail such a client's calls,** and on a busy machine so can the catch-up after a pause.
+
+## Left
+
+- A member answers a write from its own log. With a fifth of the bandwidth or CPU time that it needs, a write that commits 1 s after the onset is answered after 5 s. With 30 Mbit/s on two members, 324 calls failed before and 475 after.
+  The leader would have to return the results, or the member would have to redirect a batch that the new leader's log lacks.
+- While its TCP readers wait, a starved member takes its links for one-way, and logs that.
+- Bugs 698 and 749 are unchanged.
+
+## Full-size runs
+
+    steadykv-bench faults --keys 400000 --compaction-interval 20s --data-root /dev/shm --warmup 10s --cooldown 0s --fresh-clusters --runs 3 --compact \
+        --faults loss-all,delay-all,bandwidth-all=100Mbit,cpu-quota --roles leader,follower,leader+follower
+    for fault in loss-all delay-all bandwidth-all=100Mbit cpu-quota; do for role in leader follower leader+follower; do for run in 1 2 3; do
+        steadykv-bench fleet --shape 15000x5 --keys 400000 --compaction-interval 20s --data-root /dev/shm --compact --windows $fault:$role
+    done; done; done
+
+Each fleet window needs a new cluster, because clients return to a drained member only after a minute.
