@@ -79,7 +79,6 @@ func (c *call) mayRedirect(decision routing.Decision) bool {
 	if !decision.IsDrained || decision.Mode != routing.ModeRedirectCalls || !c.isRetriedByClient() || c.isProxyWithAlternative() {
 		return decision.MayRedirect
 	}
-	// A member that is current answers as fast as it redirects.
 	return decision.MayRedirect && !c.connection.HasNoAlternative() && (decision.Cause != routing.CauseDrained || c.connection.NeedsRedirect())
 }
 

@@ -46,7 +46,6 @@ func (c *Connection) detectLoss() {
 		d.lossyUntil.Store(0)
 	} else if d.lossyUntil.CompareAndSwap(0, int64(time.Since(clockOrigin)+maxLossyDuration)) {
 		shortenRetransmissionTimeout(c.socket.raw)
-		limitRetransmissionBackoff(c.socket.raw)
 		enableBBR(c.socket.raw)
 	}
 }

@@ -136,9 +136,14 @@ func (c *Connection) hasAddressOnPeer() bool {
 	return census.countConnections(census.computeKey(c.getSource(), "")).peer > 0
 }
 
-// NeedsRedirect reports whether the redirect of a call would tell the current drain whether the client has an alternative.
+// NeedsRedirect reports whether the current drain gains from the redirect of a call that could be answered at once.
+// A redirect crosses a faulty link sooner than an answer, and shows whether the client has an alternative.
 func (c *Connection) NeedsRedirect() bool {
-	return c.IsOnTrial() || c.IsPolled() && !c.client.check.hasLeft.Load() && c.hasAddressOnPeer()
+	if !c.IsPolled() {
+		return false
+	}
+	d := c.frontend.drain.Load()
+	return d != nil && !d.isStarved || c.IsDraining() || c.IsOnTrial() || !c.client.check.hasLeft.Load() && c.hasAddressOnPeer()
 }
 
 // HasNoAlternative reports whether all endpoint checks have found that.

@@ -84,6 +84,8 @@ type drain struct {
 	goAwayRate float64
 	// mayRefuse is that of routing.Decision.
 	mayRefuse bool
+	// isStarved means that the process was paused just before the drain.
+	isStarved bool
 	// ctx ends with the drain.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -137,14 +139,14 @@ func (f *Frontend) StartDrain(goAwayRate float64, mayRefuse bool) {
 	}
 	d.holds.initialize()
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
+	d.isStarved = f.config.PriorityGate.WasLateWithin(d.timing.busyDuration)
 	f.drain.Store(d)
-	isStarved := f.config.PriorityGate.WasLateWithin(d.timing.busyDuration)
 	go func() {
 		// The previous drain may still have to reopen a listener.
 		f.drainMutex.Lock()
 		defer f.drainMutex.Unlock()
 		defer f.config.PriorityGate.SetBypassed(false)
-		d.drainDirectConnections(isStarved)
+		d.drainDirectConnections()
 		d.drainIndirectConnections()
 	}()
 }
@@ -225,14 +227,14 @@ func sortBusyFirst(connections []*Connection) []*Connection {
 }
 
 // drainDirectConnections drains the direct connections that are presumed to have an alternative.
-func (d *drain) drainDirectConnections(isStarved bool) {
+func (d *drain) drainDirectConnections() {
 	gate := d.frontend.config.PriorityGate
-	if isStarved {
+	if d.isStarved {
 		gate.AddHold()
 	}
 	selected := sortBusyFirst(d.selectDirectConnections())
 	defer pauseCrowdedListeners(selected)()
-	if isStarved {
+	if d.isStarved {
 		d.drainStarvedConnections(slices.Clone(selected))
 		gate.ReleaseHold()
 	} else {
