@@ -21,7 +21,17 @@ with an alternative, and ends after 3 s without a drain. The final progress is u
 | Chosen: that, but 45 ms only after a loss | 21 of 24 |
 
 These differences are within the noise. In a black hole the socket had 18 KB at the drain, against 70-75 KB. Under 30% loss, the connections that were still open 3 s after their GOAWAY had had
-0-12 KB, mostly with a timeout of 1 s and a congestion window of 1. So the rest is TCP's backoff, and **one to four streams in a run are still over 5 s late**.
+0-12 KB, mostly with a timeout of 1 s and a congestion window of 1. So the rest is TCP's backoff, and **some streams are still over 5 s late**.
+
+| 30% loss on all links, small load | Failed calls | Streams over 5 s late |
+|---|---|---|
+| Follower, 0.4.0 | 0, 0, 0 | 5, 1, 2 |
+| Follower, alternating with those: answers instead of redirects in the drain, and a cap on TCP's backoff from the first loss | 7, 9, 0 | 2, 2, 1 |
+| Follower, without both | 0, 0, 0, 4 | 2, 0, 0, 0 |
+| Leader | 0, 0 | 2, 2 |
+| Both | 0, 3 | 3, 3 |
+
+The two causes in the second row were not separated. With them, the fleet failed 5 calls and had 4 late streams on a lossy leader.
 
 ## A CPU quota
 
@@ -39,11 +49,14 @@ The wrong guess was that the GOAWAYs themselves were the cost. They took 25-36 Â
 
 | Small load: failed calls | Leader | Follower | Both |
 |---|---|---|---|
-| Before | 383 | 907 | Not finished |
-| After | 0, 432 | 0, 0 | 1 |
+| Before | 383; 0.4.0 had 77, 49, 446 | 907 | Not finished |
+| Intermediate versions | 0, 432, 70, 0, 14 | 0, 0 | 1 |
+| Final | 0, 0, 3 | Not run | Not run |
 
-In the run with 432, slightly busy peers kept the member from expecting a drain, so it read a second backlog. That threshold is now lower. With the fleet, a leader failed no call, but 41 streams were over 5 s late.
-The fleet's write p99 stays above 100 ms for 5-6 s.
+In the run with 432, slightly busy peers probably kept the member from expecting a drain, so that it read a second backlog. That threshold is now lower. The later failures were mostly reads that crossed
+a GOAWAY and were served; they are now redirected. With the fleet, a leader failed no call, but 41 streams were over 5 s late. The fleet's write p99 stays above 100 ms for 5-6 s.
+
+**Cost.** Under stops for 150 of 200 ms, the first second's p99 was 520 ms, against 180 ms in 0.4.0. A starved leader's commit gap was 86-697 ms, against 109-275 ms.
 
 ## Two slow members
 
@@ -86,20 +99,21 @@ The three replacements passed those tests, but had no runs with a fleet of two e
 
 | Lines without tests | 0.4.0 | Now |
 |---|---|---|
-| `rpc/frontend` | 3,916 | @F@ |
-| `consensus/routing` | 944 | @R@ |
-| The API's census, mover, retry, route, supervisor and `watch_turn` files | 1,116 | @A@ |
+| `rpc/frontend` | 3,916 | 3,916 |
+| `consensus/routing` | 944 | 1,320 |
+| The API's census, mover, retry, route, supervisor and `watch_turn` files | 1,116 | 1,179 |
 
-**The goal of fewer lines is missed.** About 300 of the new ones are for zones and leader placement.
+**The goal of fewer lines is missed.** Most of the new ones in `routing` are for zones and leader placement.
 
 ## `MaxUnaryRetries`
 
 A redirect fails a client that has no attempt left, and nothing on the wire shows that setting. `REFUSED_STREAM` needs no attempt, but a second refusal fails a write, and a cut-off member cannot know that it is the only one.
-So members instead avoid the redirects that gain nothing: for the lag of a pause under 2 s, on a drained member that is current, and on a drained member for a client whose endpoint checks all returned.
+So members instead avoid the redirects that gain nothing: for the lag of a pause under 2 s, on a member that pauses have drained and that is current, and on a drained member for a client whose endpoint checks all returned.
 **Lag and link faults still fail such a client's calls,** and on a busy machine so can the catch-up after a pause.
 
-## Left
+## Other faults, and what is left
 
+- On one member, 200 ms of delay and the cap failed no call and delayed no stream by 5 s. The fleet had only the cap on its leader, with the same result.
 - A member answers a write from its own log. With a fifth of the bandwidth or CPU time that it needs, a write that commits 1 s after the onset is answered after 5 s. With 30 Mbit/s on two members, 324 calls failed before and 475 after.
   The leader would have to return the results, or the member would have to redirect a batch that the new leader's log lacks.
 - While its TCP readers wait, a starved member takes its links for one-way, and logs that.
