@@ -55,3 +55,13 @@ Five members had 600,000 keys of 4 KB, 15,000 writes/s and a compaction every 20
 | No maintenance, and another program's writes | 329, 932 | 43, 176 |
 
 The two worst seconds, with a write p99 of 80 and 252 ms, were those of the last row. So in this run the members' maintenance caused no stall, and its disk pacing is unchanged.
+
+On the disk of an idle machine, with 1.5 million keys, a compaction every 10 s and the same probe, three alternating runs of 40 s gave:
+
+| Commit | Write p99, ms | Worst second, ms | Slowest probe sync, ms | Disk bytes per user byte | Data directory, GB |
+|---|---|---|---|---|---|
+| `88fafc0` | 20, 15, 6.7 | 91, 106, 29 | 53, 52, 6 | 0.79 | 4.3 |
+| `ff29e3fb` | 11, 9.1, 6.4 | 60, 23, 9.9 | 35, 16, 7 | 0.64 | 4.6 |
+
+The stalls of 380 to 530 ms that an earlier study saw did not recur. Every sync over 10 ms was in the first 15 s after the preload of about 20 GB, and later checkpoints and cleaning caused none.
+Before, all five members ended each checkpoint in the same second. Now they are spread over 4 to 9 s. How far the directory grows in a long run with the new cleaner was not measured.
