@@ -33,6 +33,7 @@ A call that waits in the gate has not been proposed and keeps its absolute deadl
 - **Sparing every connection with usual calls.** A flood's first calls are within the member's usual rate, so the queue reached 26,000 calls. Now a usual call must overtake a waiting one.
 - **The lowest latency of one round as the base.** It is too low when latency is erratic. The base is the minimum of a moving average.
 - **The first sample as the base.** A member that started during a flood kept a window of 390 KiB against its peer's 64 KiB in the model, and of 6 MiB on real links. Round trips and syncs now bound the first base.
+- **A rest after each time slice of a scan** while writes are delayed. Beside lists, the write p99 was 162 and 170 ms with it, and 135 and 152 ms without. It was not kept.
 - **A higher target beside large writes.** Each member measured another, so one was squeezed, took the queue for its base, and squeezed the next: the model's median rose to 300 ms, against 34 ms with one target.
 
 ## The lease clock
@@ -58,8 +59,11 @@ Each row is one run of 6 to 14 s, from the flood's first instant, at different c
 | Small puts, 2,000 connections and 1,000 invented prefixes | 2.7 | 0.57 | 270 | 266 | 0.7 | 0 |
 | Small puts through one proxy | 5.0 | 1.30 | 60 | 59 | 0.2 | 0 |
 | Large puts, 2,000 connections | 5.0 | 1.28 | 80 | 348 | 0.9 | 0 |
+| Large puts, 5 connections | 5.0 | 0.74 | 62 | 65 | 0.8 | 0 |
 | Large puts, 1 Gbit/s, a third of that load, and a capacity of 25 a second | 5.0 | 0.65 | 258 | 270 | 0.3 | 0 |
+| Grants, 5 connections, whose expiries are not in the capacity | 2.4 | 0.35 | 406 | 1,229 | 0.7 | 0 |
 | Grants, 2,000 connections | 1.3 | 0.85 | 184 | 184 | 1.8 | 0 |
+| Lists, 5 connections | 5.0 | 0.68 | 135 | 158 | 0.9 | 0 |
 | Lists, 2,000 connections and 20 prefixes | 3.6 | 1.21 | 154 | 158 | 0.8 | 0 |
 
 On the 8 shared CPUs a closed loop got 2,848 transactions or 110,000 small puts a second with the gate, and 3,094 or 91,000 without it. An uncongested call spends 0.2 µs in the gate (`BenchmarkUncongestedCall`).
@@ -80,7 +84,8 @@ taskset -c 20-31 steadykv-bench flood --member-cpus 0-3,4-7,8-11,12-15,16-19 --b
 
 - **Small calls.** A refusal on the poller costs about 5 µs, spread over HPACK, the stream's allocation and the trailers. At 2.5 times the capacity that is a third of a member's CPU, and the protected
   client's socket waits its turn behind it. A proxy absorbs this. Next: refuse without decoding the header block again, and read a flooding socket less often.
+- **Lists.** With one CPU, half of the processors is all of them, and sending a response is outside the time slice. A list is never refused, so those of an open loop time out after they have used the CPU.
 - **Large puts on slow links.** One put holds the leader's link for 33 ms, and five members do not coordinate. In the model, a utilization of 0.85 has a p99 of 122 ms. The real links also moved to UDP. Only the leader could space them.
 - **A handoff at the start** of a flood of 128 KiB puts over links of 8 MiB/s: the queue appears before the committed rate shows a surge, and the puts are too small for the rule of large writes.
-- The benchmark has no auth, so only the model tests the division among users.
+- The benchmark has no auth, so only the model tests the division among users. No test fails without the proxy's gate alone.
 - The overload of the disks in [overload.md](overload.md#disks-as-the-bottleneck) has not been repeated with the gate.
