@@ -37,10 +37,27 @@ could not be relayed. Four dead learners kept a slow voter from draining, and on
 | No rule for drains during a join | One of 16 joiners drained itself for the load of its import, and was ready after 35 s. Another copied from the leader, the first peer that it heard. Write p99 was 56 ms. | No drain before a learner is ready, and 500 ms for the first probes: 5 to 7 s, and 20 to 31 ms |
 | A learner asked only its links for a damaged value | It never learned that a value is lost (simulator seed 10158) | It dials the other groups for that call |
 | The simulator promoted its learners without a bound | With 7 voters it declared `disk-copies` 2 and restored 3 disks, which loses writes as documented | Promotions keep its bound of voters |
-| Each member confirms every 150 ms that auth is disabled | 32 learners caused over 200 rounds/s on an idle leader | The wall clock aligns these reads |
+| Each member confirms every 150 ms that auth is disabled | 32 learners caused over 200 rounds/s on an idle leader | The wall clock aligns these reads. With a padded ping every 30 s instead of every second, the idle leader fell from 0.23 to 0.12 cores (0.08 without learners). |
+| Sources served joins at full speed, two imports at a time | With four followers on one CPU, write p99 was 158 ms during imports and 264 ms during replays, in which the leader sent 318 MB | One paced import, a rate for replays, and no window before the leader is known. The leader sent 24 MB, but p99 stayed at 118 and 258 ms; see below. |
+| A joiner waited 5 s for a busy source | 16 copies of 100 MB took 28 s, while sources were idle | It tries the next after 500 ms: 11 s, in another layout of CPUs |
+
+## Figures
+
+All are single runs of 3 to 12 s on a machine that other work kept busy. A model ran and read them. Saturation enlarges batches, which explains ratios below 1.
+
+| Setup | Leader's bytes, CPU per write with 32 learners against none | Write p99 in ms |
+|---|---|---|
+| 1,000 writes/s of 256 B, peer TLS, a CPU for the leader and one for all followers; four runs as the work went on | 1.06, 1.15; 0.88, 0.92; 0.91, 1.10; 0.84, 0.85 | 7-9 without, 27-44 with: the followers' CPU is saturated |
+| `steadykv-bench replicas`, 1,000/s of 4 KB, before and after the pacing | 1.05, 1.10; 0.98, 0.67 | Without, joining, with 32: 4, 56, 11; 4, 16, 26 |
+| The same, 5,000/s of 256 B | 0.98, 0.97; 0.97, 0.83 | 7, 50, 11; 13, 28, 65 |
+| 16 join 100 MB, peer TLS, a CPU for each voter | | 6 by replay (13 s), 19 by import (11 s) |
+| 16 join an **empty** store, peer TLS, one CPU for all followers | | 211 |
+
+The last row shows that the remaining tail is the start, not the copy. Each joiner opens several TLS connections to each voter, which is the likely cause.
 
 ## Open
 
+- A learner spaces its writes by 0.75 ms while they overlap. That bounds the entries per second, but showed no gain at 8,000 writes/s over 8 learners.
 - Reads of a lease's remaining time, membership changes and the check after an outage go to the leader directly.
 - Every learner links to every voter, and the voters that hold idle records poll each learner. Both are linear.
 - A member's idle cost is mostly wake-ups: about 0.1 cores for a learner on the test machine.

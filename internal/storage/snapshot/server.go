@@ -32,6 +32,8 @@ const (
 	maxStreams = 8
 	// maxLearnerStreams further streams of each kind are for fed learners, which therefore delay no voter's catch-up, and take a bounded share of the source.
 	maxLearnerStreams = 1
+	// bulkSlotTimeout sends a learner on to its next source, which may have become free or ready meanwhile.
+	bulkSlotTimeout = 500 * time.Millisecond
 	// receiverTimeout ends a stream whose receiver makes no progress.
 	receiverTimeout = 30 * time.Second
 )
@@ -85,13 +87,13 @@ func newStreamSlots() streamSlots {
 
 // acquire waits no longer than the receiver waits for its first response. It returns nil if no slot became free.
 func (s streamSlots) acquire(ctx context.Context, isLearner, isBulk bool) (release func()) {
-	slots := s.voters
+	slots, timeout := s.voters, defaultSourceTimeout
 	if isLearner && isBulk {
-		slots = s.learnerBulk
+		slots, timeout = s.learnerBulk, bulkSlotTimeout
 	} else if isLearner {
 		slots = s.learnerRounds
 	}
-	ctx, cancel := context.WithTimeout(ctx, defaultSourceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if slots.Acquire(ctx, 1) != nil {
 		return nil
