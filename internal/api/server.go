@@ -155,7 +155,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.endLoading = endLoading
 	s.clientServer.HandleGet(serving.NewProbeOnlyHandler(s.registerProbes))
 	s.frontend = frontend.New(frontend.Config{
-		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
+		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion, IsBatching: s.member.IsBatching,
 		ListEndpoints: s.listEndpoints, Started: loading.Done(), PriorityGate: s.member.GetPriorityGate(),
 		GRPCServer: s.clientServer, NewContext: s.newConnectionContext,
 	})

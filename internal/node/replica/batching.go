@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const batchDelayDivisor = 4
 type batching struct {
 	// deadline is 0 while nothing is delayed.
 	deadline time.Duration
+	// delay is the result of GetBatchDelay.
+	delay atomic.Int64
 	// commitIndex and durableIndex are those of the previous Step.
 	commitIndex, durableIndex uint64
 	// commitLatency is a moving average of the time from append to commit,
@@ -35,6 +38,9 @@ func (b *batching) isDue(step *stepState) bool {
 	if step.isLeader() {
 		mustSend = status.CommitIndex > b.commitIndex
 	}
+	if status.LastIndex == status.CommitIndex {
+		b.delay.Store(0)
+	}
 	b.commitIndex, b.durableIndex = status.CommitIndex, status.DurableIndex
 	if step.now >= b.deadline || status.LastIndex == status.CommitIndex || mustSend {
 		b.deadline = 0
@@ -50,8 +56,13 @@ func (b *batching) startDelay(step *stepState) {
 	if b.sampleIndex == 0 {
 		b.sampleIndex, b.sampleTime = step.status.LastIndex, step.now
 	}
-	b.deadline = step.now + min(b.commitLatency/batchDelayDivisor, step.config.MaxBatchDelay)
+	delay := min(b.commitLatency/batchDelayDivisor, step.config.MaxBatchDelay)
+	b.deadline = step.now + delay
+	b.delay.Store(int64(delay))
 }
+
+// GetBatchDelay returns how long requests can now wait for others, or 0 while no write is uncommitted.
+func (r *Replica) GetBatchDelay() time.Duration { return time.Duration(r.batching.delay.Load()) }
 
 // finishBatch ends a Step. It sends the outbox unless all of it may wait, and arranges the Step for what waits.
 func (r *Replica) finishBatch(hasSentRequests bool) {

@@ -60,6 +60,8 @@ type Config struct {
 	Descriptors admission.Descriptors
 	// IsCongested reports whether the CPU has no headroom.
 	IsCongested func() bool
+	// IsBatching, if not nil, reports whether requests wait a millisecond for others anyway. Only then are the pollers paced.
+	IsBatching func() bool
 	// PriorityGate, if not nil, delays reading and accepting while it is closed.
 	PriorityGate *processors.Gate
 	// GRPCServer serves the gRPC connections. Close stops it.
@@ -140,7 +142,7 @@ func New(config Config) *Frontend {
 			break
 		}
 		f.pollers = append(f.pollers, p)
-		go p.run()
+		go p.run(&pollPacer{isBatching: config.IsBatching})
 	}
 	events, _ := newEventQueue() // The pollers have logged the same failure.
 	f.closeDetector = closeDetector{events: events, callbacks: make(map[int32]func())}

@@ -44,7 +44,7 @@ type poller struct {
 }
 
 func newPoller() (*poller, error) {
-	events, err := newEventQueue()
+	events, err := newPolledQueue()
 	return &poller{events: events, connections: make(map[int]*Connection)}, err
 }
 
@@ -98,9 +98,9 @@ func (p *poller) changeInterest(descriptor int, previous, next readiness) {
 }
 
 // run returns once p.events is closed. A socket with more data is reported again after the others.
-func (p *poller) run() {
+func (p *poller) run(pacer *pollPacer) {
 	buffers := new(readBuffers)
-	p.events.dispatchEvents(func(descriptor int, ready readiness) {
+	p.events.dispatchEvents(pacer, func(descriptor int, ready readiness) {
 		// An event of a closed socket may reach the next one with its descriptor, which is harmless.
 		conn := p.getConnection(descriptor)
 		if conn == nil {

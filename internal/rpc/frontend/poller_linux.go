@@ -1,26 +1,31 @@
 package frontend
 
 import (
+	"cmp"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// eventQueue is a level-triggered epoll instance. The Go runtime polls its descriptor,
-// so waiting for it occupies no thread.
+// eventQueue is a level-triggered epoll instance.
 type eventQueue struct {
 	file *os.File
 	raw  syscall.RawConn
+	// parent is set by newPolledQueue. It has this queue as its only entry, and the Go runtime polls it, so waiting
+	// occupies no thread. A paced poller suspends that entry, because the runtime would wake for each event.
+	parent *eventQueue
 }
 
-func newEventQueue() (*eventQueue, error) {
+// openEventQueue returns a queue that the Go runtime polls only if isNonblocking.
+func openEventQueue(isNonblocking bool) (*eventQueue, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	if err := unix.SetNonblock(descriptor, true); err != nil {
+	if err := unix.SetNonblock(descriptor, isNonblocking); err != nil {
 		_ = unix.Close(descriptor)
 		return nil, os.NewSyscallError("fcntl", err)
 	}
@@ -29,7 +34,38 @@ func newEventQueue() (*eventQueue, error) {
 	return q, err
 }
 
-func (q *eventQueue) close() { q.file.Close() }
+func newEventQueue() (*eventQueue, error) { return openEventQueue(false) }
+
+// newPolledQueue returns a queue for dispatchEvents.
+func newPolledQueue() (*eventQueue, error) {
+	q, err := newEventQueue()
+	if err != nil {
+		return nil, err
+	}
+	q.parent, err = openEventQueue(true)
+	if err == nil {
+		err = q.changeParentEntry(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+	}
+	if err != nil {
+		q.close()
+		return nil, err
+	}
+	return q, nil
+}
+
+func (q *eventQueue) close() {
+	q.file.Close()
+	if q.parent != nil {
+		q.parent.close()
+	}
+}
+
+func (q *eventQueue) changeParentEntry(operation int, events uint32) (err error) {
+	closedErr := q.raw.Control(func(queue uintptr) {
+		err = q.parent.changeEntry(operation, int(queue), unix.EpollEvent{Events: events})
+	})
+	return cmp.Or(closedErr, err)
+}
 
 // changeInterest removes a descriptor without interest, for which epoll would still report errors.
 func (q *eventQueue) changeInterest(descriptor int, previous, next readiness) error {
@@ -74,31 +110,54 @@ func (q *eventQueue) dispatchCloses(handle func(id int32)) {
 	})
 }
 
-// dispatchEvents calls handle for each event until the queue is closed.
-func (q *eventQueue) dispatchEvents(handle func(descriptor int, ready readiness)) {
+// dispatchEvents calls handle for each event until the queue, a result of newPolledQueue, is closed.
+func (q *eventQueue) dispatchEvents(pacer *pollPacer, handle func(descriptor int, ready readiness)) {
 	events := make([]unix.EpollEvent, 0, maxPollEvents)
 	// With a timeout of 0, the system call neither blocks nor is interrupted.
-	poll := func(queue uintptr) bool {
+	takeEvents := func(queue uintptr) {
 		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, queue, uintptr(unsafe.Pointer(unsafe.SliceData(events))), maxPollEvents, 0, 0, 0)
-		if errno != 0 {
-			events = events[:0]
-			return true
-		}
-		events = events[:count]
-		return count > 0
-	}
-	for q.raw.Read(poll) == nil {
-		for _, event := range events {
-			var ready readiness
-			if event.Events&^unix.EPOLLOUT != 0 {
-				ready |= readable
-			}
-			if event.Events&^unix.EPOLLIN != 0 {
-				ready |= writable
-			}
-			handle(int(event.Fd), ready)
+		if errno == 0 {
+			events = events[:count]
 		}
 	}
+	// drainEvents leaves no socket ready, so a pause limits the rate of no connection.
+	drainEvents := func() (hadEvents bool) {
+		for q.raw.Control(takeEvents) == nil && len(events) > 0 {
+			for _, event := range events {
+				handle(int(event.Fd), getReadiness(event))
+			}
+			hadEvents, events = true, events[:0]
+		}
+		return hadEvents
+	}
+	var pause time.Duration
+	updatePause := func() {
+		hadEvents := drainEvents()
+		pause = pacer.getPause(time.Since(pollOrigin), hadEvents)
+	}
+	waitUntilBusy := func(uintptr) bool {
+		updatePause()
+		return pause > 0
+	}
+	for q.parent.raw.Read(waitUntilBusy) == nil {
+		// A change of an existing entry fails only after close.
+		_ = q.changeParentEntry(unix.EPOLL_CTL_MOD, 0)
+		for pause > 0 {
+			time.Sleep(pause)
+			updatePause()
+		}
+		_ = q.changeParentEntry(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+	}
+}
+
+func getReadiness(event unix.EpollEvent) (ready readiness) {
+	if event.Events&^unix.EPOLLOUT != 0 {
+		ready |= readable
+	}
+	if event.Events&^unix.EPOLLIN != 0 {
+		ready |= writable
+	}
+	return ready
 }
 
 // readDescriptor and writeDescriptor do not notify the scheduler, because they

@@ -7,13 +7,14 @@ import "errors"
 // eventQueue needs Linux's epoll, so each connection has a reading goroutine here.
 type eventQueue struct{}
 
-func newEventQueue() (*eventQueue, error) { return nil, errors.ErrUnsupported }
+func newEventQueue() (*eventQueue, error)  { return nil, errors.ErrUnsupported }
+func newPolledQueue() (*eventQueue, error) { return nil, errors.ErrUnsupported }
 
-func (*eventQueue) close()                                         {}
-func (*eventQueue) changeInterest(int, readiness, readiness) error { return errors.ErrUnsupported }
-func (*eventQueue) addCloseInterest(int, int32) error              { return errors.ErrUnsupported }
-func (*eventQueue) dispatchCloses(func(int32))                     {}
-func (*eventQueue) dispatchEvents(func(int, readiness))            {}
+func (*eventQueue) close()                                          {}
+func (*eventQueue) changeInterest(int, readiness, readiness) error  { return errors.ErrUnsupported }
+func (*eventQueue) addCloseInterest(int, int32) error               { return errors.ErrUnsupported }
+func (*eventQueue) dispatchCloses(func(int32))                      {}
+func (*eventQueue) dispatchEvents(*pollPacer, func(int, readiness)) {}
 
 func readDescriptor(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }
 func writeDescriptor(int, []byte) (int, error) { return 0, errors.ErrUnsupported }
