@@ -1,0 +1,63 @@
+# Wake-ups, and the CPU time of a write
+
+## Problem
+
+Five members used 2.1-2.5 ms of CPU per write at 1,000 writes/s, 0.37-0.41 ms at 15,000 and 0.22 ms at 75,000. The goals are 1.2, 0.25 and 0.15 ms,
+and a peak of 300,000 writes/s.
+
+All runs have 256 B values, tmpfs, `--baseline-fsync` and `--lean-client`, and last 3-4 s. They have 50,000 keys at 1,000 writes/s, a million at 75,000 and otherwise 200,000.
+The members choose their processor count unless a row says otherwise. "Idle" is an otherwise idle 32-vCPU machine. It ran four clusters at once at 1,000 writes/s, and three at 15,000.
+**The same code varied by up to 20% between runs**, so differences under 10% are weak evidence.
+
+## Counts and the floor
+
+`perf stat` on a busy machine, for each write and all five members:
+
+| Writes/s | Context switches | System calls | TCP messages between peers | UDP packets | Syncs |
+|---|---|---|---|---|---|
+| 1,000, before | 38 | 121 | 8.9 | 3.6 | 1.7 |
+| 1,000, after | 32 | 112 | 8.3 | 3.6 | 1.7 |
+| 1,000, before, `GOMAXPROCS=1` | 12 | 79 | 8.9 | 3.6 | 1.7 |
+| 15,000, before | 3.5 | 20 | 1.3 | 0.25 | 0.13 |
+| 15,000, after | 2.6 | 16 | 0.55 | 0.24 | 0.12 |
+
+One processor does the same work without the scheduler's hand-overs, so it measures the floor of this protocol: **1.23 ms at 1,000 writes/s and 0.245 ms at 15,000**.
+Both goals are at that floor. Each context switch above it costs about 40 µs on this virtual machine. Go wakes a second thread for each goroutine that becomes
+runnable while a processor is idle, and for each timer. That thread spins, sleeps 3 µs in an attempt to steal, and parks.
+
+## What is built
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| A peer's reader, the log writer and the batch timer take short steps themselves (`member/stepper.go`) | Idle: 10% at 1,000 writes/s in four pairs, 2% or less at 15,000 | None measured |
+| The batch timer is a timerfd, and runs only while something waits | Not measured apart | |
+| Acknowledgements and commits take waiting requests along. The delay is a quarter of the commit latency, not a sixth. | Idle: 10% at 1,000 writes/s | None measured |
+| Answers and round responses wait for the next batch | @HOLD@ | Reads beside writes: 0.6-1 ms at p50 |
+| One deadline timer for each connection | The timers were 3-4% of a profile at the peak | An expiry is late by up to 1 µs for each open stream |
+| A busy poller drains its sockets once per millisecond (`frontend/poll_pacing.go`) | @PACE@ | @PACECOST@ |
+
+Holding an answer or a response is equivalent to a network delay, so no rule of Raft changes, and no format.
+
+## Result
+
+@RESULT@
+
+## What failed or was rejected
+
+| Option | Outcome |
+|---|---|
+| The adaptive processor count may fall to 1 | Idle: 1.40-1.48 ms at 1,000 writes/s with the same latency, and 0.33 ms at 15,000. **Rejected:** a list or a blocking disk call would then hold the only processor for up to 20 ms, which breaks masking. On a real disk and a busy machine, `GOMAXPROCS=1` raised the p99 from 5.6 to 8.1 ms. |
+| It may fall to 2 | 1.80 ms. The log writer holds one of the two during a real sync. |
+| A goroutine occupies the second processor in a raw sleep, and releases it when the first stays busy | Busy machine: 1.5-1.8 ms against 2.6 at 1,000 writes/s. At 15,000 it gave 0.29-0.34 ms against 0.39, but a p99 of 21-22 ms against 13. It cannot tell a blocking call from an idle processor. The prototype was not committed. |
+| Every message starts a delay, of 0.4 times the commit latency | 1.76-1.86 ms and 0.35 ms, for 0.5 ms more on writes and 1 ms more on reads |
+| One poller, paced | 0.345 ms against 0.365 at 15,000 writes/s, for 0.5 ms. TLS needs several. |
+
+The first guess was that peer messages are the cost. Removing 57% of them at 15,000 writes/s saved less than a tenth, because clients wake the same threads.
+
+## What remains
+
+- At 1,000 writes/s, 30% of the time is still in the scheduler. Each commit and each call starts other goroutines. Only handlers that run on the poller and the applier would avoid that.
+- On a real disk, the same load costs 3.5 ms (3.9 before). It has twice the syncs, and each wakes the runtime's monitor thread, which is a tenth of the time.
+- Under load a tick can come every 7.5 ms, because any step may be an early one. Keeping the phase would save up to a quarter of the UDP packets, and slow the detection of loss as much.
+- The peak's profile is flat: workers 40%, the applier 18%, pollers 13%, the scheduler 10%, consensus 7% and the log 3%. No serial stage was saturated at 204,000 writes/s, where the applier used two thirds of a core.
+  At 0.07 ms per write, 300,000 writes/s and the generator need 26 of 32 hardware threads, and the members shed calls. A write without a goroutine of its own is the next step.
