@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -10,8 +9,8 @@ import (
 const batchDelayDivisor = 4
 
 // batching spaces a member's messages while earlier writes are uncommitted, so that requests share
-// messages and wake-ups. New requests, answers to queries and responses to confirmation rounds wait for the
-// deadline. Acknowledgements and commits never wait, and take the rest along. A lone client is never
+// messages and wake-ups. New requests wait for the deadline.
+// Acknowledgements and commits never wait, and take the waiting requests along. A lone client is never
 // delayed. See journal/batching.md.
 type batching struct {
 	// deadline is 0 while nothing is delayed.
@@ -64,23 +63,17 @@ func (b *batching) startDelay(step *stepState) {
 // GetBatchDelay returns how long requests can now wait for others, or 0 while no write is uncommitted.
 func (r *Replica) GetBatchDelay() time.Duration { return time.Duration(r.batching.delay.Load()) }
 
-// finishBatch ends a Step. It sends the outbox unless all of it may wait, and arranges the Step for what waits.
+// finishBatch ends a Step. It sends the outbox, and arranges the Step for what waits.
 func (r *Replica) finishBatch(hasSentRequests bool) {
-	if r.batching.deadline == 0 || r.outbox.isUrgent {
-		r.outbox.flush()
-	}
+	r.outbox.flush()
 	if hasSentRequests {
 		r.batching.startDelay(&r.stepState)
 	}
-	r.inbox.setDelay(r.batching.deadline, r.outbox.hasFrames() || r.leader.hasUnstartedRequests())
+	r.inbox.setDelay(r.batching.deadline, r.leader.hasUnstartedRequests())
 }
 
 func (l *leaderRole) hasUnstartedRequests() bool {
 	return len(l.backlog) > 0 || len(l.queries) > 0 && l.queries[len(l.queries)-1].round == 0
-}
-
-func (o *outbox) hasFrames() bool {
-	return slices.ContainsFunc(o.messages, func(message outgoingMessage) bool { return len(message.frames) > 0 })
 }
 
 // stepTimer is the inbox's part of batching: it keeps an input from causing a Step of its own during a delay.

@@ -66,7 +66,7 @@ func (f *feedRelay) relaysFor(id uint64) bool { return !f.isLeader() && f.peers.
 // learner cannot see. Its repetitions would otherwise fill the queue in which this member's acknowledgements wait.
 func (f *feedRelay) relayProposal(kind frameKind, payload []byte) {
 	if upstream := f.getUpstream(); upstream != 0 && f.route.links.getUnacknowledgedAge(upstream) < resendInterval/2+2*f.route.monitor.GetRoundTrip(upstream) {
-		f.outbox.addDelayable(upstream, sealFrame(append(f.outbox.newFrame(kind, len(payload)), payload...)))
+		f.outbox.add(upstream, sealFrame(append(f.outbox.newFrame(kind, len(payload)), payload...)))
 		f.hasProposals = true
 	}
 }

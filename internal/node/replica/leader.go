@@ -245,7 +245,7 @@ func (l *leaderRole) sendAnswer(to uint64, response queryResponse) {
 		return
 	}
 	frame := l.outbox.newAnswerFrame(response)
-	l.outbox.addDelayable(to, frame)
+	l.outbox.add(to, frame)
 	// A renewal does not need the entries that a slow link has yet to deliver.
 	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && l.links.getUnacknowledgedAge(to) >= resendInterval {
 		l.outbox.sendDatagram(to, frame)

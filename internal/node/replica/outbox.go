@@ -9,15 +9,13 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-// outbox joins the frames between two calls of flush into one sequenced message for each peer. It sends datagrams at once.
+// outbox joins the frames of one Step into one sequenced message for each peer. It sends datagrams at once.
 type outbox struct {
 	*stepState
 	core  *raft.Core
 	links *links
 
 	messages []outgoingMessage
-	// isUrgent is set if messages has a frame that must be sent within its Step.
-	isUrgent bool
 	// parts is scratch space for one frame.
 	parts [][]byte
 	// buffers holds the results of newFrame.
@@ -41,15 +39,7 @@ func (o *outbox) add(to uint64, parts ...[]byte) {
 	}
 }
 
-// addDelayable is add for a frame that may wait for the end of a batch delay. It must not refer to an entry.
-func (o *outbox) addDelayable(to uint64, parts ...[]byte) {
-	wasUrgent := o.isUrgent
-	o.add(to, parts...)
-	o.isUrgent = wasUrgent
-}
-
 func (o *outbox) addDirect(to uint64, parts ...[]byte) {
-	o.isUrgent = true
 	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
 	if index < 0 {
 		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})
@@ -67,7 +57,7 @@ func (o *outbox) flush() {
 			o.send(&o.messages[i])
 		}
 	}
-	o.buffers, o.isUrgent = pool.ReleaseAll(o.buffers), false
+	o.buffers = pool.ReleaseAll(o.buffers)
 }
 
 func (o *outbox) send(m *outgoingMessage) {
@@ -104,11 +94,7 @@ func (o *outbox) sendRaftMessage(message *raft.Message) {
 	}
 	parts := raft.AppendMessageParts(o.parts, o.newFrame(frameRaft, message.GetHeaderSizeBound()), message)
 	setFrameLength(parts[0], countBytes(parts))
-	if message.Type == raft.MessageAppendResponse {
-		o.addDelayable(message.To, parts...)
-	} else {
-		o.add(message.To, parts...)
-	}
+	o.add(message.To, parts...)
 	clear(parts)
 	o.parts = parts[:0]
 }
