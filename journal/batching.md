@@ -24,4 +24,4 @@ fast disks.
 ## Choice
 
 Only new requests wait, only while earlier writes are uncommitted, and for a sixth of the measured commit latency, at most
-1.5 ms. A lone client is never delayed. [write-path.md](write-path.md) has the later changes.
+1.5 ms. A lone client is never delayed. [write-path.md](write-path.md) and [wakeups.md](wakeups.md) have the later changes.

@@ -32,15 +32,23 @@ runnable while a processor is idle, and for each timer. That thread spins, sleep
 | A peer's reader, the log writer and the batch timer take short steps themselves (`member/stepper.go`) | Idle: 10% at 1,000 writes/s in four pairs, 2% or less at 15,000 | None measured |
 | The batch timer is a timerfd, and runs only while something waits | Not measured apart | |
 | Acknowledgements and commits take waiting requests along. The delay is a quarter of the commit latency, not a sixth. | Idle: 10% at 1,000 writes/s | None measured |
-| Answers and round responses wait for the next batch | @HOLD@ | Reads beside writes: 0.6-1 ms at p50 |
 | One deadline timer for each connection | The timers were 3-4% of a profile at the peak | An expiry is late by up to 1 µs for each open stream |
-| A busy poller drains its sockets once per millisecond (`frontend/poll_pacing.go`) | @PACE@ | @PACECOST@ |
+| A busy poller drains its sockets once per millisecond (`frontend/poll_pacing.go`) | Idle, 75,000 writes/s: 0.206-0.211 ms against 0.212-0.237 in two pairs. A prototype with a timerfd gave 0.167 against 0.194 in one. | About 0.4 ms at p50, only at high rates |
 
-Holding an answer or a response is equivalent to a network delay, so no rule of Raft changes, and no format.
+No rule of Raft changes, and no format.
 
 ## Result
 
-@RESULT@
+**All four goals are missed.** These are from two idle machines, with one to three runs for each figure, of prototypes with run-time switches.
+
+| Writes/s | CPU per write before, ms | After | Write p50 / p99 before, ms | After |
+|---|---|---|---|---|
+| 1,000 | 2.08-2.50 | 1.91-1.96 | 6.3-6.6 / 10.4-11.3 | 6.1 / 9.5-10.0 |
+| 15,000, two clusters at once | 0.411 | 0.397-0.405 | 6.9 / 10.5 | 7.1 / 10.7 |
+| 75,000; before on the faster machine | 0.221 | 0.204-0.213 | 7.9 / 31 | 8.2-8.6 / 25-48 |
+| 200,000 plain writes, without pacing and with held answers | 0.088 | 0.083 | 8.1 / 24 | 8.3 / 18 |
+
+At 250,000 plain writes/s the p99 was 279 ms or worse. Of 300,000, up to 284,000 committed with `GOMAXPROCS=5`, and the rest were shed.
 
 ## What failed or was rejected
 
@@ -51,6 +59,9 @@ Holding an answer or a response is equivalent to a network delay, so no rule of 
 | A goroutine occupies the second processor in a raw sleep, and releases it when the first stays busy | Busy machine: 1.5-1.8 ms against 2.6 at 1,000 writes/s. At 15,000 it gave 0.29-0.34 ms against 0.39, but a p99 of 21-22 ms against 13. It cannot tell a blocking call from an idle processor. The prototype was not committed. |
 | Every message starts a delay, of 0.4 times the commit latency | 1.76-1.86 ms and 0.35 ms, for 0.5 ms more on writes and 1 ms more on reads |
 | One poller, paced | 0.345 ms against 0.365 at 15,000 writes/s, for 0.5 ms. TLS needs several. |
+| Answers and round responses wait for the next batch (built in `f4b03418`, then removed) | Idle: 0.386 ms against 0.401 at 15,000 writes/s, and no gain at 1,000 or 75,000. Reads took 3.6 ms at p50, not 2.7. The counts "after" above include it. |
+| Two paced pollers, not eight | Idle: 0.362 ms against 0.386 at 15,000 writes/s, and 0.178 against 0.206 at 75,000, for 0.3 ms. **Worth building,** with a count that follows the load; it was not measured with TLS. |
+| 8,192 idle workers, or batches of 3 ms | No gain at the peak |
 
 The first guess was that peer messages are the cost. Removing 57% of them at 15,000 writes/s saved less than a tenth, because clients wake the same threads.
 
@@ -59,5 +70,5 @@ The first guess was that peer messages are the cost. Removing 57% of them at 15,
 - At 1,000 writes/s, 30% of the time is still in the scheduler. Each commit and each call starts other goroutines. Only handlers that run on the poller and the applier would avoid that.
 - On a real disk, the same load costs 3.5 ms (3.9 before). It has twice the syncs, and each wakes the runtime's monitor thread, which is a tenth of the time.
 - Under load a tick can come every 7.5 ms, because any step may be an early one. Keeping the phase would save up to a quarter of the UDP packets, and slow the detection of loss as much.
-- The peak's profile is flat: workers 40%, the applier 18%, pollers 13%, the scheduler 10%, consensus 7% and the log 3%. No serial stage was saturated at 204,000 writes/s, where the applier used two thirds of a core.
-  At 0.07 ms per write, 300,000 writes/s and the generator need 26 of 32 hardware threads, and the members shed calls. A write without a goroutine of its own is the next step.
+- The peak's profile is flat: workers 40%, the applier 18%, pollers 13%, the scheduler 10%, consensus 7% and the log 3%. In that overload the applier used about 0.9 cores while a fifth of the machine was idle, so it is probably the first limit.
+  At 0.07 ms per write, 300,000 writes/s and the generator need 26 of 32 hardware threads, so CPU time is the second. A write without a goroutine of its own would lower it.
