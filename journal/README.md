@@ -42,6 +42,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Error classes](error-classes.md)
 - [Repairing a damaged value](value-repair.md)
 - [Quotas that follow from memory and disk](quota.md)
+- [Limits, usage by prefix, and the reserve under `NOSPACE`](limits.md)
 - [Page faults on a slow disk](page-locking.md)
 - [Buffers for entries](entry-buffers.md)
 - [Transferring state in logical chunks](catch-up-transfer.md)
