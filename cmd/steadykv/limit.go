@@ -84,8 +84,8 @@ func newLimitSetCommand() *cobra.Command {
 		Use:   "set {--prefix PREFIX | --for-user NAME} FLAGS",
 		Short: "Set limits or the priority, and keep the other settings",
 		Long: `A request must pass the limits of its user and of all prefixes of its keys. Otherwise it fails with
-ResourceExhausted and changes nothing. Deletes, revocations and renewals always work. The value
-"unlimited" removes one limit.`,
+ResourceExhausted and changes nothing. Deletes, revocations and renewals always work. The puts of both
+branches of a transaction count. Only the rates bound history. The value "unlimited" removes one limit.`,
 		Example: `  steadykv limit set --prefix /registry/events/ --max-bytes 2GiB --writes-per-second 2000
   steadykv limit set --prefix /registry/leases/ --priority critical
   steadykv limit set --for-user agent --max-leases 20000`,
@@ -100,7 +100,7 @@ ResourceExhausted and changes nothing. Deletes, revocations and renewals always 
 		limit.Leases:        `leases that a user is granted from now on, or with --prefix "" all leases`,
 		limit.WriteRate:     "puts and lease grants, in the whole cluster",
 		limit.WriteByteRate: "stored bytes of those puts, such as 10MB",
-		limit.ReadRate:      "reads, on each member",
+		limit.ReadRate:      "reads that start in the prefix, on each member",
 	} {
 		command.Flags().Var(quantityFlag{limit.Quantity(quantity), flags.change.ListValues()[quantity]}, limit.Quantity(quantity).String(), usage)
 	}
