@@ -11,6 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -38,16 +39,25 @@ func (a *callAdmission) applyLimits() error {
 	if machine == nil || machine.GetLimits() == nil || class.Kind == fairness.KindOther {
 		return nil
 	}
-	user := []byte(a.getUser())
-	// A caller without credentials is refused later, and must not use up the rate of others.
-	if len(user) == 0 && machine.Auth().IsEnabled() {
+	user := a.getUser()
+	// A caller without credentials or permission is refused later, and must not use the rate or the priority of others.
+	if current := machine.Auth(); current.IsEnabled() && !mayAccessFirstKey(current, user, class) {
 		return nil
 	}
-	class.IsCritical = machine.GetLimits().IsCritical(class.Key, user)
+	class.IsCritical = machine.GetLimits().IsCritical(class.Key, []byte(user))
 	if class.Kind == fairness.KindWrite {
 		return nil
 	}
-	return s.member.AdmitRead(class.Key, user)
+	return s.member.AdmitRead(class.Key, []byte(user))
+}
+
+// mayAccessFirstKey returns false only if current denies the request of class to userName.
+func mayAccessFirstKey(current *auth.State, userName string, class *fairness.Class) bool {
+	user, keys := current.GetUser(userName), keyrange.Range{Key: class.Key}
+	if user == nil {
+		return false
+	}
+	return len(class.Key) == 0 || current.CanRead(user, keys) || class.Kind == fairness.KindWrite && current.CanWrite(user, keys)
 }
 
 func (s *Server) handleListLimits(writer http.ResponseWriter, request *http.Request) {

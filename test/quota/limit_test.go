@@ -114,23 +114,39 @@ func TestRatesBoundAllMembersTogetherAndNoDelete(t *testing.T) {
 	}
 }
 
+// enableAuth adds the users "root" and "agent", of which the latter has no role.
+func (f *fixture) enableAuth() {
+	for _, command := range []string{"user add root:secret", "user add agent:secret", "auth enable"} {
+		harness.RunCommand(f.t, f.NewEtcdctl(strings.Fields(command)...))
+	}
+}
+
+func (f *fixture) logIn(name string) *clientv3.Client {
+	client, err := clientv3.New(clientv3.Config{Endpoints: f.Endpoints(), Username: name, Password: "secret", Logger: zap.NewNop()})
+	harness.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestDeniedReadsDoNotCountAgainstPrefixRate(t *testing.T) {
+	f := startFixture(t, make([]machine, 1))
+	f.runLimitCommand("set", "--prefix="+fillPrefix, "--reads-per-second=0")
+	f.enableAuth()
+	_, err := f.logIn("agent").Get(harness.NewContext(t), fillPrefix, clientv3.WithPrefix())
+	requireErrorText(t, err, "permission denied")
+	_, err = f.logIn("root").Get(harness.NewContext(t), fillPrefix, clientv3.WithPrefix())
+	requireErrorText(t, err, "reads-per-second=0")
+}
+
 func TestUserLimitsNeedRoot(t *testing.T) {
 	f := startFixture(t, make([]machine, 1))
-	for _, command := range []string{"user add root:secret", "user add agent:secret", "auth enable"} {
-		harness.RunCommand(t, f.NewEtcdctl(strings.Fields(command)...))
-	}
+	f.enableAuth()
 	for _, command := range []string{"limit set --for-user=agent --max-leases=9", "limit remove --for-user=agent", "limit list", "usage"} {
 		f.requireCommandError("permission denied", append(strings.Fields(command), "--user=agent:secret")...)
 		f.requireCommandError("user name is empty", strings.Fields(command)...)
 	}
 	f.runLimitCommand("set", "--for-user=agent", "--max-leases=3", "--user=root:secret")
-	logIn := func(name string) *clientv3.Client {
-		client, err := clientv3.New(clientv3.Config{Endpoints: f.Endpoints(), Username: name, Password: "secret", Logger: zap.NewNop()})
-		harness.RequireNoError(t, err)
-		t.Cleanup(func() { client.Close() })
-		return client
-	}
-	agent, root := logIn("agent"), logIn("root")
+	agent, root := f.logIn("agent"), f.logIn("root")
 	for id := range int64(3) {
 		harness.RequireNoError(t, grantLease(harness.NewContext(t), agent, id+1))
 	}
