@@ -43,6 +43,9 @@ Whether later rounds spread out was not measured. A faster scan, or fewer syncs 
 | Move only current values | An earlier prototype: 90% fewer copies, 45% more space. A segment then needs a second pass if no compaction comes. |
 | **Count a superseded value eight times when selecting segments** | Chosen, while compactions are periodic and the disk is under 60% full. In `TestCleanerAwaitsPeriodicCompactions` it copies 62 KB instead of 379, and has 73 segments instead of 51. |
 
+Three members had 300,000 keys of 700 B, 20 MB/s of updates and a compaction every 3 s, in one run each. On file systems of 800 MiB their files levelled off at 550 to 590 MiB, and at 540 in release 0.4.0.
+On 1,800 MiB, one member was patched to claim the turn forever, as with a hung disk. It reached 780 MiB, and the others 1,100 MiB, where a disk counts as short. No write failed.
+
 ## Stalls on a shared disk
 
 Five members had 600,000 keys of 4 KB, 15,000 writes/s and a compaction every 20 s, on the ext4 disk of a busy machine, before these changes. Another process timed one `fdatasync` every 10 ms. One run of 60 s:

@@ -75,7 +75,7 @@ Three histories end with the same disks. A's log ends with a write *e* that woul
 | *Power loss*: *e* never committed. | None | Nothing |
 
 The members cannot tell them apart, so a rule leaves one state in all three. In that state the key has *e*'s value with the modification revision *r*, has it with another revision, or lacks it.
-The first lets the stale compare of *Reused* succeed. The others contradict the response that the client of *Acknowledged* has. So every rule gives a wrong answer:
+The first lets the stale compare of *Reused* succeed. The others contradict the response that the client of *Acknowledged* has. So every rule that needs no operator gives a wrong answer, or adds a write:
 
 | Rule | *Reused* | *Acknowledged* | *Power loss* |
 |---|---|---|---|
@@ -83,9 +83,10 @@ The first lets the stale compare of *Reused* succeed. The others contradict the 
 | Drop *e* | Right | Loses *e* | Right |
 | Jump before *e* | Right | *e* has a second revision. An acknowledged update that compared with *r* now fails, and is lost. A learner that has applied *e* diverges. | Right |
 | Keep *e* at *r*, and write its key again after the jump | Right, but for a compare of the creation revision | A write that no client sent | The same |
+| Wait for an operator | Right, if the operator knows the history | The same | An outage |
 
 The first is the lesser. It errs only after a majority of the disks has lost acknowledged writes anyway. The second and third lose writes after one copy, which is promised to lose nothing,
-and Kubernetes makes every update with such a compare. The fourth errs in an ordinary power loss under load.
+and Kubernetes makes every update with such a compare. The last two fail in an ordinary power loss under load.
 `faults.TestOneCopyKeepsRevisionsOfWritesThatOnlyOneDiskHas` is *Acknowledged*. `faults.TestRollbackBesideUncommittedWriteFailsStaleCompare` is *Reused*, and an expected failure.
 
 The proof covers every rule of recovery. Two changes of normal operation would make the disks differ, and neither was built:

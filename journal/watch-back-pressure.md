@@ -23,6 +23,9 @@ One large revision is still matched in one step, at a cost of its keys times the
 
 With 100,000 filtered watches of one key, another client's watch had 6,701 of 20,000 events 5 s after the last write. Now it has all.
 
+The replay retains no history. In one run with 48,000 filtered watches of the written keys, 6,000 writes/s and compactions 3 s behind, the wide watch of each evicted stream ended as compacted,
+and the other streams' events were at most 0.4 s late. Release 0.4.0 ended no watch, but delayed every stream by over 40 s.
+
 ## The write rate slows writes
 
 After 50 ms of steps that are within their allowance and do not catch up, the applier gets credit for seven of each eight revisions that the dispatcher passes.
