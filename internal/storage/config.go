@@ -17,7 +17,9 @@ const (
 	defaultPoolHorizon       = 10 * time.Minute
 	// A trim or a checkpoint of defaultMinScheduledVersions takes about 50 ms.
 	defaultMinScheduledVersions = 250_000
-	maxSupportedSegmentBytes    = 1 << 30
+	// An import into a store below defaultMinDiskLogVersions takes about a second.
+	defaultMinDiskLogVersions = 100_000
+	maxSupportedSegmentBytes  = 1 << 30
 )
 
 // DefaultRestoredLogBytes is the default of Config.RestoredLogBytes.
@@ -61,6 +63,8 @@ type Config struct {
 	PoolHorizon time.Duration
 	// MinScheduledVersions is the size from which a store with a Turn delays its jobs.
 	MinScheduledVersions int64
+	// MinDiskLogVersions is the size from which a store has a DiskLog that is not empty.
+	MinDiskLogVersions int64
 	// RestoredLogBytes bounds the applied entries in raft.Restored, with which
 	// a restarted leader can serve its followers.
 	RestoredLogBytes int
@@ -88,6 +92,7 @@ func (c Config) applyDefaults() Config {
 	c.StepBytes = cmp.Or(c.StepBytes, defaultStepBytes)
 	c.PoolHorizon = cmp.Or(c.PoolHorizon, defaultPoolHorizon)
 	c.MinScheduledVersions = cmp.Or(c.MinScheduledVersions, defaultMinScheduledVersions)
+	c.MinDiskLogVersions = cmp.Or(c.MinDiskLogVersions, defaultMinDiskLogVersions)
 	c.RestoredLogBytes = cmp.Or(c.RestoredLogBytes, DefaultRestoredLogBytes)
 	return c
 }

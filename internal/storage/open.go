@@ -112,6 +112,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		Alignment: alignment, Salt: format.salt, RunID: s.config.RunID, Now: s.config.Now, OnNewSegment: s.RequestMaintenance,
 		BeforeWrite: s.prepareWrite, IsEndProven: func(end wal.End) bool { return s.isEndProven(end, replayed) },
 	})
+	s.diskLog = DiskLog{log: s.log, getTime: s.config.Now, logger: s.config.Logger, readNeeded: make(chan struct{}, 1)}
 	machineConfig := s.config.Machine
 	machineConfig.Store.Values, machineConfig.Store.OnDamage = s.log, s.reportDamage
 	s.machine = state.NewMachine(machineConfig)
@@ -145,8 +146,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	}
 	for _, entry := range replay.entries.Items() {
 		s.restored.Entries = append(s.restored.Entries, entry.Entry)
-		s.unapplied.add(makeEntryReference(entry.Entry))
-		s.format.observeEntry(entry.Entry)
+		s.trackEntry(entry.Entry)
 	}
 	s.maintenance = maintenanceState{
 		replaySegment:      wal.GetSegmentNumber(manifest.replayStart.address),

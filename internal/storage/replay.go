@@ -89,8 +89,8 @@ func (r *replay) loadUnappliedEntries() error {
 		if err := r.log.ReadValue(entry.Address, entry.Data); err != nil {
 			return err
 		}
-		if wal.Checksum(0, entry.Data) != reference.checksum {
-			return fmt.Errorf("%w: entry %d at address %#x does not match its checksum", ErrCorrupt, entry.Index, entry.Address)
+		if err := reference.verifyData(entry.Data); err != nil {
+			return err
 		}
 		if err := r.addEntry(entry); err != nil {
 			return err

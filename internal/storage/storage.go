@@ -35,6 +35,7 @@ type Storage struct {
 	marker      markerHolder
 	lastSegment lastSegmentFile
 	restored    raft.Restored
+	diskLog     DiskLog
 	// recoveredCommitIndex exceeds the restored position if the replay lacked a value.
 	recoveredCommitIndex uint64
 	// loadedRetainedBytes is mvcc.Stats.RetainedBytes before the replay.
@@ -140,8 +141,7 @@ func (s *Storage) Append(hardState *raft.HardState, entries []*raft.Entry, write
 	}
 	for index, entry := range entries {
 		entry.Address = s.records[firstEntry+index].Address
-		s.unapplied.add(makeEntryReference(entry))
-		s.format.observeEntry(entry)
+		s.trackEntry(entry)
 	}
 	s.clearStaged()
 }
@@ -257,6 +257,7 @@ func (s *Storage) ApplyTransfer(record []byte) error {
 	if after := s.machine.Applied(); after.Index != before.Index {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		s.diskLog.discardAll()
 		s.unapplied.discardUnlessContains(after)
 		if s.unapplied.Len() == 0 {
 			s.format.forgetEntries(1, address)

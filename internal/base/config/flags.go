@@ -59,7 +59,7 @@ func (p *parser) defineMemberFlags() {
 	f.Int64Var(&p.QuotaBytes, "quota-backend-bytes", 0, "Stored bytes at which writes fail with NOSPACE besides the limits that follow from memory and disk size. A negative value removes those too.")
 	logBytes := int(admission.ReadLimits().LogBytes)
 	f.IntVar(&p.MaxUnsyncedBytes, "max-unsynced-bytes", max(logBytes/2, minUnsyncedBytes), "Memory for writes that wait for a stalled local disk. When it is nearly full, calls are forwarded to a peer. The default depends on the memory limit.")
-	f.IntVar(&p.MaxLogBytes, "max-log-bytes", logBytes/2, "Memory for recent log entries. A member that has missed more needs a state transfer. The default depends on the memory limit.")
+	f.IntVar(&p.MaxLogBytes, "max-log-bytes", logBytes/2, "Memory for recent log entries. A member that has missed more is served from the disk or by a state transfer. The default depends on the memory limit.")
 	f.IntVar(&p.SegmentBytes, "segment-bytes", 0, "Size of a log segment (default 32 MiB, or 1/64 of a smaller file system). Smaller ones make checkpoints and cleaning more frequent.")
 	f.IntVar(&p.MaxClusterVersion, "max-cluster-version", int(version.MaxCluster), "Keep the cluster version from rising above this one, so that members can return to the previous release.")
 	f.IntVar(&p.MaxLearners, "max-learners", 1, "Maximum number of learners added by `member add --learner`.")

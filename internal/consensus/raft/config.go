@@ -38,6 +38,8 @@ type Config struct {
 	// GetReinstatementMicros, unless nil, returns the Unix time at which an operator returned to this
 	// cluster from one that had replaced it, or 0. The revision must then jump past those of that cluster.
 	GetReinstatementMicros func() uint64
+	// DiskLog, unless nil, supplies the entries that have left the memory.
+	DiskLog DiskLog
 	// Logger may be nil.
 	Logger *slog.Logger
 

@@ -41,6 +41,7 @@ type subscription struct {
 	windowBytes              int
 	isPromoted               bool
 	requestTime, sendTime    time.Duration
+	diskStream               diskStream
 }
 
 // feedSource is a member's state as a source.
@@ -157,6 +158,9 @@ func (c *Core) sendFeeds() {
 	budget.refill(&c.log, c.clock, c.source.countJoiners())
 	for offset := range subscriptions {
 		s := subscriptions[(c.source.firstOffset+offset)%len(subscriptions)]
+		if c.sendDiskFeed(s) {
+			continue
+		}
 		index := min(max(s.sentIndex, c.log.baseIndex), c.log.commitIndex)
 		var entries []*Entry
 		if s.isPromoted {
@@ -167,18 +171,18 @@ func (c *Core) sendFeeds() {
 		}
 		if len(entries) > 0 || c.clock-s.sendTime >= c.config.getFeedInterval() {
 			s.sendTime = c.clock
-			c.send(c.newFeedMessage(s, index, entries))
+			c.send(c.newFeedMessage(s, LogEnd{Index: index, Term: c.log.getTerm(index)}, entries))
 		}
 	}
 }
 
-func (c *Core) newFeedMessage(s *subscription, index uint64, entries []*Entry) Message {
+func (c *Core) newFeedMessage(s *subscription, previous LogEnd, entries []*Entry) Message {
 	message := Message{
 		Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Round: c.source.resetCount, Reason: c.changeReason,
 		LeaderID: c.leaderID, LeaderIncarnation: c.stall.lastTerm.leaderIncarnation,
-		Index: index, LogTerm: c.log.getTerm(index), Entries: entries, CommitIndex: c.log.commitIndex, ReplicatedIndex: c.log.replicatedIndex,
+		Index: previous.Index, LogTerm: previous.Term, Entries: entries, CommitIndex: c.log.commitIndex, ReplicatedIndex: c.log.replicatedIndex,
 	}
-	if index == c.log.baseIndex {
+	if previous.Index == c.log.baseIndex {
 		c.markLogStart(&message)
 	}
 	return message

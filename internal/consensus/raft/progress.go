@@ -54,6 +54,8 @@ type progress struct {
 	// waitStartTime is the last time at which the peer received entries, had some to sync, or had the whole log.
 	waitStartTime time.Duration
 
+	diskStream diskStream
+
 	// commitIndex is the peer's own, which an import raises too.
 	commitIndex uint64
 	// The peer is caught up if it reached the leader's commit index as of

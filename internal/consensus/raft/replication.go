@@ -61,8 +61,11 @@ func (c *Core) handleResponse(response *Message) {
 		peer.windowBytes = int(response.WindowBytes)
 		peer.recordReceipt(&c.log, &c.timing, response.ReceivedIndex)
 	}
-	if response.Flags.has(FlagRejected) && response.Epoch == peer.epoch {
-		peer.handleRejection(&c.log, &c.timing, response)
+	if response.Flags.has(FlagRejected) {
+		isHandled := c.handleDiskRejection(peer, response)
+		if !isHandled && response.Epoch == peer.epoch {
+			peer.handleRejection(&c.log, &c.timing, response)
+		}
 	}
 	peer.durableIndex = max(peer.durableIndex, min(response.DurableIndex, response.ReceivedIndex))
 	status := peer.getQuorumStatus()
@@ -83,6 +86,9 @@ func (c *Core) handleResponse(response *Message) {
 func (c *Core) sendAppends() {
 	c.leader.isRoundUnsent = false
 	for _, peer := range c.peers {
+		if c.sendDiskEntries(peer) {
+			continue
+		}
 		if peer.sentIndex < c.log.baseIndex {
 			peer.rewind(&c.log, &c.timing, c.log.baseIndex, true)
 		}
@@ -115,7 +121,7 @@ func (c *Core) sendAppend(peer *peer, entries []*Entry) {
 	message.Index, message.LogTerm = peer.sentIndex, c.log.getTerm(peer.sentIndex)
 	message.Epoch, message.Entries = peer.epoch, entries
 	message.Flags = FlagProbe.selectIf(peer.needsProbe)
-	if peer.sentIndex == c.log.baseIndex {
+	if peer.sentIndex == c.log.baseIndex && !c.mayAvoidImport(peer) {
 		c.markLogStart(&message)
 	}
 	c.send(message)

@@ -118,6 +118,19 @@ func (n *node) describeCatchUp() string {
 	return ""
 }
 
+// runLogReader loads the entries that the consensus core sends to lagging members from the disk.
+func (n *node) runLogReader(ctx context.Context) error {
+	diskLog := n.storage.GetDiskLog()
+	for ctx.Err() == nil {
+		if diskLog.ReadNext() {
+			n.replica.RequestStep()
+		} else {
+			waitForSignal(ctx, diskLog.ReadNeeded())
+		}
+	}
+	return nil
+}
+
 func (n *node) serveCatchUp(ctx context.Context) error {
 	source := &snapshot.Source{Machine: n.machine, ObserveCommitted: n.replica.ObserveCommitted, IsFromLearner: n.isFromFedLearner, Logger: n.logger}
 	var tunnelServer sync.WaitGroup

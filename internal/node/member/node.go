@@ -93,7 +93,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.getReinstatementMicros,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
-			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes,
+			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep,
@@ -117,7 +117,7 @@ func (n *node) run() {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
-		n.runCatchUp, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
+		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run,
 	} {
 		workers.Go(func() {

@@ -48,7 +48,7 @@ type process struct {
 	knownPeers  uint
 	unlinkedIDs []uint64
 
-	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender task
+	consensus, applier, writer, maintenance, dispatcher, replayer, receiver, sender, logReader task
 	// hasToken is set if the process started with a stop token.
 	hasToken bool
 	// hasWrittenBatch is set between WriteBatch and SyncBatch.
@@ -89,6 +89,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
 	raftConfig.FirstGeneration, raftConfig.ReadWallClock = readNonce(store), p.readWallClock
+	raftConfig.DiskLog = store.GetDiskLog()
 	if h.drawBool(h.parameters.holdProbability) {
 		raftConfig.MaxVersion = version.MinCluster
 	}
@@ -122,6 +123,7 @@ func (p *process) startTasks() {
 	p.replayer = task{process: p, step: p.stepReplayer, latency: background}
 	p.receiver = task{process: p, step: p.stepReceiver, latency: background, usesDisk: true}
 	p.sender = task{process: p, step: p.stepSender, latency: background}
+	p.logReader = task{process: p, step: p.stepLogReader, latency: background, usesDisk: true}
 	var tick func()
 	tick = func() {
 		if p.isRunning() {
@@ -249,6 +251,15 @@ func (p *process) stepMaintenance() bool {
 		p.checkDiskUsage()
 	}
 	return didWork
+}
+
+func (p *process) stepLogReader() bool {
+	didRead := p.storage.GetDiskLog().ReadNext()
+	if didRead {
+		p.count("entries read from the disk")
+		p.replica.RequestStep()
+	}
+	return didRead
 }
 
 func (p *process) stepDispatcher() bool {

@@ -77,6 +77,10 @@ func Run(seed uint64, options Options) Result {
 		}
 		s.workload.order.usesTimeouts = true
 		s.selectCopyLimit(seed)
+		if options.defect == 0 && seed%5 < 2 {
+			// In the other runs, every lag beyond the log in memory needs an import.
+			s.parameters.storage.MinDiskLogVersions, s.parameters.raft.MaxLogBytes = 1, 1<<10
+		}
 		if options.defect == 0 && seed%3 == 0 {
 			s.selectLearners()
 		}

@@ -97,7 +97,7 @@ func listRequiredCounters() []string {
 		"start with a token", "token verified a disk", "replaced disk became stale", "two disks rolled back", "copy limit changed", "operator accepted old disks",
 		"restarted member promoted", "damaged disk repaired", "quarantine", "exit after a disk error", "operator accepted disks",
 		"crash within a step", "crash during recovery", "datagram duplicated or reordered", "membership changed", "removed member stopped",
-		"import finished", "import resumed after a restart", "import during a backfill", "transfer interrupted", "backfill finished",
+		"entries read from the disk", "import finished", "import resumed after a restart", "import during a backfill", "transfer interrupted", "backfill finished",
 		"transient error: open", "transient error: read", "transient error: write", "transient error: create",
 		"learner fed by the leader", "learner fed by a follower", "learner fed by a learner", "fault during source switch",
 		"fault during handoff", "fault during election", "fault during catch-up", "fault during compaction",

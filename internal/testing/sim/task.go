@@ -64,6 +64,7 @@ func (p *process) finishStep() {
 	wakeOnSignal(p.replica.Applier().ApplyNeeded(), &p.applier)
 	wakeOnSignal(p.replica.ImportNeeded(), &p.receiver)
 	wakeOnSignal(p.storage.Pending(), &p.writer)
+	wakeOnSignal(p.storage.GetDiskLog().ReadNeeded(), &p.logReader)
 }
 
 func wakeOnSignal(signal <-chan struct{}, waiter *task) {

@@ -1,0 +1,67 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+// testDiskLog has the cluster's committed entries from firstIndex on.
+type testDiskLog struct {
+	cluster    *testCluster
+	firstIndex uint64
+	isHung     bool
+	readCount  int
+}
+
+func (d *testDiskLog) FindTerm(index uint64) (uint64, bool) {
+	if d.cluster == nil || index < d.firstIndex || index > uint64(len(d.cluster.committed)) {
+		return 0, false
+	}
+	return d.cluster.committed[index-1].Term, true
+}
+
+func (d *testDiskLog) TakeEntries(_, afterIndex, lastIndex uint64, _ int) []*Entry {
+	if d.isHung {
+		return nil
+	}
+	d.readCount++
+	return d.cluster.committed[afterIndex:min(afterIndex+8, lastIndex, uint64(len(d.cluster.committed)))]
+}
+
+func TestFormerLeaderBehindTheLogInMemory(t *testing.T) {
+	for name, test := range map[string]struct {
+		disk        testDiskLog
+		lossPercent int
+		needsImport bool
+	}{
+		"disk has its entries":   {disk: testDiskLog{firstIndex: 1}},
+		"link loses messages":    {disk: testDiskLog{firstIndex: 1}, lossPercent: 10},
+		"disk lacks its entries": {disk: testDiskLog{firstIndex: 50}, needsImport: true},
+		"reads hang":             {disk: testDiskLog{firstIndex: 1, isHung: true}, needsImport: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, former := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 16 << 10, DiskLog: &test.disk})
+			test.disk.cluster = c
+			c.commitCommand()
+			c.isolate(former)
+			for range 20 {
+				if err := c.propose(former, 100); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.runFor(20 * time.Millisecond)
+			c.crash(former)
+			c.runFor(time.Second)
+			c.runWithLoad(time.Second, 500)
+			c.block(func(message *Message) bool { return message.To == former.id && c.random.IntN(100) < test.lossPercent })
+			c.start(former)
+			c.runWithLoad(time.Second, 500)
+			c.runUntil("the former leader has applied all entries or needs an import", 10*time.Second, func() bool {
+				return former.appliedIndex == uint64(len(c.committed)) || former.core.Status().NeedsSnapshot
+			})
+			if needsImport := former.core.Status().NeedsSnapshot; needsImport != test.needsImport || (test.disk.readCount == 0) != needsImport {
+				t.Errorf("NeedsSnapshot = %t after %d reads, expected %t", needsImport, test.disk.readCount, test.needsImport)
+			}
+		})
+	}
+}

@@ -1,0 +1,214 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage/wal"
+)
+
+const (
+	// An import scans the whole index in each round, so a member that has missed less than
+	// diskLogBytesPerVersion of log per retained version is served from the log instead.
+	diskLogBytesPerVersion = 1 << 10
+	// maxDiskLogEntries bounds the references to 40 MiB. A busy cluster appends that many entries in over a minute.
+	maxDiskLogEntries = 1 << 20
+	// maxEntryReads bounds the batches that are requested or loaded. Further readers wait.
+	maxEntryReads = 16
+	// entryReadTimeout is the age from which a read that nobody has asked for again can be replaced.
+	entryReadTimeout = time.Second
+)
+
+// DiskLog implements raft.DiskLog with references to the latest entries. It prevents no segment
+// from being freed: a read that fails drops the references up to there, and the reader imports.
+type DiskLog struct {
+	log        *wal.Log
+	getTime    func() time.Duration
+	logger     *slog.Logger
+	readNeeded chan struct{}
+
+	// mutex guards the fields below. It is never held across I/O.
+	mutex      sync.Mutex
+	references logSuffix[entryReference]
+	// byteCount is the sum of the lengths in references.
+	byteCount int64
+	// reads has at most one element per reader, the oldest first.
+	reads []*entryRead
+}
+
+// entryRead is one batch. Its references are immutable, and lie in one segment.
+type entryRead struct {
+	readerID    uint64
+	references  []entryReference
+	requestTime time.Duration
+	// entries is nil until the batch is loaded.
+	entries []*raft.Entry
+}
+
+// GetDiskLog returns the entries that can be read back for other members.
+func (s *Storage) GetDiskLog() *DiskLog { return &s.diskLog }
+
+// trackEntry adds entry, which the log has, to both lists of references.
+func (s *Storage) trackEntry(entry *raft.Entry) {
+	reference := makeEntryReference(entry)
+	s.unapplied.add(reference)
+	s.format.observeEntry(entry)
+	var maxBytes int64
+	if versionCount := s.machine.Store().EstimateVersionCount(); versionCount >= s.config.MinDiskLogVersions {
+		maxBytes = versionCount * diskLogBytesPerVersion
+	}
+	s.diskLog.addReference(reference, maxBytes)
+}
+
+func countReferencedBytes(references []entryReference) (byteCount int64) {
+	for _, reference := range references {
+		byteCount += int64(reference.length)
+	}
+	return byteCount
+}
+
+func (d *DiskLog) addReference(reference entryReference, maxBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	overwritten := d.references.Items()[d.references.countBefore(reference.index):]
+	d.byteCount += int64(reference.length) - countReferencedBytes(overwritten)
+	d.references.add(reference)
+	for d.byteCount > maxBytes || d.references.Len() > maxDiskLogEntries {
+		d.dropFirst(1)
+	}
+}
+
+func (d *DiskLog) dropFirst(count int) {
+	d.byteCount -= countReferencedBytes(d.references.Items()[:count])
+	d.references.DropFirst(count)
+}
+
+// discardAll follows the cutover of an import, after which the log may have a gap.
+func (d *DiskLog) discardAll() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dropFirst(d.references.Len())
+	d.reads = nil
+}
+
+// getReferencesFrom returns the references from index on, or none if that one is absent.
+func (d *DiskLog) getReferencesFrom(index uint64) []entryReference {
+	references := d.references.Items()[d.references.countBefore(index):]
+	if len(references) == 0 || references[0].index != index {
+		return nil
+	}
+	return references
+}
+
+// FindTerm implements raft.DiskLog.
+func (d *DiskLog) FindTerm(index uint64) (term uint64, isFound bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if references := d.getReferencesFrom(index); references != nil {
+		return references[0].term, true
+	}
+	return 0, false
+}
+
+// TakeEntries implements raft.DiskLog.
+func (d *DiskLog) TakeEntries(readerID, afterIndex, lastIndex uint64, maxBytes int) []*raft.Entry {
+	now := d.getTime()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for position, read := range d.reads {
+		if read.readerID != readerID || read.references[0].index != afterIndex+1 {
+			continue
+		}
+		read.requestTime = now
+		if read.entries != nil {
+			d.reads = slices.Delete(d.reads, position, position+1)
+		}
+		return read.entries
+	}
+	d.reads = slices.DeleteFunc(d.reads, func(read *entryRead) bool {
+		return read.readerID == readerID || now-read.requestTime > entryReadTimeout
+	})
+	if references := d.getReferencesFrom(afterIndex + 1); references != nil && len(d.reads) < maxEntryReads {
+		d.reads = append(d.reads, &entryRead{readerID: readerID, references: selectSpan(references, lastIndex, maxBytes), requestTime: now})
+		wait.Notify(d.readNeeded)
+	}
+	return nil
+}
+
+// selectSpan copies the first of references, and its successors up to lastIndex that one read of maxBytes covers.
+func selectSpan(references []entryReference, lastIndex uint64, maxBytes int) []entryReference {
+	start, count := references[0].address, 1
+	for _, next := range references[1:] {
+		isInSegment := wal.GetSegmentNumber(next.address) == wal.GetSegmentNumber(start)
+		if next.index > lastIndex || !isInSegment || next.address+uint64(next.length)-start > uint64(maxBytes) {
+			break
+		}
+		count++
+	}
+	return slices.Clone(references[:count])
+}
+
+// ReadNeeded receives a value when ReadNext has work.
+func (d *DiskLog) ReadNeeded() <-chan struct{} { return d.readNeeded }
+
+// ReadNext performs the oldest requested read, and reports whether there was one. It waits for the disk.
+func (d *DiskLog) ReadNext() bool {
+	read := d.findPendingRead()
+	if read == nil {
+		return false
+	}
+	entries, err := d.loadEntries(read.references)
+	lastIndex := read.references[len(read.references)-1].index
+	if err != nil {
+		d.logger.Info("cannot read entries for a lagging member; it will import state", "peer", fmt.Sprintf("%x", read.readerID), "last_index", lastIndex, "error", err)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	read.entries = entries
+	if err != nil {
+		d.dropFirst(d.references.countBefore(lastIndex + 1))
+		d.reads = slices.DeleteFunc(d.reads, func(other *entryRead) bool { return other == read })
+	}
+	return true
+}
+
+func (d *DiskLog) findPendingRead() *entryRead {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, read := range d.reads {
+		if read.entries == nil {
+			return read
+		}
+	}
+	return nil
+}
+
+// loadEntries reads the result of selectSpan, and verifies each entry.
+func (d *DiskLog) loadEntries(references []entryReference) ([]*raft.Entry, error) {
+	start, last := references[0].address, references[len(references)-1]
+	span := make([]byte, last.address+uint64(last.length)-start)
+	if err := d.log.ReadValue(start, span); err != nil {
+		return nil, err
+	}
+	entries := make([]*raft.Entry, len(references))
+	for position, reference := range references {
+		data := span[reference.address-start:][:reference.length:reference.length]
+		if err := reference.verifyData(data); err != nil {
+			return nil, err
+		}
+		entries[position] = &raft.Entry{Index: reference.index, Term: reference.term, Type: reference.entryType, Data: data}
+	}
+	return entries, nil
+}
+
+func (e entryReference) verifyData(data []byte) error {
+	if wal.Checksum(0, data) != e.checksum {
+		return fmt.Errorf("%w: entry %d at address %#x does not match its checksum", ErrCorrupt, e.index, e.address)
+	}
+	return nil
+}
