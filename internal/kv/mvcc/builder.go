@@ -119,7 +119,7 @@ func (b *Builder) indexVersions(versions []builtVersion) error {
 			}
 			s.prefetchPuts(keys, false)
 			s.prefetchNewVersions(len(keys))
-			s.prefetchTimeline(prefetched)
+			s.prefetchChanges(len(prefetched), func(i int) changeID { return prefetched[i].record.getChangeID() })
 		}
 		for i := range prefetched {
 			if err := b.indexVersion(&prefetched[i]); err != nil {
@@ -128,19 +128,6 @@ func (b *Builder) indexVersions(versions []builtVersion) error {
 		}
 	}
 	return nil
-}
-
-// prefetchTimeline loads what the search for an equal change ID reads. The revisions of a backup can be in any order.
-func (x *index) prefetchTimeline(versions []builtVersion) {
-	buckets, records := make([]*recordLink, 0, PrefetchGroupTxns), make([]*versionRecord, 0, PrefetchGroupTxns)
-	for i := range versions {
-		buckets = append(buckets, x.timeline.getBucket(versions[i].record.getChangeID().getHash()))
-	}
-	prefetchBuckets(buckets)
-	for _, bucket := range buckets {
-		records = append(records, x.versions.get(bucket.getID()))
-	}
-	prefetchVersions(records)
 }
 
 func (b *Builder) indexVersion(version *builtVersion) error {

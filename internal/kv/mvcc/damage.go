@@ -147,7 +147,7 @@ func (s *Store) ListUnavailableValues() (values []*ValueError) {
 // fetchTransferValues is fetchValues for a catch-up chunk, in which a value that
 // no peer supplies fails its checksum. See ChunkValueError.
 func (s *Store) fetchTransferValues(items []item) error {
-	err := s.fetchAvailableValues(items, &byteBuffer{})
+	err := s.fetchInParallel(items)
 	for i := 0; i < len(items) && err == nil; i++ {
 		if it := &items[i]; it.needsFetch() {
 			it.stored = make([]byte, it.record.length)

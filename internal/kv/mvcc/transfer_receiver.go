@@ -121,10 +121,15 @@ func (s *Store) ImportChunk(chunk []byte, address uint64, separatesGaps bool) er
 			return err
 		}
 	}
-	for i := range entries {
-		x.importLatest(&entries[i], header.compactRevision)
-		if err := x.yieldIfDue(); err != nil {
-			return err
+	for group := range slices.Chunk(entries, PrefetchGroupTxns) {
+		// The keys ascend, and nothing else adds one while the lock is yielded.
+		areNew := x.isAboveAllKeys(group[0].key)
+		x.prefetchImport(group, areNew)
+		for i := range group {
+			x.importLatest(&group[i], header.compactRevision, areNew)
+			if err := x.yieldIfDue(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -153,8 +158,12 @@ func (x *session) removeUnlistedKeys(header *transferHeader, entries []chunkEntr
 	return err
 }
 
-func (x *session) importLatest(entry *chunkEntry, compactRevision int64) {
+func (x *session) importLatest(entry *chunkEntry, compactRevision int64, isAboveAllKeys bool) {
 	if !entry.hasVersion() {
+		return
+	}
+	if isAboveAllKeys {
+		x.setResidentValue(x.addKey(entry.key, &entry.record, true), entry.stored)
 		return
 	}
 	keyID := x.findKey(entry.key)
@@ -231,9 +240,12 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 	}
 	// The floor rises first, because the loop yields the lock while it removes versions below it.
 	t.historyFloor = max(t.historyFloor, header.compactRevision)
-	for i := range entries {
-		if err := x.backfillEntry(&entries[i], &header); err != nil {
-			return err
+	for group := range slices.Chunk(entries, PrefetchGroupTxns) {
+		x.prefetchBackfill(group)
+		for i := range group {
+			if err := x.backfillEntry(&group[i], &header); err != nil {
+				return err
+			}
 		}
 	}
 	if t.history != nil && header.revision == t.getLowestGapEnd() {

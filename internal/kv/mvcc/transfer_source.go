@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"steadykv.example/steadykv/internal/base/wire"
@@ -29,6 +30,29 @@ const (
 
 // maxScannedBatches bounds the keys that one chunk covers, in units of Config.BatchKeys.
 const maxScannedBatches = 128
+
+const (
+	// A chunk's values are read by one goroutine per fetchTaskBytes, and by at most maxFetchTasks.
+	// A read counts as fetchCostBytes besides its value.
+	fetchTaskBytes = 64 << 10
+	fetchCostBytes = 256
+	maxFetchTasks  = 4
+)
+
+// fetchInParallel is fetchAvailableValues for a chunk, whose old values lie at unrelated addresses and need one read each.
+func (s *Store) fetchInParallel(items []item) error {
+	costBytes := 0
+	for i := range items {
+		if items[i].needsFetch() {
+			costBytes += fetchCostBytes + int(items[i].record.length)
+		}
+	}
+	errs := make([]error, min(max(costBytes/fetchTaskBytes, 1), maxFetchTasks))
+	runInParallel(len(errs), func(index int) {
+		errs[index] = s.fetchAvailableValues(items[index*len(items)/len(errs):(index+1)*len(items)/len(errs)], &byteBuffer{})
+	}, nil)
+	return cmp.Or(errs...)
+}
 
 // ChunkRequest describes what a receiving store lacks, and where to continue.
 type ChunkRequest struct {

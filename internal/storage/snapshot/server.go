@@ -27,6 +27,8 @@ const (
 	stateWindow = 10
 	// historyWindow keeps at most 1 MiB ahead of log entries on a shared link.
 	historyWindow = 4
+	// encoderCount responses of a stream are built or compressed at once. Compression takes twice as long as building.
+	encoderCount = 4
 
 	// maxStreams bounds the source's memory. Further connections wait.
 	maxStreams = 8
@@ -127,27 +129,15 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots
 		return
 	}
 	defer release()
-	// The next response is built while the previous one is written.
-	unacknowledged, responses := make(chan struct{}, window), make(chan []byte)
+	unacknowledged, responses := make(chan struct{}, window), make(chan chan []byte, encoderCount)
 	workers.Go(func() {
 		defer close(responses)
 		defer stream.Close()
-		var pacer learnerPacer
-		for send(ctx, unacknowledged, struct{}{}) {
-			startTime := time.Now()
-			next, isLast := stream.Next()
-			buildDuration := time.Since(startTime)
-			if !send(ctx, responses, next) || isLast {
-				return
-			}
-			if isLearner && isBulk {
-				pacer.pause(ctx, buildDuration)
-			}
-		}
+		produceResponses(ctx, stream, isLearner && isBulk, unacknowledged, responses)
 	})
 	workers.Go(func() {
 		for next := range responses {
-			if writeFrame(connection, next) != nil {
+			if writeFrame(connection, <-next) != nil {
 				cancel()
 			}
 		}
@@ -160,6 +150,36 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots
 		case <-unacknowledged:
 		default:
 			return
+		}
+	}
+}
+
+// produceResponses builds a response for each free element of unacknowledged. It queues a channel that receives
+// the message, so that several can be compressed at once. A paced stream uses one processor, for a part of the time.
+func produceResponses(ctx context.Context, stream *Stream, isPaced bool, unacknowledged chan<- struct{}, responses chan<- chan []byte) {
+	var encoding sync.WaitGroup
+	defer encoding.Wait()
+	idleEncoders := make(chan *responseEncoder, encoderCount)
+	for range encoderCount {
+		idleEncoders <- &responseEncoder{}
+	}
+	var pacer learnerPacer
+	for send(ctx, unacknowledged, struct{}{}) {
+		encoder, message, startTime := <-idleEncoders, make(chan []byte, 1), time.Now()
+		next := stream.buildResponse(encoder)
+		encoding.Go(func() {
+			message <- encoder.encodeResponse(next)
+			idleEncoders <- encoder
+		})
+		if isPaced {
+			encoding.Wait()
+		}
+		buildDuration := time.Since(startTime)
+		if !send(ctx, responses, message) || next.summary.IsLast {
+			return
+		}
+		if isPaced {
+			pacer.pause(ctx, buildDuration)
 		}
 	}
 }

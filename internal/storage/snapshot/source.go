@@ -7,8 +7,6 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/klauspost/compress/zstd"
-
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -19,11 +17,6 @@ const (
 	// historyChunkDivisor makes history chunks smaller, because log entries may
 	// queue behind them on the link.
 	historyChunkDivisor = 4
-	// minCompressedRecordBytes is the smallest record that zstd is tried on.
-	minCompressedRecordBytes = 16 << 10
-	// incompressibleSkipCount chunks are sent as they are after one that zstd
-	// shrank by less than a sixteenth.
-	incompressibleSkipCount = 15
 )
 
 // Source serves a member's state to peers. It holds nothing between streams.
@@ -53,9 +46,8 @@ type Stream struct {
 	metadata       []byte // nil until the keys have been sent
 	metadataOffset int
 
-	encoder            *zstd.Encoder
-	skipCount          int
-	record, compressed []byte
+	// encoder belongs to Next.
+	encoder responseEncoder
 }
 
 // Open returns the stream for an encoded request. The caller closes it. If the
@@ -79,29 +71,33 @@ func (s *Stream) Close() {
 
 // Next returns the next response, which the caller owns.
 func (s *Stream) Next() (message []byte, isLast bool) {
+	next := s.buildResponse(&s.encoder)
+	return s.encoder.encodeResponse(next), next.summary.IsLast
+}
+
+// buildResponse returns the next response, whose record it leaves in encoder.
+func (s *Stream) buildResponse(encoder *responseEncoder) response {
 	next := response{bodyKind: bodyRecord, appliedBytes: s.source.Machine.Store().Stats().AppliedBytes}
 	if s.err == nil {
-		next.summary, s.err = s.buildRecord()
+		next.summary, s.err = s.buildRecord(encoder)
 	}
-	if s.err == nil {
-		next.bodyKind, next.body = s.compressRecord()
-	} else {
+	if s.err != nil {
 		next.bodyKind, next.body, next.summary.IsLast = bodyRefusal, []byte(s.err.Error()), true
 	}
 	if next.summary.IsLast {
 		s.Close()
 		s.err = errors.New("the stream has ended")
 	}
-	return next.encode(), next.summary.IsLast
+	return next
 }
 
-// buildRecord sets s.record to the next record for state.Machine.ApplyTransfer.
-func (s *Stream) buildRecord() (summary mvcc.ChunkSummary, err error) {
+// buildRecord sets encoder.record to the next record for state.Machine.ApplyTransfer.
+func (s *Stream) buildRecord(encoder *responseEncoder) (summary mvcc.ChunkSummary, err error) {
 	chunkBytes := cmp.Or(s.source.ChunkBytes, defaultChunkBytes)
 	if s.metadata != nil {
 		start := s.metadataOffset
 		s.metadataOffset = min(start+chunkBytes, len(s.metadata))
-		s.record = state.AppendMetadataRecord(s.record[:0], s.metadata, start, s.metadataOffset, s.view.Hash(), s.capture.Position.Configuration.GetVersion())
+		encoder.record = state.AppendMetadataRecord(encoder.record[:0], s.metadata, start, s.metadataOffset, s.view.Hash(), s.capture.Position.Configuration.GetVersion())
 		return mvcc.ChunkSummary{IsLast: s.metadataOffset == len(s.metadata)}, nil
 	}
 	if s.view == nil {
@@ -120,36 +116,13 @@ func (s *Stream) buildRecord() (summary mvcc.ChunkSummary, err error) {
 		return summary, fmt.Errorf("applied term %d precedes a recovery, and the receiver has state of term %d", term, s.request.importedTerm)
 	}
 	if s.request.chunks.IsHistory {
-		s.record, chunkBytes = state.AppendHistoryRecordHeader(s.record[:0]), chunkBytes/historyChunkDivisor
+		encoder.record, chunkBytes = state.AppendHistoryRecordHeader(encoder.record[:0]), chunkBytes/historyChunkDivisor
 	} else {
-		s.record = state.AppendKeysRecordHeader(s.record[:0], s.capture.Position)
+		encoder.record = state.AppendKeysRecordHeader(encoder.record[:0], s.capture.Position)
 	}
-	s.record, summary, err = s.view.AppendTransferChunk(s.record, &s.request.chunks, chunkBytes)
+	encoder.record, summary, err = s.view.AppendTransferChunk(encoder.record, &s.request.chunks, chunkBytes)
 	if summary.IsLast && s.request.isFinal {
 		s.metadata, summary.IsLast = state.AppendCapture(nil, s.capture), false
 	}
 	return summary, err
-}
-
-// compressRecord applies zstd where it pays. Each value is compressed already,
-// but without entropy coding or matches across values.
-func (s *Stream) compressRecord() (bodyKind byte, body []byte) {
-	if len(s.record) < minCompressedRecordBytes {
-		return bodyRecord, s.record
-	}
-	if s.skipCount > 0 {
-		s.skipCount--
-		return bodyRecord, s.record
-	}
-	if s.encoder == nil {
-		// NewWriter fails only for invalid options.
-		s.encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(defaultChunkBytes))
-	}
-	s.compressed = s.encoder.EncodeAll(s.record, s.compressed[:0])
-	if len(s.compressed) > len(s.record)-len(s.record)/16 {
-		s.skipCount = incompressibleSkipCount
-		return bodyRecord, s.record
-	}
-	return bodyCompressedRecord, s.compressed
 }
