@@ -155,13 +155,14 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 	}
 
 	// The link stays busy while a record is applied or synced.
-	responses, meter := make(chan []byte, stateWindow), &rateMeter{interval: rateIntervalTimeouts * timeout}
+	responses, meter := make(chan receivedResponse, stateWindow), &rateMeter{interval: rateIntervalTimeouts * timeout}
 	var readErr error
 	reader.Go(func() {
 		defer close(responses)
+		var decoder responseDecoder
 		for readErr == nil {
 			var message []byte
-			if message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter}, maxMessageBytes); readErr == nil && !send(ctx, responses, message) {
+			if message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter}, maxMessageBytes); readErr == nil && !send(ctx, responses, decoder.decodeMessage(message)) {
 				readErr = ctx.Err()
 			}
 		}
@@ -186,7 +187,7 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 	}
 }
 
-func (c *Client) handleResponse(ctx context.Context, source uint64, message []byte) (isLast bool, err error) {
+func (c *Client) handleResponse(ctx context.Context, source uint64, message receivedResponse) (isLast bool, err error) {
 	isHistory := c.Receiver.streamPhase == PhaseHistory
 	for isHistory && c.IsLogBehind() && err == nil {
 		err = wait.Sleep(ctx, minRetryDelay)
@@ -197,7 +198,7 @@ func (c *Client) handleResponse(ctx context.Context, source uint64, message []by
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return true, err
 	}
-	if isLast, err = c.Receiver.HandleResponse(time.Since(c.startedAt), message); err != nil {
+	if isLast, err = c.Receiver.applyResponse(time.Since(c.startedAt), message); err != nil {
 		return true, err
 	}
 	c.rates.discardOldRates()

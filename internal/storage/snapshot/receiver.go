@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -57,7 +55,7 @@ type Receiver struct {
 	lastRejection *mvcc.ChunkValueError
 
 	meter   meter
-	decoder *zstd.Decoder
+	decoder responseDecoder
 }
 
 // NewReceiver returns a Receiver that continues the machine's transfer, if any.
@@ -127,20 +125,19 @@ func (r *Receiver) NextRequest() []byte {
 // retain. After an error or the last response, call NextRequest again. An error
 // that wraps mvcc.ErrImportMismatch means that the local data must be discarded.
 func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast bool, err error) {
-	decoded, err := decodeResponse(message)
-	if err != nil {
-		return true, err
+	return r.applyResponse(now, r.decoder.decodeMessage(message))
+}
+
+// applyResponse is HandleResponse for a decoded message.
+func (r *Receiver) applyResponse(now time.Duration, decoded receivedResponse) (isLast bool, err error) {
+	if decoded.err != nil {
+		return true, decoded.err
 	}
 	record := decoded.body
-	switch decoded.bodyKind {
-	case bodyRefusal:
+	if decoded.bodyKind == bodyRefusal {
 		// The changes accumulate while no source can serve the final round.
 		r.isFinalDue = false
 		return true, fmt.Errorf("%w: %q", ErrRefused, decoded.body)
-	case bodyCompressedRecord:
-		if record, err = r.decompress(record); err != nil {
-			return true, fmt.Errorf("decompress catch-up record: %w", err)
-		}
 	}
 	header, _, err := state.DecodeTransferHeader(record)
 	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkSourceEntry(header.GetSourceEntry()), r.checkLogCompared(header)); err != nil {
@@ -152,7 +149,7 @@ func (r *Receiver) HandleResponse(now time.Duration, message []byte) (isLast boo
 	if err := r.applyRecord(record); err != nil {
 		return true, err
 	}
-	r.meter.addResponse(now, len(message), &decoded)
+	r.meter.addResponse(now, decoded.messageBytes, &decoded.response)
 	r.roundBytes += decoded.summary.ChangedBytes
 	if decoded.summary.IsLast {
 		r.finishRound()
@@ -200,15 +197,6 @@ func (r *Receiver) applyRecord(record []byte) error {
 	}
 	r.lastRejection = rejection
 	return err
-}
-
-func (r *Receiver) decompress(body []byte) (record []byte, err error) {
-	if r.decoder == nil {
-		if r.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxMessageBytes)); err != nil {
-			return nil, err
-		}
-	}
-	return r.decoder.DecodeAll(body, nil)
 }
 
 func (r *Receiver) finishRound() {

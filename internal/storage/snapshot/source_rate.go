@@ -49,7 +49,7 @@ type rateMeter struct {
 }
 
 // receiveResponse receives from responses, unless it fails with errSlowSource first.
-func (c *Client) receiveResponse(source uint64, responses <-chan []byte, meter *rateMeter) (message []byte, isOpen bool, err error) {
+func (c *Client) receiveResponse(source uint64, responses <-chan receivedResponse, meter *rateMeter) (message receivedResponse, isOpen bool, err error) {
 	for {
 		start := time.Now()
 		select {
@@ -60,7 +60,7 @@ func (c *Client) receiveResponse(source uint64, responses <-chan []byte, meter *
 		}
 		rate := float64(meter.byteCount.Swap(0)) / (meter.waitTime + time.Since(start)).Seconds()
 		if meter.waitTime = 0; c.rates.recordRate(source, rate, c.ListSources()) {
-			return nil, false, errSlowSource
+			return receivedResponse{}, false, errSlowSource
 		}
 	}
 }
