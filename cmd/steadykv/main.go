@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newMemberCommand(),
 		newLimitCommand(),
+		newTopCommand(),
 		newUsageCommand(),
 		newSnapshotCommand(),
 		newVersionCommand(),

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"math"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -51,6 +50,7 @@ type callAdmission struct {
 	decodedBytes int64
 	fairCall     fairness.Call
 	isInGate     bool
+	record       requestRecord
 	// responseBytes is the memory of the sorts and of all copies of the response. readBytes is their mvcc.Cost.ReadBytes.
 	responseBytes, readBytes int64
 	// isWorking is set while the call counts against the in-flight limits. One that
@@ -80,6 +80,8 @@ func (c *call) serveRequest() error {
 	if err == nil {
 		err = c.route()
 	}
+	memory.sampleCall(err)
+	memory.logRequest(err)
 	// The goroutines of a stream may outlast it.
 	if memory.release(); c.method.unaryHandler != nil {
 		memory.callAdmission = callAdmission{}
@@ -97,9 +99,10 @@ func (c *call) isLoad() bool { return c.origin == originClient && c.method.count
 func (a *callAdmission) admit(c *call) error {
 	s, request := c.server, c.getRequest()
 	a.call, a.account, a.requestBytes = c, &s.internalAccount, int64(len(request))
+	a.startRecord()
 	if c.connection != nil {
 		a.account = &c.connection.Account
-		c.connection.RecordRequest(time.Now(), c.request.buffer.ReadOnlyData())
+		c.connection.RecordRequest(a.record.arrivalTime, c.request.buffer.ReadOnlyData())
 	} else if c.origin == originGateway {
 		if a.gatewayRequest = s.gateway.FindRequest(c.ctx); a.gatewayRequest != nil {
 			a.account = a.gatewayRequest.Account

@@ -57,7 +57,15 @@ func (c *call) handleUnary(memory *callMemory) (any, error) {
 	if c.hasRequestID {
 		return c.handleIdentifiedWrite(memory)
 	}
-	return c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+	return c.callHandler(memory)
+}
+
+func (c *call) callHandler(memory *callMemory) (any, error) {
+	response, err := c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+	if memory.fairCall.DeletesRange {
+		memory.record.deletedKeyCount = countDeletedKeys(response)
+	}
+	return response, err
 }
 
 // serveUnary leaves its memory to the garbage collector after an error, because the

@@ -72,6 +72,8 @@ type method struct {
 	mayWait bool
 	// delegatesToken is set for a method that makes further calls with its caller's token.
 	delegatesToken bool
+	// isAdministrative is set for one of administrativeMethods.
+	isAdministrative bool
 }
 
 func listMethods(all services) []*method {
@@ -82,6 +84,7 @@ func listMethods(all services) []*method {
 			return &method{
 				serviceName: description.ServiceName, fullName: fullName, service: service,
 				unaryHandler: unaryHandler, stream: stream, routing: routings[fullName],
+				isAdministrative: slices.Contains(administrativeMethods, stream.StreamName),
 			}
 		}
 		for _, unary := range description.Methods {
@@ -162,6 +165,10 @@ type call struct {
 	startTime time.Time
 	// pinTime is when isPinned becomes true, or nil.
 	pinTime *time.Time
+	// sentBytes counts the responses to a call with one request.
+	sentBytes atomic.Int64
+	// streamUser is the user that opened a watch or keepalive stream. A later check of its token would extend that.
+	streamUser string
 }
 
 func (c *call) Context() context.Context { return c.ctx }
@@ -198,8 +205,10 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 	c.method.counters.SentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(body.Len()))
 	if !c.method.stream.ClientStreams {
+		c.sentBytes.Add(int64(body.Len()))
 		return c.sendCounted(body, retainedBytes)
 	}
+	c.sampleStreamResponse(body)
 	c.recordStreamResponse(body.Len())
 	if body, err = c.Compress(body); err != nil {
 		return err
@@ -210,6 +219,9 @@ func (c *call) sendResponse(message any, retainedBytes int) error {
 func (s *Server) dispatch(m *method, from origin, hasRequestID bool, stream *grpcserver.Call) error {
 	c := &call{Call: stream, server: s, method: m, origin: from, hasRequestID: hasRequestID, ctx: stream.Context(), startTime: m.counters.Start()}
 	c.inheritDeadline()
+	if m.stream.ClientStreams {
+		c.streamUser = c.getUser()
+	}
 	if m.stream.ClientStreams || m.delegatesToken {
 		c.ctx = withTokenRecord(c.ctx)
 	}

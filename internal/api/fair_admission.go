@@ -29,16 +29,7 @@ func (a *callAdmission) classify() {
 	a.fairCall.Connection, a.fairCall.Source = a.account.GetID(), &a.account.Source
 }
 
-// getUser returns the user that the call's credentials prove to this member, or an empty string.
-func (a *callAdmission) getUser() string {
-	s := a.call.server
-	machine := s.reader.Machine()
-	if machine == nil || !machine.Auth().IsEnabled() {
-		return ""
-	}
-	identity, _ := s.authorizer.identify(a.call.ctx, machine.Auth())
-	return identity.Name
-}
+func (a *callAdmission) getUser() string { return a.call.getUser() }
 
 // GetFlow implements admission.FlowSource.
 func (a *callAdmission) GetFlow() fairness.Flow {
@@ -64,6 +55,9 @@ func (a *callAdmission) runInTurn(run func() error) error {
 	}
 	err := a.call.server.overload.gate.Enter(a.call.ctx, &a.fairCall, a.prepareWait)
 	a.setWorking(true)
+	if a.record.mayHaveQueued {
+		a.record.queueDuration = time.Since(a.record.arrivalTime)
+	}
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		return a.call.countShed()
 	} else if err != nil {
@@ -86,5 +80,6 @@ func (a *callAdmission) leaveGate(hasSucceeded bool) {
 // prepareWait returns the user of a call that may wait in the gate.
 func (a *callAdmission) prepareWait() string {
 	a.setWorking(false)
+	a.record.mayHaveQueued = true
 	return a.getUser()
 }

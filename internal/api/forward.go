@@ -24,6 +24,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -178,6 +179,10 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 	if c.method.fullName == pb.Auth_Authenticate_FullMethodName {
 		// The request has the password itself, so the token's login proof reveals nothing more.
 		ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, c.server.getCredentials(c.ctx).Token, loginSourceKey, parseSource(getClientAddress(c.ctx)).String()))
+	}
+	if c.method.unaryHandler != nil && getCallMemory(c.ctx).fairCall.DeletesRange {
+		// The peer logs a large delete.
+		ctx = metadata.AppendToOutgoingContext(ctx, requestid.ClientAddressKey, c.getClient(&getCallMemory(c.ctx).callAdmission).Peer.String())
 	}
 	if serving.IsClientV3(c.ctx) {
 		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.EtcdCluster)

@@ -41,6 +41,7 @@ func newCollector(server *Server) *collector {
 func (c *collector) Collect(output chan<- prometheus.Metric) {
 	c.MethodCollector.Collect(output)
 	s := c.server
+	s.collectLoadMetrics(output)
 	for _, metric := range []struct {
 		name, help string
 		valueType  prometheus.ValueType

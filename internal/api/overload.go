@@ -145,6 +145,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	}
 	refused := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
 	err := refused.shed()
+	refused.sampleRefusal(err)
 	s.counters.countRedirect(err)
 	m.counters.Finish(m.counters.Start(), status.Code(err))
 	return err

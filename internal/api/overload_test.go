@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"net"
 	"runtime"
 	"testing"
 	"testing/synctest"
@@ -12,10 +13,12 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/api/load"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -47,7 +50,7 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 
 // newLimitingServer returns a congested Server whose member has not started, and its limit on calls.
 func newLimitingServer() (s *Server, limit int) {
-	s = &Server{routes: new(routeMonitor), methodsByName: make(map[string]*method), overload: newFixedGuard(false), backend: newMemberBackend(nil, new(member.Member)), member: new(member.Member)}
+	s = &Server{sampler: load.NewSampler(time.Now()), routes: new(routeMonitor), methodsByName: make(map[string]*method), overload: newFixedGuard(false), backend: newMemberBackend(nil, new(member.Member)), member: new(member.Member)}
 	for _, m := range listMethods(services{sessions: new(grpc.ServiceDesc)}) {
 		s.methodsByName[m.fullName] = m
 	}
@@ -68,6 +71,8 @@ func TestMemberThatCannotServeRedirectsCallsBeyondTheLimit(t *testing.T) {
 		"sole endpoint": {&connection{retries: retryTracker{soleUntil: time.Now().Add(time.Hour)}}, clientV3Metadata, rpctypes.ErrGRPCRequestTooManyRequests},
 		"other client":  {new(connection), grpcserver.Metadata{}, rpctypes.ErrGRPCRequestTooManyRequests},
 	} {
+		socket, _ := net.Pipe()
+		test.connection.Connection.Connection = &frontend.Connection{Conn: socket}
 		ctx := context.WithValue(t.Context(), connectionKey{}, test.connection)
 		if err := s.admitCall(ctx, pb.KV_Txn_FullMethodName, test.md); !errors.Is(err, test.expected) {
 			t.Errorf("%s: admitCall returned %v, expected %v", name, err, test.expected)

@@ -96,7 +96,7 @@ func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, erro
 		return nil, errMalformedSessionRequest
 	}
 	startTime := time.Since(c.server.overload.startTime)
-	response, err := c.method.unaryHandler(c.method.service, c.ctx, memory.decode, nil)
+	response, err := c.callHandler(memory)
 	switch {
 	case err == nil:
 		c.server.overload.copies.recordWrite(startTime, time.Since(c.server.overload.startTime))

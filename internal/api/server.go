@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,6 +26,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"steadykv.example/steadykv/internal/api/gateway"
+	"steadykv.example/steadykv/internal/api/load"
 	"steadykv.example/steadykv/internal/api/lockservice"
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/admission"
@@ -62,6 +64,10 @@ type Server struct {
 	methods       []*method
 	methodsByName map[string]*method
 	counters      serverCounters
+	sampler       *load.Sampler
+	requestLogs   *requestLogs
+	// callLoadPeer is nil until the member belongs to a cluster.
+	callLoadPeer atomic.Pointer[member.PeerCall]
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        *overloadGuard
@@ -118,6 +124,7 @@ func (s *Server) newServices() (_ services, err error) {
 // member may still be forming its cluster or loading its data.
 func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s := &Server{backend: newMemberBackend(settings, options.Member), member: options.Member, logger: options.Logger}
+	s.sampler, s.requestLogs = load.NewSampler(time.Now()), newRequestLogs()
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor(), gatedMember{s.member})
 	s.idleExchange = idleExchange{reader: s.reader, listPeers: s.member.ListHeardPeers, fileLoaded: make(chan struct{})}
@@ -184,6 +191,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.supervisor.Go(func() { s.confirmDisabledAuth(ctx) })
 	s.supervisor.Go(func() { s.announceCompactions(ctx) })
 	s.supervisor.Go(func() { s.shareIdleWatches(ctx) })
+	s.supervisor.Go(func() { s.serveLoadReports(ctx) })
 
 	clientPort := frontend.PortShared
 	if len(settings.ListenClientHTTPURLs) > 0 {

@@ -38,7 +38,7 @@ func (c *call) SendFrom(body io.Reader, byteCount int) error {
 	c.method.counters.SentMessages.Add(1)
 	c.server.counters.sentBytes.Add(uint64(byteCount))
 	c.recordStreamResponse(byteCount)
-	return c.Call.SendFrom(body, byteCount)
+	return c.sendSampledFrom(body, byteCount)
 }
 
 // openSession returns the session of a watch or keepalive stream.
@@ -126,6 +126,7 @@ type countedSession struct{ call *call }
 
 func (s countedSession) HandleRequest(data []byte) error {
 	s.call.countRequest(len(data))
+	s.call.sampleStreamRequest(data)
 	if s.call.isWatch() {
 		if err := s.call.prepareRelayedRequest(data); err != nil {
 			return err

@@ -44,7 +44,7 @@ func (s *service) dispatch(m *method, stream *grpcserver.Call) error {
 	if from == s.pipeCaller {
 		c.ctx, c.callerCtx = s.pipe.JoinCaller(c.ctx)
 		if c.gatewayRequest = s.gateway.FindRequest(c.Context()); c.gatewayRequest != nil {
-			c.account = c.gatewayRequest.Account
+			c.account, c.address = c.gatewayRequest.Account, c.gatewayRequest.ClientAddress
 			c.gatewayRequest.ReleaseProcessor()
 		}
 	}
@@ -72,7 +72,7 @@ func (c *call) finish(err error) error {
 // GetMetadata returns all that a member learns about the caller.
 func (c *call) GetMetadata() upstream.Metadata {
 	return upstream.Metadata{
-		Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context()),
+		Token: serving.GetToken(c.Context()), RequiresLeader: serving.RequiresLeader(c.Context()), ClientAddress: c.address,
 		AcceptsProof: upstream.CanAcceptProof(c.method.fullName) && serving.IsClientV3(c.Context()),
 	}
 }

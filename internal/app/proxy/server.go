@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -147,7 +148,15 @@ func (s *Server) startServers(settings *config.Proxy, descriptors admission.Desc
 func (s *Server) newConnectionContext(ctx context.Context, accepted *frontend.Connection) (context.Context, *serving.Connection) {
 	conn := new(serving.Connection)
 	conn.Initialize(accepted, s.frontend, s.clients)
-	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, gate: s.gate, account: &conn.Account, hasSocket: true}), conn
+	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, gate: s.gate, account: &conn.Account, address: formatTCPAddress(accepted.RemoteAddr()), hasSocket: true}), conn
+}
+
+// formatTCPAddress returns "" for a Unix socket, whose name may be no valid header field.
+func formatTCPAddress(address net.Addr) string {
+	if address.Network() != "tcp" {
+		return ""
+	}
+	return address.String()
 }
 
 // Drain closes the listeners, ends the streams, which clients resume, and waits until

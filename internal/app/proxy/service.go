@@ -59,6 +59,8 @@ type caller struct {
 	gate    *fairness.Gate
 	cluster *upstream.Cluster
 	account *admission.Account
+	// address is the remote address of the connection.
+	address string
 	// hasSocket is false for an in-process connection, which cannot be evicted.
 	hasSocket bool
 }

@@ -50,12 +50,14 @@ type Config struct {
 	HeartbeatInterval     time.Duration
 	ElectionTimeout       time.Duration
 	WatchProgressInterval time.Duration
-	QuotaBytes            int64
-	MaxUnsyncedBytes      int
-	MaxLogBytes           int
-	SegmentBytes          int
-	MaxLearners           int
-	MaxClusterVersion     int
+	// WarningApplyDuration and WarningUnaryDuration are the durations above which a request is logged.
+	WarningApplyDuration, WarningUnaryDuration time.Duration
+	QuotaBytes                                 int64
+	MaxUnsyncedBytes                           int
+	MaxLogBytes                                int
+	SegmentBytes                               int
+	MaxLearners                                int
+	MaxClusterVersion                          int
 	// At most one of AutoCompactionPeriod and AutoCompactionRevisions is not zero.
 	AutoCompactionPeriod    time.Duration
 	AutoCompactionRevisions int64

@@ -1,10 +1,13 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 )
+
+const defaultWarningApplyDuration, defaultWarningUnaryDuration = 100 * time.Millisecond, 300 * time.Millisecond
 
 // applyDefaults resets the flags whose values have no use here, although etcd starts with them.
 func (p *parser) applyDefaults() {
@@ -26,6 +29,9 @@ func (p *parser) applyDefaults() {
 			_ = target.Value.Set(target.DefValue) // A default is valid.
 		}
 	}
+	// As in etcd, 0 selects the default.
+	p.WarningApplyDuration = cmp.Or(p.WarningApplyDuration, defaultWarningApplyDuration)
+	p.WarningUnaryDuration = cmp.Or(p.WarningUnaryDuration, defaultWarningUnaryDuration)
 	p.WatchProgressInterval = min(max(p.WatchProgressInterval, time.Millisecond), 1000*time.Hour)
 	p.MaxTxnOperations = min(p.MaxTxnOperations, math.MaxInt32) // No request has room for more operations.
 }

@@ -30,7 +30,8 @@ func newParser() *parser {
 	p.defineDiagnosticFlags()
 	p.defineInertFlags()
 	// etcd 3.4 and 3.5 spell these flags with a prefix.
-	for _, name := range []string{"watch-progress-notify-interval", "max-learners", "peer-skip-client-san-verification", "memory-mlock"} {
+	for _, name := range []string{"watch-progress-notify-interval", "max-learners", "peer-skip-client-san-verification", "memory-mlock",
+		"warning-apply-duration", "warning-unary-request-duration"} {
 		p.flags.Var(p.flags.Lookup(name).Value, "experimental-"+name, "")
 	}
 	p.flags.Var(p.flags.Lookup("log-outputs").Value, "log-output", "")
@@ -121,6 +122,8 @@ func (p *parser) defineDiagnosticFlags() {
 	f.StringVar(&p.metricsLevel, "metrics", "basic", "basic, or extensive to add gRPC latency histograms.")
 	f.BoolVar(&p.LocksMemory, "memory-mlock", false, "Lock all memory, or fail to start. By default the executable is locked, and the rest where there is swap and the limit allows it.")
 	f.BoolVar(&p.EnablePprof, "enable-pprof", false, "Serve profiles under /debug/pprof/ on the client URLs.")
+	f.DurationVar(&p.WarningApplyDuration, "warning-apply-duration", defaultWarningApplyDuration, "Log a request for keys or leases that takes longer, without its wait in the queue of an overload.")
+	f.DurationVar(&p.WarningUnaryDuration, "warning-unary-request-duration", defaultWarningUnaryDuration, "Log any unary request that takes longer.")
 	f.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn, error, panic or fatal.")
 	f.StringVar(&p.LogFormat, "log-format", "json", "json or console.")
 	f.Var((*listValue)(&p.LogOutputs), "log-outputs", "stderr, stdout or file paths (default stderr).")

@@ -37,7 +37,7 @@ var inertGroups = []inertGroup{
 	{
 		reason: "steadykv has no such setting",
 		valueFlags: `raft-read-timeout raft-write-timeout downgrade-check-time wait-cluster-ready-timeout
-			warning-apply-duration warning-unary-request-duration self-signed-cert-validity`,
+			self-signed-cert-validity`,
 		booleanFlags: `initial-election-tick-advance socket-reuse-port`,
 	},
 	{reason: "the JSON gateway calls the member in process, without a certificate", valueFlags: `client-cert-file client-key-file`},

@@ -59,6 +59,8 @@ type Class struct {
 	Connection uint64
 	Kind       Kind
 	Cost       int64
+	// DeletesRange is set if an operation may delete a range of keys.
+	DeletesRange bool
 	// IsCritical is set if an operator has given User or a prefix of Key that priority.
 	IsCritical bool
 }
@@ -130,7 +132,7 @@ func (c *Class) addOperation(fieldNumber int, request []byte) {
 	case fieldNumber == rangeField:
 		c.Kind = max(c.Kind, KindRead)
 	case isRange:
-		c.Kind, c.Cost = KindWrite, c.Cost+rangeDeleteCost
+		c.Kind, c.Cost, c.DeletesRange = KindWrite, c.Cost+rangeDeleteCost, true
 	default:
 		c.Kind = KindWrite
 	}

@@ -85,6 +85,7 @@ func newHeader(ctx context.Context, method string, caller Metadata, proxyValue s
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
 		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
 		fenceFieldIndex: {Name: requestid.FenceKey},
+		{Name: requestid.ClientAddressKey, Value: caller.ClientAddress},
 	}}
 }
 

@@ -40,6 +40,9 @@ const PingMethod = "/" + ServiceName + "/Ping"
 // is empty, and the response is: is restored bool | epoch 8 bytes. A reader ignores any later fields.
 const SuccessionMethod = "/" + ServiceName + "/Succession"
 
+// ClientAddressKey is the header field in which a proxy states the HOST:PORT of its client, for logs and `steadykv top`.
+const ClientAddressKey = "steadykv-client"
+
 // ProxyKey is a header field of every call from a proxy, which chooses its members itself.
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"

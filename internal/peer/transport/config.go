@@ -155,6 +155,8 @@ const (
 	ServiceIdleWatches
 	// ServiceProofKeys carries the keys of login proofs.
 	ServiceProofKeys
+	// ServiceLoad carries the load of a member by prefix, user or address.
+	ServiceLoad
 )
 
 // Mode says which protocols a link can use.

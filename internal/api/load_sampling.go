@@ -1,0 +1,125 @@
+package api
+
+import (
+	"io"
+	"net/netip"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/api/load"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
+)
+
+// A call counts on the member that its client is connected to, also if a peer serves it.
+
+// Costs in the unit of fairness.Class.Cost, besides one for each byte.
+const (
+	// messageCost is that of a message on a stream, and of a call that is refused before its request is read.
+	messageCost    = 256
+	scannedKeyCost = 16
+)
+
+// getUser returns the user that the call's credentials prove to this member, or an empty string.
+func (c *call) getUser() string {
+	machine := c.server.reader.Machine()
+	if machine == nil || !machine.Auth().IsEnabled() {
+		return ""
+	}
+	identity, _ := c.server.authorizer.identify(c.ctx, machine.Auth())
+	return identity.Name
+}
+
+// getClient takes the request of a JSON client with one request from a, which may be nil.
+func (c *call) getClient(a *callAdmission) (client load.Client) {
+	switch {
+	case c.connection != nil:
+		client.Peer = parseSource(c.connection.RemoteAddr().String())
+	case c.gatewayStream != nil:
+		client.Peer = parseSource(c.gatewayStream.ClientAddress)
+	case a != nil && a.gatewayRequest != nil:
+		client.Peer = parseSource(a.gatewayRequest.ClientAddress)
+	}
+	// A zone is text of any length.
+	declared := parseSource(grpcserver.GetMetadata(c.ctx).Get(requestid.ClientAddressKey))
+	client.Declared = netip.AddrPortFrom(declared.Addr().WithZone(""), declared.Port())
+	return client
+}
+
+func (c *call) newLoadEvent(key []byte, user string, client load.Client, counts load.Counts) load.Event {
+	return load.Event{
+		Counts: counts, Method: c.method.stream.StreamName, Client: client,
+		Key: string(key[:min(len(key), load.MaxNameBytes)]), User: strings.Clone(user[:min(len(user), load.MaxNameBytes)]),
+	}
+}
+
+func countCall(receivedBytes, sentBytes int64, err error) load.Counts {
+	counts := load.Counts{Calls: 1, ReceivedBytes: float64(receivedBytes), SentBytes: float64(sentBytes)}
+	if status.Code(err) == codes.ResourceExhausted {
+		counts.ShedCalls = 1
+	}
+	return counts
+}
+
+// sampleCall follows a call with one request that has ended with err.
+func (a *callAdmission) sampleCall(err error) {
+	c, sentBytes := a.call, a.call.sentBytes.Load()
+	draw, isSampled := c.server.sampler.Draw(a.fairCall.Cost + sentBytes + scannedKeyCost*int64(a.scannedKeyCount))
+	if isSampled && !c.isForwarded() {
+		c.server.sampler.Add(draw, c.newLoadEvent(a.fairCall.Key, c.getUser(), c.getClient(a), countCall(a.requestBytes, sentBytes, err)))
+	}
+}
+
+// sampleRefusal follows a call that was refused with err before its request was read.
+func (c *call) sampleRefusal(err error) {
+	if draw, isSampled := c.server.sampler.Draw(messageCost); isSampled {
+		c.server.sampler.Add(draw, c.newLoadEvent(nil, c.getUser(), c.getClient(nil), countCall(0, 0, err)))
+	}
+}
+
+// sampleStreamRequest takes a request of a watch or keepalive stream.
+func (c *call) sampleStreamRequest(request []byte) {
+	const createRequestField, keyField = 1, 1
+	draw, isSampled := c.server.sampler.Draw(messageCost + int64(len(request)))
+	if isSampled && !c.isForwarded() {
+		key := wire.FindField(request, createRequestField, keyField).Bytes
+		c.server.sampler.Add(draw, c.newLoadEvent(key, c.streamUser, c.getClient(nil), countCall(int64(len(request)), 0, nil)))
+	}
+}
+
+// sampleStreamResponse takes a response of a watch or keepalive stream.
+func (c *call) sampleStreamResponse(body mem.BufferSlice) {
+	draw, isSampled := c.server.sampler.Draw(messageCost + int64(body.Len()))
+	if !isSampled || c.isForwarded() {
+		return
+	}
+	var scanner load.EventScanner
+	for _, buffer := range body {
+		_, _ = scanner.Write(buffer.ReadOnlyData())
+	}
+	c.addStreamResponse(draw, &scanner, body.Len())
+}
+
+// sendSampledFrom is grpcserver.Call.SendFrom for a watch response.
+func (c *call) sendSampledFrom(body io.Reader, byteCount int) error {
+	draw, isSampled := c.server.sampler.Draw(messageCost + int64(byteCount))
+	if !isSampled || c.isForwarded() {
+		return c.Call.SendFrom(body, byteCount)
+	}
+	scanner := new(load.EventScanner)
+	err := c.Call.SendFrom(io.TeeReader(body, scanner), byteCount)
+	if err == nil {
+		c.addStreamResponse(draw, scanner, byteCount)
+	}
+	return err
+}
+
+// addStreamResponse attributes all events of a response to the key of the first.
+func (c *call) addStreamResponse(draw load.Draw, scanner *load.EventScanner, byteCount int) {
+	counts := load.Counts{SentBytes: float64(byteCount), WatchEvents: float64(scanner.EventCount)}
+	c.server.sampler.Add(draw, c.newLoadEvent(scanner.GetFirstKey(), c.streamUser, c.getClient(nil), counts))
+}
