@@ -41,6 +41,9 @@ A call that waits in the gate has not been proposed and keeps its absolute deadl
 It dropped each step gap above 15 ms, which is one time slice of Go's scheduler. While a voter's CPU is congested and entries are in progress, it now tolerates six times as much,
 and expiries wait 250 ms longer for an outage that this hides. The cost is that repeated pauses below 150 ms can count against a lease during an overload.
 
+That first rule was too wide. With two of five voters congested, a lease of 1 s expired after 0.66 s of service in the simulator, although the other three were a quorum. The 250 ms also ended with the overload,
+so a single pause counted. Now every quorum must have a congested member, and 150 ms of lateness must precede the tolerance.
+
 ## Figures
 
 Five members with one CPU each, on a machine that others kept at a load of 30 to 100. The protected load is a tenth of the reference load with fewer keys and watches, from the lean client.

@@ -8,6 +8,9 @@ const maxSurplus = 100 * time.Millisecond
 // overloadFactor covers the waits for a processor of members that serve at their capacity.
 const overloadFactor = 6
 
+// lateTimeDecayDivisor sets the share of late time from which lateness is sustained. A lower share delays an expiry only by as much.
+const lateTimeDecayDivisor = 25
+
 // Clock measures the time that counts against leases: that in which the leader
 // ran and a quorum answered it. Both are known only at samples, and an outage can
 // begin just after one, so the whole interval before a late sample is left out.
@@ -21,9 +24,11 @@ type Clock struct {
 	// MinRoundTime is the least that a round counts on average. A round is an answer of a quorum
 	// at least MaxSilence after the previous round: it shows that the leader serves, even if it is late.
 	MinRoundTime time.Duration
-	// IsOverloaded multiplies MaxStepGap and MaxSilence by overloadFactor.
+	// IsOverloaded multiplies MaxStepGap and MaxSilence by overloadFactor, while lateness is sustained.
 	IsOverloaded bool
 
+	// lateTime is the recent time of an overload in intervals beyond MaxStepGap or MaxSilence.
+	lateTime time.Duration
 	// roundAge is the time since the last round, and surplus what recent rounds counted beyond MinRoundTime.
 	roundAge, surplus time.Duration
 	// roundRunningTime is the part of roundAge in which the process may have run. A round counts no more.
@@ -37,10 +42,7 @@ type Clock struct {
 // Advance takes the time elapsed since the previous call, the part of it in which the process may have run,
 // and the age of the quorum's last answer.
 func (c *Clock) Advance(elapsed, running, silence time.Duration) {
-	factor := time.Duration(1)
-	if c.IsOverloaded {
-		factor = overloadFactor
-	}
+	factor := c.updateOverloadFactor(elapsed)
 	if c.silence+elapsed > factor*c.MaxSilence {
 		c.unconfirmed = 0
 	} else if elapsed <= factor*c.MaxStepGap {
@@ -56,6 +58,20 @@ func (c *Clock) Advance(elapsed, running, silence time.Duration) {
 	c.confirmed, c.unconfirmed, c.silence = c.confirmed+answered, c.unconfirmed-answered, silence
 	c.now = max(c.now, c.confirmed+c.unconfirmed)
 	c.expiryTime = max(c.expiryTime, c.confirmed-2*(factor-1)*c.MaxSilence)
+}
+
+// updateOverloadFactor returns 1 until the late time exceeds the longest outage that overloadFactor would hide, so that a single one never counts.
+func (c *Clock) updateOverloadFactor(elapsed time.Duration) time.Duration {
+	factor, minLateTime := time.Duration(1), overloadFactor*c.MaxSilence
+	if c.IsOverloaded && c.lateTime >= minLateTime {
+		factor = overloadFactor
+	}
+	if c.IsOverloaded && (elapsed > c.MaxStepGap || c.silence+elapsed > c.MaxSilence) {
+		c.lateTime = min(c.lateTime+elapsed, 2*minLateTime)
+	} else {
+		c.lateTime = max(c.lateTime-elapsed/lateTimeDecayDivisor, 0)
+	}
+	return factor
 }
 
 // Now returns the time at which a TTL starts. It never decreases.

@@ -61,3 +61,18 @@ func TestLateStepsCountOnlyInAnOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestSinglePauseDoesNotCountInAnOverload(t *testing.T) {
+	const tick, pause, duration = 10 * time.Millisecond, 80 * time.Millisecond, time.Second
+	clock := Clock{MaxStepGap: 15 * time.Millisecond, MaxSilence: 25 * time.Millisecond, IsOverloaded: true}
+	for range duration / tick {
+		clock.Advance(tick, tick, 0)
+	}
+	clock.Advance(pause, pause, 0)
+	// The margin for expiries ends with the overload, so it cannot cover the pause.
+	clock.IsOverloaded = false
+	clock.Advance(tick, tick, 0)
+	if servingTime := duration + tick; clock.GetExpiryTime() > servingTime {
+		t.Errorf("the clock counted %v in %v of serving time", clock.GetExpiryTime(), servingTime)
+	}
+}

@@ -43,10 +43,12 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 		var grantIndex uint64
 		model := map[int64]*modelTimer{}
 		ids, carrierIDs := rapid.Int64Range(1, 8), rapid.Uint64Range(1, 2)
-		healths := map[uint64]CarrierHealth{}
+		healths, hasHealthChange := map[uint64]CarrierHealth{}, false
 		t.Repeat(map[string]func(*rapid.T){
 			"advance": func(t *rapid.T) {
-				roundStart = now // A lease that is already due may look later to a round from before a recovery.
+				if hasHealthChange { // A lease that is already due may look later to a round from before a recovery.
+					roundStart, hasHealthChange = now, false
+				}
 				keeper.UpdateCarriers(now, func(id uint64) CarrierHealth { return healths[id] })
 				elapsed := time.Duration(rapid.IntRange(0, 6).Draw(t, "steps")) * time.Second / 2
 				for _, expected := range model {
@@ -57,6 +59,7 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				now += elapsed
 			},
 			"change health": func(t *rapid.T) {
+				hasHealthChange = true
 				healths[carrierIDs.Draw(t, "carrier")] = CarrierHealth(rapid.IntRange(0, 1).Draw(t, "health"))
 			},
 			"grant": func(t *rapid.T) {

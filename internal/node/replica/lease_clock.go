@@ -1,10 +1,8 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
-	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/kv/lease"
 )
 
@@ -25,13 +23,21 @@ func (d *leaseDeadlines) takeRunningTime(gap time.Duration) time.Duration {
 	return min(gap, d.config.TakeRunningTime())
 }
 
-// isOverloaded reports whether entries are in progress while a member's goroutines queue for a processor.
+// isOverloaded reports whether entries are in progress while every quorum has a member whose goroutines queue for a processor.
 // The leader then serves, although its steps and the quorum's answers are late.
 func (r *Replica) isOverloaded() bool {
-	isCongested := func(peer health.MemberStatus) bool {
-		return peer.IsHeard && !peer.IsLearner && peer.Report.IsCPUCongested
+	congestedCount, uncongestedCount := 0, 1
+	for i := range r.serving.signals.Peers {
+		switch peer := &r.serving.signals.Peers[i]; {
+		case !peer.IsHeard || peer.IsLearner:
+		case peer.Report.IsCPUCongested:
+			congestedCount++
+		default:
+			uncongestedCount++
+		}
 	}
-	return r.status.LastIndex > r.applied.Index && (r.environment.IsCPUCongested || slices.ContainsFunc(r.serving.signals.Peers, isCongested))
+	needsCongestedPeer := congestedCount > 0 && 2*uncongestedCount <= r.peers.CountVoters()
+	return r.status.LastIndex > r.applied.Index && (r.environment.IsCPUCongested || needsCongestedPeer)
 }
 
 // pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long

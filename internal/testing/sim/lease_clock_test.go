@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,16 +17,24 @@ func TestRepeatedPausesDoNotCountAgainstLeases(t *testing.T) {
 		memberCount                        int
 		pauseMilliseconds, runMilliseconds int
 		pausesLeader                       bool
+		congestedFollowerCount             int
 	}{
-		{1, 16, 24, true}, {3, 16, 24, true}, {3, 45, 45, true}, {5, 90, 200, true},
-		{3, 45, 100, false}, {5, 80, 100, false},
+		{1, 16, 24, true, 0}, {3, 16, 24, true, 0}, {3, 45, 45, true, 0}, {5, 90, 200, true, 0},
+		{3, 45, 100, false, 0}, {5, 80, 100, false, 0},
+		// The other voters are a majority, so the congestion explains no pause.
+		{3, 45, 45, true, 1}, {5, 80, 100, false, 2},
 	} {
 		for offset := range max(1, *seedCount/seedsPerScenarioRun) {
 			seed := *firstSeed + offset
-			t.Run(fmt.Sprintf("members=%d,pause=%dms,leader=%t,seed=%d", test.memberCount, test.pauseMilliseconds, test.pausesLeader, seed), func(t *testing.T) {
+			t.Run(fmt.Sprintf("members=%d,pause=%dms,leader=%t,congested=%d,seed=%d",
+				test.memberCount, test.pauseMilliseconds, test.pausesLeader, test.congestedFollowerCount, seed), func(t *testing.T) {
 				t.Parallel()
 				// The smallest replay steps are too slow for a history that is never compacted.
 				runSeeded(t, seed, test.memberCount, func(p *parameters) { p.watch = watch.Config{} }, func(s *simulation) {
+					followers := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h.process == s.findLeader() })
+					for _, h := range followers[:test.congestedFollowerCount] {
+						h.injectCongestion()
+					}
 					requireExpiries(s, func() {
 						pause, leader := clockGap{s.now, s.now + time.Duration(test.pauseMilliseconds)*time.Millisecond}, s.findLeader()
 						for _, h := range s.hosts {
