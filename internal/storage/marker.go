@@ -126,20 +126,29 @@ func (h *markerHolder) revoke() {
 	h.isRevoked = true
 }
 
-func (h *markerHolder) getValue() MarkerValue {
+func (h *markerHolder) getValue() (value MarkerValue, isRevoked bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.isRevoked {
 		h.stored.End = wal.End{}
 	}
-	return h.stored
+	return h.stored, h.isRevoked
 }
 
 // flush stores the value if it has changed.
 func (h *markerHolder) flush() {
 	h.fileMutex.Lock()
 	defer h.fileMutex.Unlock()
-	if value := h.getValue(); h.marker != nil && value != h.flushed {
+	if h.marker == nil {
+		return
+	}
+	value, isRevoked := h.getValue()
+	if isRevoked && value == (MarkerValue{}) {
+		// Until this run has synced, the marker of the previous one matches the disk.
+		h.flushed = h.marker.Load()
+		value = MarkerValue{Term: h.flushed.Term, CommitIndex: h.flushed.CommitIndex}
+	}
+	if value != h.flushed {
 		h.marker.Store(value)
 		h.flushed = value
 	}

@@ -90,6 +90,23 @@ func TestStopTokenRevokesMarker(t *testing.T) {
 	f.expectStatus(raft.DiskStale)
 }
 
+func TestStopTokenInTheFirstWriteOfARunRevokesMarker(t *testing.T) {
+	f := newRunningFixture(t)
+	older := f.memory.Clone()
+	f.commitOperations(f.newPut("key", 10))
+	f.expectStatus(raft.DiskVerified)
+	f.storage.Append(&raft.HardState{Term: f.term, StopToken: raft.Token{Peer: 2, Value: 7}}, nil, 0)
+	_, err := f.storage.WriteBatch()
+	f.requireNoError(err)
+	revoked := f.marker
+	if f.expectStatus(raft.DiskUnverified); f.restored.HardState.StopToken.Value != 7 {
+		t.Fatalf("recovered %+v, expected token 7", f.restored.HardState)
+	}
+	f.replaceDisk(older)
+	f.marker = revoked
+	f.expectStatus(raft.DiskStale)
+}
+
 func TestLackOfDescriptorsDoesNotDiscardMarker(t *testing.T) {
 	f := newRunningFixture(t)
 	config := f.storage.config
