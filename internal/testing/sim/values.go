@@ -34,7 +34,7 @@ func (p valuePeers) FetchValues(id uint64, request []byte) ([]byte, error) {
 // Once there is one, no member loses its data, because it may have the last copy.
 type valueDamage struct {
 	repairable, lost [][]byte
-	// lostVersions have a repairable value, which the other members store only for a later version.
+	// lostVersions have a repairable value, which the other members store only for another version.
 	lostVersions []*mvccpb.KeyValue
 }
 
@@ -153,6 +153,7 @@ func (h *host) injectValueDamage() bool {
 		if (i == 0 || h.drawBool(probability)) && !containsValue(damage.repairable, value) {
 			index := len(damage.repairable) % len(segments)
 			h.listMembers()[index].recordLossOfEarlierVersions(value)
+			h.listMembers()[index].recordLossOfLaterVersions(value)
 			h.damageValue(segments[index], value)
 			damage.repairable = append(damage.repairable, value)
 		}
@@ -223,6 +224,26 @@ func (h *host) recordLossOfEarlierVersions(value []byte) {
 	if missingCount > 0 {
 		h.faults.values.lostVersions = append(h.faults.values.lostVersions, versions[:missingCount]...)
 		h.count("damage to the only copy of a version")
+	}
+}
+
+// recordLossOfLaterVersions precedes damage to value on p. If p is the sole voter, it marks the versions with value that no learner has applied as lost.
+func (p *process) recordLossOfLaterVersions(value []byte) {
+	if configuration := p.status.Configuration; configuration.CountVoters() > 1 || !configuration.IsVoter(p.id) {
+		return
+	}
+	var copiedRevision int64
+	for _, other := range p.listMembers() {
+		if other != p {
+			copiedRevision = max(copiedRevision, other.machine.Store().Revision())
+		}
+	}
+	m := &p.oracle.model
+	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), copiedRevision+1, m.revision) {
+		if bytes.Equal(event.Kv.Value, value) {
+			p.faults.values.lostVersions = append(p.faults.values.lostVersions, event.Kv)
+			p.count("damage to the only copy of a version")
+		}
 	}
 }
 
