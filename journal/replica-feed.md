@@ -26,7 +26,7 @@ could not be relayed. Four dead learners kept a slow voter from draining, and on
 - **Trimming** keeps the last 0.6 to 1.2 s for learners, whatever their progress. A learner imports only after two sources have lacked its next entry.
 - **Tokens** travel within a group and along subscriptions. **Hashes** are reported only by voters; a learner still stops if they outvote it.
   **Proposer sessions** needed no change: 256 exceed the 64 members, and a forgotten session admits new batches.
-- **`steadykv replica` ignores `--max-learners`.** Raising that default would change what etcd's `member add --learner` returns.
+- **`steadykv replica` ignores `--max-learners`.** Raising that default would change what etcd's `member add --learner` returns. The configuration marks each replica, because one would otherwise fill the limit and block kubeadm's joins.
 
 ## What failed
 

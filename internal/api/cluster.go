@@ -76,13 +76,12 @@ func (s clusterService) MemberAdd(ctx context.Context, request *pb.MemberAddRequ
 		if err := s.reader.WaitLinearizable(ctx); err != nil {
 			return nil, err
 		}
-		learners := slices.DeleteFunc(convertMembers(s.reader.GetConfiguration()), func(m *pb.Member) bool { return !m.IsLearner })
-		if len(learners) >= s.config.MaxLearners {
+		if s.reader.GetConfiguration().CountLimitedLearners() >= s.config.MaxLearners {
 			return nil, rpctypes.ErrGRPCTooManyLearners
 		}
 	}
-	added := raft.Member{ID: 1 + rand.Uint64N(math.MaxUint64), PeerURLs: peerURLs, IsLearner: request.IsLearner}
-	members, err := s.applyChange(ctx, raft.Change{Type: raft.ChangeAdd, Member: added, IsReplica: isReplica})
+	added := raft.Member{ID: 1 + rand.Uint64N(math.MaxUint64), PeerURLs: peerURLs, IsLearner: request.IsLearner, IsReplica: isReplica}
+	members, err := s.applyChange(ctx, raft.Change{Type: raft.ChangeAdd, Member: added})
 	if err != nil {
 		return nil, err
 	}

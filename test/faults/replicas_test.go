@@ -1,12 +1,14 @@
 package faults
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/test/harness"
@@ -118,5 +120,23 @@ func TestReplicaCommandAddsNoMemberThatCannotWork(t *testing.T) {
 	}
 	if count := len(cluster.ReadStatus(voter).Members); count != 1 {
 		t.Errorf("the cluster has %d members, expected 1", count)
+	}
+}
+
+// kubeadm adds each control plane node as a learner.
+func TestReplicasDoNotCountAgainstMaxLearners(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	ctx, voter := harness.NewContext(t), cluster.Members[0]
+	harness.RequireNoError(t, cluster.StartReplicas(ctx, 1, nil))
+	voter.Kill()
+	cluster.StartMembers(voter)
+	client := cluster.NewClient(voter)
+	for _, expectedErr := range []error{nil, rpctypes.ErrTooManyLearners} {
+		learner, err := cluster.NewMember()
+		harness.RequireNoError(t, err)
+		if _, err = client.MemberAddAsLearner(ctx, []string{learner.PeerURL}); !errors.Is(err, expectedErr) {
+			t.Fatalf("the addition of %s returned %v, expected %v", learner.Name, err, expectedErr)
+		}
 	}
 }

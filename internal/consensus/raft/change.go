@@ -20,7 +20,7 @@ const (
 type ChangeType uint8
 
 const (
-	// ChangeAdd adds Member (ID, PeerURLs, IsLearner). The requester chooses a random ID.
+	// ChangeAdd adds Member (ID, PeerURLs, IsLearner, IsReplica). The requester chooses a random ID.
 	ChangeAdd ChangeType = iota + 1
 	// ChangePromote turns the permanent learner Member.ID into a voter.
 	ChangePromote
@@ -43,8 +43,6 @@ type Change struct {
 	Type      ChangeType
 	Member    Member
 	CopyLimit CopyLimit
-	// IsReplica exempts an added learner from the operator's limit of learners. It needs cluster version 4.
-	IsReplica bool
 }
 
 // Errors of Propose and ProposeChange. Test for them with errors.Is.
@@ -76,7 +74,7 @@ func AppendChange(destination []byte, change Change) []byte {
 	if change.Type.setsPlacement() {
 		destination = appendPlacement(destination, change.Member.Placement)
 	}
-	if change.IsReplica {
+	if change.Type == ChangeAdd && change.Member.IsReplica {
 		destination = wire.AppendBool(destination, true)
 	}
 	return destination
@@ -93,7 +91,7 @@ func DecodeChange(data []byte) (Change, error) {
 	if change.Type.setsPlacement() {
 		change.Member.Placement = readPlacement(reader)
 	}
-	change.IsReplica = change.Type == ChangeAdd && reader.Remaining() > 0 && reader.Bool()
+	change.Member.IsReplica = change.Type == ChangeAdd && reader.Remaining() > 0 && reader.Bool()
 	if err := reader.Finish(); err != nil {
 		return Change{}, fmt.Errorf("decode membership change: %w", err)
 	}
@@ -185,7 +183,7 @@ func (c Change) applyTo(configuration *Configuration) *Configuration {
 		next.Members = append(next.Members, added)
 		slices.SortFunc(next.Members, compareMemberIDs)
 	case ChangePromote:
-		member.IsLearner, member.IsJoining = false, false
+		member.IsLearner, member.IsJoining, member.IsReplica = false, false, false
 	case ChangeUpdate:
 		member.PeerURLs = c.Member.PeerURLs
 	case ChangePublish:

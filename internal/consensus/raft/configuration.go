@@ -22,6 +22,8 @@ type Member struct {
 	// IsJoining marks a learner that was added as a voter, and that the leader makes
 	// one once it has caught up.
 	IsJoining bool
+	// IsReplica marks a learner that the operator's limit of learners ignores. It needs cluster version 4.
+	IsReplica bool
 	// Incarnation is the process that the member's latest promotion entry
 	// named, or 0 if there was none.
 	Incarnation uint64
@@ -152,6 +154,17 @@ func (c *Configuration) CountVoters() int {
 	return voterCount
 }
 
+// CountLimitedLearners returns the number of permanent learners that are not replicas.
+func (c *Configuration) CountLimitedLearners() int {
+	learnerCount := 0
+	for i := range c.Members {
+		if c.Members[i].IsPermanentLearner() && !c.Members[i].IsReplica {
+			learnerCount++
+		}
+	}
+	return learnerCount
+}
+
 // AppendConfiguration appends the encoding of configuration:
 //
 //	cluster version byte | member count uvarint | members | removed count uvarint | removed IDs uint64 | is resizing bool
@@ -161,7 +174,7 @@ func (c *Configuration) CountVoters() int {
 // and the whole with: recovery entry. Version 3 adds: earlier recovery count uvarint | recovery entries
 //
 // Version 4 adds: copy limit byte, which is 0 for any number, and otherwise the count + 1 |
-// revision jump's index uvarint | its clock uvarint | each member's placement (see appendPlacement)
+// revision jump's index uvarint | its clock uvarint | for each member: placement (see appendPlacement) | is replica bool
 //
 //	recovery entry: index uvarint | term uvarint | previous term uvarint
 func AppendConfiguration(destination []byte, configuration *Configuration) []byte {
@@ -185,6 +198,7 @@ func AppendConfiguration(destination []byte, configuration *Configuration) []byt
 		destination = binary.AppendUvarint(binary.AppendUvarint(destination, configuration.RevisionJump.Index), configuration.RevisionJump.ClockMicros)
 		for i := range configuration.Members {
 			destination = appendPlacement(destination, configuration.Members[i].Placement)
+			destination = wire.AppendBool(destination, configuration.Members[i].IsReplica)
 		}
 	}
 	return destination
@@ -232,6 +246,7 @@ func readConfiguration(reader *wire.Reader) *Configuration {
 		configuration.RevisionJump = RevisionJump{reader.Uvarint(), reader.Uvarint()}
 		for i := range configuration.Members {
 			configuration.Members[i].Placement = readPlacement(reader)
+			configuration.Members[i].IsReplica = reader.Bool()
 		}
 	}
 	return configuration

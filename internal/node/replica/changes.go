@@ -129,9 +129,8 @@ func (l *leaderRole) enqueueChange(from uint64, request queryRequest) {
 // proposeChange returns the reason to refuse pending, or nil.
 func (l *leaderRole) proposeChange(pending *leaderChange) error {
 	configuration := l.core.Status().Configuration
-	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && !change.IsReplica && l.config.MaxLearners > 0 {
-		learners := slices.DeleteFunc(slices.Clone(configuration.Members), func(member raft.Member) bool { return !member.IsPermanentLearner() })
-		if len(learners) >= l.config.MaxLearners && !change.IsReflectedIn(configuration) {
+	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && !change.Member.IsReplica && l.config.MaxLearners > 0 {
+		if configuration.CountLimitedLearners() >= l.config.MaxLearners && !change.IsReflectedIn(configuration) {
 			return fmt.Errorf("%w: the limit is %d", raft.ErrTooManyLearners, l.config.MaxLearners)
 		}
 	}
