@@ -18,7 +18,9 @@ import (
 
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -53,7 +55,7 @@ without --initial-cluster. To take a replica out for good, run "etcdctl member r
 				return nil
 			}
 			settings.JoinsExistingCluster = true
-			if !storage.HasIdentity(settings.DataDirectory) {
+			if needsJoin(settings.DataDirectory) {
 				if err := joinAsReplica(command.Context(), &flags, settings); err != nil {
 					return fmt.Errorf("join the cluster at %s: %w", strings.Join(flags.endpoints, ","), err)
 				}
@@ -65,6 +67,17 @@ without --initial-cluster. To take a replica out for good, run "etcdctl member r
 	flags.register(command)
 	flags.registerCredentials(command)
 	return command
+}
+
+// needsJoin reports whether dataDirectory is empty, or has only what an interrupted join leaves.
+// The server reports an identity that cannot be read.
+func needsJoin(dataDirectory string) bool {
+	encoded, err := storage.PeekIdentity(vfs.OS{}, dataDirectory)
+	if encoded == nil {
+		return err == nil
+	}
+	identity, err := formation.DecodeIdentity(encoded)
+	return err == nil && !identity.IsFormed && identity.StateDigest == 0
 }
 
 // joinAsReplica makes the cluster list this member, and sets settings.InitialCluster.

@@ -1,15 +1,18 @@
 package storage
 
 import (
-	"os"
 	"path/filepath"
-	"slices"
+
+	"steadykv.example/steadykv/internal/base/vfs"
 )
 
-// HasIdentity reports whether the data directory at path, in any layout, belongs to a member of a cluster. It changes nothing.
-func HasIdentity(path string) bool {
-	return slices.ContainsFunc([]string{MemberDirectoryName, movingName, ""}, func(subdirectory string) bool {
-		_, err := os.Stat(filepath.Join(path, subdirectory, identityName))
-		return err == nil
-	})
+// PeekIdentity returns the identity in the data directory at path, in any layout, or nil if it has none. It changes nothing.
+func PeekIdentity(fileSystem vfs.FS, path string) ([]byte, error) {
+	for _, subdirectory := range []string{MemberDirectoryName, movingName, ""} {
+		candidate := directory{fileSystem: fileSystem, root: filepath.Join(path, subdirectory)}
+		if identity, err := candidate.readSmallFile(identityName); identity != nil || err != nil {
+			return identity, err
+		}
+	}
+	return nil, nil
 }

@@ -3,7 +3,9 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -139,4 +142,27 @@ func TestReplicasDoNotCountAgainstMaxLearners(t *testing.T) {
 			t.Fatalf("the addition of %s returned %v, expected %v", learner.Name, err, expectedErr)
 		}
 	}
+}
+
+func TestReplicaJoinsAfterAKillDuringItsFirstStart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	voter := cluster.Members[0]
+	replica, err := cluster.NewReplica()
+	harness.RequireNoError(t, err)
+	// With the command's flags and no running peer, a member stays in the phase that a join passes in milliseconds.
+	voter.Kill()
+	replica.JoinEndpoints, replica.InitialClusterState = nil, "existing"
+	replica.InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{voter, replica})
+	startWithoutWaiting(t, replica)
+	harness.WaitUntil(t, "the replica has an identity file", func() bool {
+		_, err := os.Stat(filepath.Join(harness.FindStateDirectory(replica), "identity"))
+		return err == nil
+	})
+	replica.Kill()
+
+	cluster.StartMembers(voter)
+	replica.JoinEndpoints = cluster.Endpoints()
+	cluster.StartMembers(replica)
+	putKey(t, cluster, "key", replica)
 }
