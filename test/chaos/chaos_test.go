@@ -42,13 +42,13 @@ const (
 )
 
 func TestRandomFaults(t *testing.T) {
-	for name, shape := range map[string]struct {
-		voterCount, proxyCount int
-		toleratesOneCopy       bool
-	}{"3": {3, 0, false}, "5": {5, 0, false}, "proxies": {5, 2, true}} {
+	for name, shape := range map[string]clusterShape{
+		"3": {voterCount: 3}, "5": {voterCount: 5}, "proxies": {voterCount: 5, proxyCount: 2, toleratesOneCopy: true},
+		"replicas": {voterCount: 3, replicaZones: []string{"", "edge", "edge", "edge"}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := newRun(t, shape.voterCount, shape.proxyCount)
+			r := newRun(t, shape)
 			if shape.toleratesOneCopy {
 				r.declareOneCopy()
 			}
@@ -57,10 +57,10 @@ func TestRandomFaults(t *testing.T) {
 				if time.Now().After(deadline) {
 					break
 				}
-				r.summarize(r.load.Check(r.listMembers()...))
-				r.load.Resume(r.listMembers()...)
+				r.summarize(r.load.Check(r.listServers()...))
+				r.load.Resume(r.listServers()...)
 			}
-			r.summarize(r.load.Finish(r.listMembers()...))
+			r.summarize(r.load.Finish(r.listServers()...))
 			if len(r.proxies) > 0 {
 				r.requireProxyActivity()
 			}
@@ -71,7 +71,7 @@ func TestRandomFaults(t *testing.T) {
 
 // Few seeds reach this state, in which every member runs and the operator is still needed.
 func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
-	r := newRun(t, 3, 0)
+	r := newRun(t, clusterShape{voterCount: 3})
 	copied := r.targets[0]
 	r.reboot(copied)
 	r.cluster.CopyData(copied.Member)
@@ -84,6 +84,13 @@ func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
 		t.Error("the cluster recovered without the operator")
 	}
 	r.load.Finish(r.listMembers()...)
+}
+
+type clusterShape struct {
+	voterCount, proxyCount int
+	toleratesOneCopy       bool
+	// replicaZones has the zone of each replica. The voters have none, so the replicas of a zone feed each other.
+	replicaZones []string
 }
 
 // run is one cluster under faults.
@@ -99,6 +106,7 @@ type run struct {
 	targets     []*target
 	replacement *replacement
 	proxies     []*harness.Member
+	replicas    []*target
 
 	windowCount int
 	// damageable members may lose their data in this window. They are a minority,
@@ -124,19 +132,26 @@ type target struct {
 	// The rest is about this window. mayBeOld means that the disk can lack writes and look intact.
 	wasRebooted, wasDamaged, mayBeOld bool
 	token                             *stopToken
+	// joinFailureCount is the count of joinFailureText before the latest start of a replica.
+	joinFailureCount int
 }
 
-func newRun(t *testing.T, voterCount, proxyCount int) *run {
-	r := &run{t: t, voterCount: voterCount, maxCopyCount: voterCount / 2, random: rand.New(rand.NewPCG(*seedFlag, uint64(voterCount+proxyCount))), totals: map[string]int{}}
+func newRun(t *testing.T, shape clusterShape) *run {
+	voterCount, stream := shape.voterCount, uint64(shape.voterCount+shape.proxyCount+2*len(shape.replicaZones))
+	r := &run{t: t, voterCount: voterCount, maxCopyCount: voterCount / 2, random: rand.New(rand.NewPCG(*seedFlag, stream)), totals: map[string]int{}}
 	r.cluster = harness.StartCluster(t, harness.NewFaultOptions(voterCount))
 	for _, member := range r.cluster.Members {
 		r.targets = append(r.targets, &target{Member: member, id: r.cluster.GetMemberID(member)})
 	}
-	for range proxyCount {
+	for range shape.proxyCount {
 		r.proxies = append(r.proxies, r.cluster.StartProxy())
 	}
+	r.startReplicas(shape.replicaZones)
 	t.Cleanup(r.reportFailure)
-	r.load = workload.Start(t, r.cluster, workload.Options{Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount, Proxies: r.proxies})
+	r.load = workload.Start(t, r.cluster, workload.Options{
+		Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount, Proxies: r.proxies,
+		SelectMembers: func(*harness.Cluster) []*harness.Member { return r.listServers() },
+	})
 	r.load.Fill(100, 32<<10)
 	return r
 }
@@ -166,7 +181,7 @@ func (r *run) reportFailure() {
 	for _, step := range r.steps {
 		r.t.Log(step)
 	}
-	for _, current := range r.targets {
+	for _, current := range slices.Concat(r.targets, r.replicas) {
 		// The test's context has ended before its cleanup.
 		ctx, cancel := context.WithTimeout(context.Background(), controlTimeout)
 		status, err := current.Request(ctx, http.MethodGet, api.StatusPath, nil)
@@ -204,10 +219,14 @@ func (r *run) runWindow() {
 		if len(r.proxies) > 0 {
 			r.injectProxyFault()
 		}
+		if len(r.replicas) > 0 {
+			r.runReplicaStep()
+		}
 		time.Sleep(time.Duration(r.random.Int64N(int64(maxPause >> r.random.IntN(3)))))
 		r.detectExits()
 	}
 	r.recoverCluster()
+	r.recoverReplicas()
 }
 
 // runStep keeps a majority healthy most of the time, so that faults meet traffic.
@@ -279,7 +298,7 @@ func (r *run) recoverCluster() {
 			return !current.isHealthy() || isRestarting || status.IsLearner || status.DiskStatus != "verified" || !isServing
 		})
 	})
-	r.waitForDrainsToEnd()
+	r.waitForDrainsToEnd(r.targets)
 	for _, current := range r.targets {
 		current.wasRebooted, current.wasDamaged, current.mayBeOld, current.mayBeForeign = false, false, false, false
 		current.token = nil
@@ -289,8 +308,8 @@ func (r *run) recoverCluster() {
 }
 
 // waitForDrainsToEnd requires that each member readmits its clients by itself.
-func (r *run) waitForDrainsToEnd() {
-	for _, current := range r.targets {
+func (r *run) waitForDrainsToEnd(targets []*target) {
+	for _, current := range targets {
 		if r.cluster.ReadStatus(current.Member).ModeReason == routing.CauseDrained {
 			r.recordStep("wait for the end of a drain", current.Name)
 		}

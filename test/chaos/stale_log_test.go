@@ -11,7 +11,7 @@ import (
 
 // Few seeds reach this state, in which status asks for the operator's command with the code accept_old.
 func TestOperatorRecoversPowerLossBesideStaleLongestLog(t *testing.T) {
-	r := newRun(t, 5, 0)
+	r := newRun(t, clusterShape{voterCount: 5})
 	const maxAttemptCount = 5
 	for attemptCount := 1; !r.createStaleLongestLog(); attemptCount++ {
 		if attemptCount == maxAttemptCount {

@@ -22,7 +22,7 @@ type stopToken struct {
 
 // Few seeds reach this state, in which a majority was neither rebooted nor damaged and still needs the operator.
 func TestOperatorRecoversFromWipeOfTokenHolder(t *testing.T) {
-	r := newRun(t, 3, 0)
+	r := newRun(t, clusterShape{voterCount: 3})
 	killed, terminated, holder := r.targets[0], r.targets[1], r.targets[2]
 	for terminated.token == nil || terminated.token.mayBeUnsynced {
 		// A stop takes no token if its poll times out.

@@ -47,11 +47,11 @@ type Member struct {
 	CommandPrefix []string
 	Arguments     []string
 	Environment   []string
+	// JoinEndpoints is set only for a replica.
+	JoinEndpoints []string
 
 	httpClient *http.Client
 	isProxy    bool
-	// joinEndpoints is set only for a replica.
-	joinEndpoints []string
 
 	mutex   sync.Mutex
 	process *process // The latest start; nil before the first.
@@ -130,8 +130,8 @@ func (m *Member) buildCommand() *exec.Cmd {
 	switch {
 	case m.isProxy:
 		flags = []string{"proxy", "--listen-client-urls=" + m.ClientURL}
-	case len(m.joinEndpoints) > 0:
-		flags = append([]string{"replica", "--endpoints=" + strings.Join(m.joinEndpoints, ","), "--"}, flags...)
+	case len(m.JoinEndpoints) > 0:
+		flags = append([]string{"replica", "--endpoints=" + strings.Join(m.JoinEndpoints, ","), "--"}, flags...)
 	default:
 		flags = append(flags, "--initial-cluster="+m.InitialCluster, "--initial-cluster-state="+m.InitialClusterState, "--initial-cluster-token="+m.InitialClusterToken)
 	}

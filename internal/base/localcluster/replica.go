@@ -13,7 +13,7 @@ func (c *Cluster) NewReplica() (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	replica.joinEndpoints = c.Endpoints()
+	replica.JoinEndpoints = c.Endpoints()
 	c.Replicas = append(c.Replicas, replica)
 	return replica, nil
 }
