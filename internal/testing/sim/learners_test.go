@@ -78,3 +78,18 @@ func TestFedLearnerBecomesAVoterAndLeads(t *testing.T) {
 		s.hosts[4].measureCommit(time.Second)
 	})
 }
+
+// A value counts as lost only once every other member has reported a damaged copy.
+func TestLearnerAsksOtherGroupsForADamagedValue(t *testing.T) {
+	runConfigured(t, 1, func(p *parameters) {
+		p.learnerCount, p.zones = 2, [maxHosts]string{"a", "b", "c"}
+		p.initialCopyLimit, p.holdProbability, p.raft = new(raft.AnyCopies), 0, raft.Config{}
+	}, func(s *simulation) {
+		learner, other := s.hosts[1].process, s.hosts[2]
+		s.waitUntil("the learners have no link", func() bool { return !learner.hasSession(other) })
+		s.runFor(5 * time.Second)
+		if ids, isComplete := (valuePeers{learner}).ListPeers(); !isComplete || !learner.canCall(other) {
+			s.fail("scenario", "the learner asks the members %v, expected that it can ask member %d too", ids, other.id)
+		}
+	})
+}
