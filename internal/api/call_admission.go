@@ -65,6 +65,7 @@ func (c *call) serveRequest() error {
 		s.overload.callCount.Add(-1)
 	}
 	if err := c.receiveEncoded(&c.request); err != nil {
+		c.sampleRefusal(err)
 		return err
 	}
 	defer c.request.buffer.Free()

@@ -74,9 +74,9 @@ func (a *callAdmission) sampleCall(err error) {
 	}
 }
 
-// sampleRefusal follows a call that was refused with err before its request was read.
+// sampleRefusal follows a call that has ended with err before its request was read.
 func (c *call) sampleRefusal(err error) {
-	if draw, isSampled := c.server.sampler.Draw(messageCost); isSampled {
+	if draw, isSampled := c.server.sampler.Draw(messageCost); isSampled && c.origin != originPeer {
 		c.server.sampler.Add(draw, c.newLoadEvent(nil, c.getUser(), c.getClient(nil), countCall(0, 0, err)))
 	}
 }

@@ -158,7 +158,7 @@ func (r *blockReader) readBlock() ([]byte, error) {
 }
 
 // loadCheckpoint fills an empty machine from the file at path, if there is one.
-func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine) (loaded manifest, fileBytes int64, err error) {
+func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine, checkMemory func() error) (loaded manifest, fileBytes int64, err error) {
 	file, err := fileSystem.Open(path, vfs.Direct)
 	if errors.Is(err, fs.ErrNotExist) {
 		return manifest{}, 0, nil
@@ -170,7 +170,7 @@ func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine) (loa
 		reader := &blockReader{checksum: baseFormatVersion}
 		reader.window.Reset(file, fileBytes)
 		defer reader.window.Reset(nil, 0)
-		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader())
+		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader(), checkMemory)
 	}
 	if err != nil {
 		return manifest{}, 0, fmt.Errorf("load %q: %w", path, err)
@@ -178,8 +178,11 @@ func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine) (loa
 	return loaded, fileBytes, nil
 }
 
-func loadBlocks(reader *blockReader, loader *state.CheckpointLoader) (manifest, error) {
+func loadBlocks(reader *blockReader, loader *state.CheckpointLoader, checkMemory func() error) (manifest, error) {
 	for isLoaded := false; ; {
+		if err := checkMemory(); err != nil {
+			return manifest{}, err
+		}
 		payload, err := reader.readBlock()
 		if err != nil {
 			return manifest{}, err

@@ -116,7 +116,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	machineConfig := s.config.Machine
 	machineConfig.Store.Values, machineConfig.Store.OnDamage = s.log, s.reportDamage
 	s.machine = state.NewMachine(machineConfig)
-	manifest, checkpointBytes, err := loadCheckpoint(s.config.FS, s.directory.getPath(checkpointName), s.machine)
+	manifest, checkpointBytes, err := loadCheckpoint(s.config.FS, s.directory.getPath(checkpointName), s.machine, s.config.CheckMemory)
 	if err != nil {
 		return end, err
 	}

@@ -138,7 +138,7 @@ func (r *directoryReader) loadSalt() error {
 }
 
 func (r *directoryReader) loadIntactCheckpoint(opened *ReadOnly) (replayPlan, error) {
-	loaded, _, err := loadCheckpoint(r.directory.fileSystem, r.directory.getPath(checkpointName), opened.Machine)
+	loaded, _, err := loadCheckpoint(r.directory.fileSystem, r.directory.getPath(checkpointName), opened.Machine, r.config.CheckMemory)
 	if err != nil {
 		return replayPlan{}, err
 	}

@@ -36,6 +36,9 @@ type replay struct {
 }
 
 func (r *replay) visitRecord(record wal.Record) error {
+	if err := r.config.CheckMemory(); err != nil {
+		return err
+	}
 	if err := r.replayRecord(record); err != nil {
 		return fmt.Errorf("replay the record at address %#x: %w", record.Address, err)
 	}
@@ -126,6 +129,9 @@ func (r *replay) applyThrough(index uint64) error {
 			return fmt.Errorf("apply index %d: %w", next, err)
 		}
 		r.machine.Store().TrimIfOverLimit()
+		if err := r.config.CheckMemory(); err != nil {
+			return err
+		}
 		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {
 			r.appliedBytes -= getEntryBytes(r.entries.Items()[0].Entry)
 			r.entries.discardThrough(r.entries.Items()[0].Index)

@@ -87,6 +87,12 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	go serving.RunWatchdog(watchdogCtx, logger, r.checkAlive, notify)
 	for {
 		err := r.runMember(ctx)
+		if shortage, isShortage := errors.AsType[*member.MemoryShortage](err); isShortage && ctx.Err() == nil {
+			// An exit would make a supervisor repeat the load. The process stays, so that status and probes show the cause.
+			logger.Error("leaving service", "error", shortage)
+			r.memberConfig.MemoryShortage = shortage
+			continue
+		}
 		if !member.IsRecoverable(err) {
 			return err
 		}

@@ -6,6 +6,8 @@ import (
 	"path"
 	"strconv"
 	"strings"
+
+	"github.com/prometheus/procfs"
 )
 
 // defaultMemoryBytes is assumed on a system without /proc/meminfo.
@@ -35,7 +37,23 @@ func ReadMemoryLimit(root fs.FS) uint64 {
 					limit = min(limit, value)
 				}
 			}
+			// Version 1 also reports the ancestors that a container cannot see.
+			_, inherited, _ := strings.Cut(readText(path.Join(directory, "memory.stat")), "hierarchical_memory_limit ")
+			inherited, _, _ = strings.Cut(inherited, "\n")
+			if value, err := strconv.ParseUint(inherited, 10, 64); err == nil {
+				limit = min(limit, value)
+			}
 		}
 	}
 	return limit
+}
+
+// ReadResidentBytes returns the resident set of the process, or 0 on a system without /proc.
+func ReadResidentBytes() int64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statistics, _ := process.Stat()
+	return int64(statistics.ResidentMemory())
 }

@@ -24,8 +24,13 @@ const (
 // run is the life of a member, from opening its directory until Stop.
 func (m *Member) run() {
 	defer m.transport.Close()
+	if m.config.MemoryShortage != nil {
+		<-m.ctx.Done()
+		return
+	}
 	store, err := m.openStorage(storage.Config{
-		FS: m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
+		CheckMemory: m.newLoadingCheck(),
+		FS:          m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
 		SegmentBytes: m.config.SegmentBytes, Machine: state.Config{Store: mvcc.Config{MemoryBytes: m.config.Limits.StoreBytes}},
 		RestoredLogBytes: min(m.config.MaxLogBytes, storage.DefaultRestoredLogBytes),
 	})

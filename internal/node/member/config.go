@@ -27,6 +27,8 @@ type Config struct {
 	HostRecordDirectory string
 	// FollowsDiskFailure is true if an earlier Member of this process ended after a failed write or sync.
 	FollowsDiskFailure bool
+	// MemoryShortage, unless nil, has ended an earlier Member of this process. This one loads nothing, and only reports it.
+	MemoryShortage *MemoryShortage
 	// IsRestart is true if an earlier Member of this process has used DataDirectory.
 	IsRestart bool
 

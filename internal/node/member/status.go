@@ -19,7 +19,7 @@ type Status struct {
 	ID        uint64 `json:"id"`
 	ClusterID uint64 `json:"cluster_id"`
 	Release   string `json:"release"`
-	// Phase is "loading", "forming" or "running". The fields below are set only in the last.
+	// Phase is "loading", "out of memory", "forming" or "running". The fields below are set only in the last.
 	Phase      string `json:"phase"`
 	Mode       string `json:"mode"`
 	ModeReason string `json:"mode_reason,omitempty"`
@@ -98,6 +98,9 @@ func (m *Member) Status() Status {
 	n := m.node.Load()
 	if n == nil {
 		status.Errors = m.describeDiskErrors()
+		if shortage := m.config.MemoryShortage; shortage != nil {
+			status.Phase, status.Errors = "out of memory", []string{shortage.Error()}
+		}
 		if reason := m.guard.formationWait.Load(); reason != nil {
 			status.Errors = append(status.Errors, *reason)
 		}
