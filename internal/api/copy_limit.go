@@ -21,7 +21,7 @@ func (s *Server) handleDiskCopies(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	if s.commitOperatorChange(writer, request, raft.Change{Type: raft.ChangeCopyLimit, CopyLimit: limit}) {
-		s.logger.Warn("an operator set how many disks may come from copies", "disk_copies", limit.String(), "address", request.RemoteAddr)
+		s.logger.Warn("an operator set how many disks may come from copies", "disk_copies", limit.String(), "user", s.getOperatorName(request), "address", request.RemoteAddr)
 	}
 }
 

@@ -84,17 +84,37 @@ func writeStatusError(writer http.ResponseWriter, err error) {
 	http.Error(writer, status.Convert(err).Message(), runtime.HTTPStatusFromCode(status.Code(err)))
 }
 
+// newOperatorContext has the token and the certificate of request as those of a call.
+func newOperatorContext(request *http.Request) context.Context {
+	return grpcserver.WithMetadata(request.Context(), grpcserver.NewMetadata(
+		rpctypes.TokenFieldNameSwagger, request.Header.Get("Authorization"),
+		gateway.CommonNameKey, serving.GetHTTPConnection(request).GetCommonName(),
+	))
+}
+
+func getBasicCredentials(request *http.Request) (name, password string, hasPassword bool) {
+	name, password, hasPassword = request.BasicAuth()
+	if escapedName := request.Header.Get(UserHeader); escapedName != "" {
+		name, _ = url.QueryUnescape(escapedName) // An invalid name becomes "", which no user has.
+	}
+	return name, password, hasPassword
+}
+
+// getOperatorName returns the user of a request that admitOperator has admitted, or "" without auth.
+func (s *Server) getOperatorName(request *http.Request) string {
+	if name, _, hasPassword := getBasicCredentials(request); hasPassword && s.isAuthEnabled() {
+		return name
+	}
+	return s.getUser(newOperatorContext(request))
+}
+
 // admitOperator reports whether request may run an operator's command. Otherwise it has written the error.
 func (s *Server) admitOperator(writer http.ResponseWriter, request *http.Request) bool {
 	if s.reader.Machine() == nil {
 		http.Error(writer, "the member is still "+s.admin.Status().Phase, http.StatusServiceUnavailable)
 		return false
 	}
-	ctx := grpcserver.WithMetadata(request.Context(), grpcserver.NewMetadata(
-		rpctypes.TokenFieldNameSwagger, request.Header.Get("Authorization"),
-		gateway.CommonNameKey, serving.GetHTTPConnection(request).GetCommonName(),
-	))
-	err := s.authorizeRoot(ctx, request)
+	err := s.authorizeRoot(newOperatorContext(request), request)
 	if err != nil {
 		writeStatusError(writer, err)
 	}
@@ -125,7 +145,7 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 		http.Error(writer, err.Error(), http.StatusConflict)
 		return
 	}
-	s.logger.Warn("an operator accepted unverified disks", "address", request.RemoteAddr)
+	s.logger.Warn("an operator accepted unverified disks", "user", s.getOperatorName(request), "address", request.RemoteAddr)
 	serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 }
 
@@ -133,7 +153,7 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 // according to this member's own log, because there may be no leader. No token
 // can be issued then, so the request may carry a password as basic authentication.
 func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error {
-	name, password, hasPassword := request.BasicAuth()
+	name, password, hasPassword := getBasicCredentials(request)
 	current := s.admin.GetLoggedAuth()
 	switch {
 	case current == nil:
@@ -146,9 +166,6 @@ func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error
 			_, err = s.authorizer.checkIdentity(current, identity, (*caller).checkRoot)
 		}
 		return err
-	}
-	if escapedName := request.Header.Get(UserHeader); escapedName != "" {
-		name, _ = url.QueryUnescape(escapedName) // An invalid name becomes "", which no user has.
 	}
 	user := current.GetUser(name)
 	login := auth.Login{User: user, Password: password, Priority: auth.PriorityNew, Source: parseSource(request.RemoteAddr)}

@@ -86,7 +86,7 @@ func (s *Server) handleChangeLimit(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	encoded, _ := json.Marshal(change) // No field can fail.
-	s.logger.Warn("an operator changed a limit", "change", string(encoded), "address", request.RemoteAddr)
+	s.logger.Warn("an operator changed a limit", "change", string(encoded), "user", s.getOperatorName(request), "address", request.RemoteAddr)
 	serving.WriteJSON(writer, http.StatusOK, s.admin.ListLimits())
 }
 

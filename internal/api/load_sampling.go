@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"io"
 	"net/netip"
 	"strings"
@@ -24,13 +25,15 @@ const (
 	scannedKeyCost = 16
 )
 
-// getUser returns the user that the call's credentials prove to this member, or an empty string.
-func (c *call) getUser() string {
-	machine := c.server.reader.Machine()
+func (c *call) getUser() string { return c.server.getUser(c.ctx) }
+
+// getUser returns the user that the credentials in ctx prove to this member, or an empty string.
+func (s *Server) getUser(ctx context.Context) string {
+	machine := s.reader.Machine()
 	if machine == nil || !machine.Auth().IsEnabled() {
 		return ""
 	}
-	identity, _ := c.server.authorizer.identify(c.ctx, machine.Auth())
+	identity, _ := s.authorizer.identify(ctx, machine.Auth())
 	return identity.Name
 }
 

@@ -46,6 +46,6 @@ func (s *Server) handlePlacement(writer http.ResponseWriter, request *http.Reque
 		return
 	}
 	if s.commitOperatorChange(writer, request, change) {
-		s.logger.Warn("an operator changed a member's placement", "query", request.URL.RawQuery, "address", request.RemoteAddr)
+		s.logger.Warn("an operator changed a member's placement", "query", request.URL.RawQuery, "user", s.getOperatorName(request), "address", request.RemoteAddr)
 	}
 }

@@ -130,6 +130,8 @@ func TestRequestsAreLoggedAtALimitedRateWithoutSecrets(t *testing.T) {
 	requireSuccess(root.UserChangePassword(ctx, "root", "hunter2"))
 	requireLine(`"UserChangePassword"`, `"user":"root"`)
 	requireLine(`"RoleGrantPermission"`, `READWRITE`)
+	(&fixture{t: t, Cluster: cluster}).runLimitCommand("set", "--prefix=/limited/", "--max-keys=1", "--user=root:hunter2")
+	requireLine(`changed a limit`, `"user":"root"`)
 	harness.RunCommand(t, cluster.NewEtcdctl("--user=root:hunter2", "snapshot", "save", t.TempDir()+"/backup.db"))
 	requireLine(`"Snapshot"`, `"user":"root"`)
 	if count := cluster.CountInLog(member, "slow request"); count > 0 {
