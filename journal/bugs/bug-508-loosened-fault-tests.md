@@ -71,3 +71,7 @@ The busy loops stand in for concurrent tests, and starve the members more than t
 
 A model reviewer found that seed 95009453 fails in phase 2, also at 158964e. A foreign disk and a stalled one share the longest log, which blocks the recovery as in the third row.
 Status named neither, which was [bug 785](bug-785-shared-longest-log.md).
+
+**A removed member can block too.** It keeps running while no notice of its removal reaches it, and a stale voter with an older configuration still polls it.
+If that voter gets the command, it passes on that member's longer log as the required one. Status names no member then. Stopping the removed one should end it, which is not checked.
+Simulator seed 26646 shows this at `775c48d7`, and no scripted test does.
