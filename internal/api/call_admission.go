@@ -83,6 +83,7 @@ func (c *call) serveRequest() error {
 	}
 	memory.sampleCall(err)
 	memory.logRequest(err)
+	memory.traceRequest(err)
 	// The goroutines of a stream may outlast it.
 	if memory.release(); c.method.unaryHandler != nil {
 		memory.callAdmission = callAdmission{}

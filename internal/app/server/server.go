@@ -82,6 +82,13 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 		r.apiOptions.FaultyDisk = vfs.NewFaulty(r.memberConfig.FS)
 		r.memberConfig.FS = r.apiOptions.FaultyDisk
 	}
+	if settings.Tracing.IsEnabled {
+		stopTracing, err := startTracing(settings, logger)
+		if err != nil {
+			return err
+		}
+		defer stopTracing()
+	}
 	watchdogCtx, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatchdog()
 	go serving.RunWatchdog(watchdogCtx, logger, r.checkAlive, notify)

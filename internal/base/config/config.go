@@ -50,6 +50,7 @@ type Config struct {
 	HeartbeatInterval     time.Duration
 	ElectionTimeout       time.Duration
 	WatchProgressInterval time.Duration
+	Tracing               Tracing
 	// WarningApplyDuration and WarningUnaryDuration are the durations above which a request is logged.
 	WarningApplyDuration, WarningUnaryDuration time.Duration
 	QuotaBytes                                 int64

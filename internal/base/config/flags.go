@@ -28,6 +28,7 @@ func newParser() *parser {
 	p.defineClientFlags()
 	p.defineSecurityFlags()
 	p.defineDiagnosticFlags()
+	p.Tracing.defineFlags(p.flags)
 	p.defineInertFlags()
 	// etcd 3.4 and 3.5 spell these flags with a prefix.
 	for _, name := range []string{"watch-progress-notify-interval", "max-learners", "peer-skip-client-san-verification", "memory-mlock",

@@ -47,12 +47,6 @@ var inertGroups = []inertGroup{
 		booleanFlags: `debug enable-log-rotation`,
 	},
 	{
-		reason: "distributed tracing is not supported",
-		valueFlags: `distributed-tracing-address distributed-tracing-service-name distributed-tracing-instance-id
-			distributed-tracing-sampling-rate`,
-		booleanFlags: `enable-distributed-tracing`,
-	},
-	{
 		reason: "the v2 API is not supported",
 		valueFlags: `v2-deprecation enable-v2v3 proxy-failure-wait proxy-refresh-interval proxy-dial-timeout
 			proxy-write-timeout proxy-read-timeout`,

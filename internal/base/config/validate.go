@@ -30,7 +30,7 @@ func (p *parser) validate() error {
 	p.setPeerLocalAddress()
 	p.HostRecordDirectory = cmp.Or(p.HostRecordDirectory, selectHostRecordDirectory(FormatURLs(p.AdvertisePeerURLs), os.Geteuid(), os.Getenv))
 	return errors.Join(
-		p.validateInertFlags(),
+		p.validateInertFlags(), p.Tracing.validate(),
 		zone.Validate(p.Zone),
 		p.validateClientURLs(),
 		clusterErr,
