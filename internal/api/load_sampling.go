@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"io"
+	"net"
 	"net/netip"
 	"strings"
 
@@ -41,15 +42,19 @@ func (s *Server) getUser(ctx context.Context) string {
 func (c *call) getClient(a *callAdmission) (client load.Client) {
 	switch {
 	case c.connection != nil:
-		client.Peer = parseSource(c.connection.RemoteAddr().String())
+		if address, isTCP := c.connection.RemoteAddr().(*net.TCPAddr); isTCP {
+			client.Peer = netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), uint16(address.Port))
+		}
 	case c.gatewayStream != nil:
 		client.Peer = parseSource(c.gatewayStream.ClientAddress)
 	case a != nil && a.gatewayRequest != nil:
 		client.Peer = parseSource(a.gatewayRequest.ClientAddress)
 	}
-	// A zone is text of any length.
-	declared := parseSource(grpcserver.GetMetadata(c.ctx).Get(requestid.ClientAddressKey))
-	client.Declared = netip.AddrPortFrom(declared.Addr().WithZone(""), declared.Port())
+	if text, isDeclared := grpcserver.GetMetadata(c.ctx).Lookup(requestid.ClientAddressKey); isDeclared {
+		declared := parseSource(text)
+		// A zone is text of any length.
+		client.Declared = netip.AddrPortFrom(declared.Addr().WithZone(""), declared.Port())
+	}
 	return client
 }
 

@@ -47,7 +47,7 @@ func TestInventedPrefixesNeitherHideALargeOneNorUseMemory(t *testing.T) {
 	}
 	// The tolerance is about seven standard deviations.
 	for expected, calls := range map[float64]float64{callsPerSecond: report.Rows[0].Calls, 2: report.Rows[1].Calls, 2 * callsPerSecond: report.Others.Calls} {
-		if math.Abs(calls/expected-1) > 0.25 {
+		if math.Abs(calls/expected-1) > 0.35 {
 			t.Errorf("calls=%.0f, expected about %.0f", calls, expected)
 		}
 	}

@@ -21,9 +21,9 @@ const (
 	BucketDuration = time.Second
 	// bucketCount includes the bucket that is being filled.
 	bucketCount          = 6
-	maxBucketSampleCount = 1024
+	maxBucketSampleCount = 512
 	// thresholdDecay lets a bucket start near the threshold of a steady load.
-	thresholdDecay = 4
+	thresholdDecay = 1.5
 	// MaxNameBytes truncates keys and users.
 	MaxNameBytes = 200
 )
