@@ -22,3 +22,29 @@ ended in an import, whose rounds each scan the whole index.
 - A source that has just restarted has references only for `RestoredLogBytes`.
 
 Two fifths of the simulator's seeds keep 1 KiB of log in memory and use the disk. 2,000 seeds made 20,310 reads, without a violation.
+
+## Restart
+
+Three members on one machine with 32 cores and 3 to 20% CPU steal, at 75,000 writes/s without watches. One was killed and started 3 s later.
+It counts as current once it is ready and within 10,000 revisions. Each row is one run, and the store had little history.
+
+| Commit | Data | Open, s | Current, s | Entries from | Write p99, ms |
+|---|---|---|---|---|---|
+| a7f07a2b | 10 million keys, 256 B | 20.6 | Not within 45; the import ended at 36 | Import | 111 |
+| 0843d4f3 | The same | 9.2 | 16.1 | Memory | 147 |
+| 0843d4f3 | The same | 5.0 | 9.6 | Memory | 46 |
+| 0843d4f3 | 2 million keys, 4 KB | 5.7 | 14.2 | Disk | 521,259 calls failed |
+
+**These runs do not show that the goal of 15 s is met.** The code that opens is the same in all rows. With 256 B the memory sufficed, so those rows show
+only how much the open varies. The run with 4 KB had 20% steal, and no run without a restart says whether the failures are due to that.
+With 2 million keys of 256 B, 50,000 writes/s and 32 MiB of log in memory, on a busy machine, the disk served the member in both runs. It was current
+2.1 and 2.6 s after its open, and ce72930 after 3.6 s with an import. The second run, at a load average of 67, failed 413 calls.
+
+## Import
+
+In a profile of 2 million keys, zstd took 69% of the source's time, and cache misses in the index most of the receiver's. The source now compresses
+four chunks at once and reads old values on four goroutines. The receiver prefetches, appends to the tree without a search, and decompresses ahead.
+
+An empty member was ready with 2.9 million versions after 10.7 s at ce72930, 9.8 s before these changes and 7.0 s after the first four of them.
+Those are single runs on a busy machine. **The goal of three times is missed.** The history phase gained least (3.2 to 2.7 s), and has no profile yet.
+The current state of 10 million keys took 20 s on the machine above. The catch-up over a capped link was not measured again.
