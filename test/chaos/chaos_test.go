@@ -31,6 +31,8 @@ var (
 
 const (
 	stepsPerWindow = 24
+	// stepsPerEndpointChange applies to the client of the Go package.
+	stepsPerEndpointChange = 5
 	// maxStepPause bounds the random pause after a step.
 	maxStepPause = 500 * time.Millisecond
 	// progressWrites is the number of writes that shows that the cluster commits.
@@ -45,6 +47,7 @@ func TestRandomFaults(t *testing.T) {
 	for name, shape := range map[string]clusterShape{
 		"3": {voterCount: 3}, "5": {voterCount: 5}, "proxies": {voterCount: 5, proxyCount: 2, toleratesOneCopy: true},
 		"replicas": {voterCount: 3, replicaZones: []string{"", "edge", "edge", "edge"}},
+		"package":  {voterCount: 3, usesPackage: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -63,6 +66,9 @@ func TestRandomFaults(t *testing.T) {
 			r.summarize(r.load.Finish(r.listServers()...))
 			if len(r.proxies) > 0 {
 				r.requireProxyActivity()
+			}
+			if shape.usesPackage && r.load.CountLockAcquisitions() == 0 {
+				t.Error("the package's client has acquired no lock")
 			}
 			t.Logf("seed %d: no violation in %d windows: %v", *seedFlag, r.windowCount, r.totals)
 		})
@@ -87,8 +93,8 @@ func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
 }
 
 type clusterShape struct {
-	voterCount, proxyCount int
-	toleratesOneCopy       bool
+	voterCount, proxyCount        int
+	toleratesOneCopy, usesPackage bool
 	// replicaZones has the zone of each replica. The voters have none, so the replicas of a zone feed each other.
 	replicaZones []string
 }
@@ -107,6 +113,7 @@ type run struct {
 	replacement *replacement
 	proxies     []*harness.Member
 	replicas    []*target
+	usesPackage bool
 
 	windowCount int
 	// damageable members may lose their data in this window. They are a minority,
@@ -149,9 +156,10 @@ func newRun(t *testing.T, shape clusterShape) *run {
 	r.startReplicas(shape.replicaZones)
 	t.Cleanup(r.reportFailure)
 	r.load = workload.Start(t, r.cluster, workload.Options{
-		Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount, Proxies: r.proxies,
+		Seed: r.random.Uint64(), WatchGroupCount: watchGroupCount, Proxies: r.proxies, UsesPackage: shape.usesPackage,
 		SelectMembers: func(*harness.Cluster) []*harness.Member { return r.listServers() },
 	})
+	r.usesPackage = shape.usesPackage
 	r.load.Fill(100, 32<<10)
 	return r
 }
@@ -221,6 +229,9 @@ func (r *run) runWindow() {
 		}
 		if len(r.replicas) > 0 {
 			r.runReplicaStep()
+		}
+		if r.usesPackage && step%stepsPerEndpointChange == 0 {
+			r.recordStep("SetEndpoints", r.load.ChangeEndpoints(r.listMembers()))
 		}
 		time.Sleep(time.Duration(r.random.Int64N(int64(maxPause >> r.random.IntN(3)))))
 		r.detectExits()

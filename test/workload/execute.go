@@ -55,7 +55,12 @@ func (w *worker) execute(operation *history.Operation) *history.Operation {
 	if w.send(operation).HasChanged() {
 		w.workload.writeCount.Add(1)
 	}
-	w.workload.updateRecord(func(h *history.History) { h.Operations = append(h.Operations, operation) })
+	w.workload.updateRecord(func(h *history.History) {
+		h.Operations = append(h.Operations, operation)
+		if w.client == w.workload.shared {
+			w.workload.sharedOperations = append(w.workload.sharedOperations, operation)
+		}
+	})
 	return operation
 }
 
@@ -112,8 +117,8 @@ func (w *worker) convertRequests(requests []history.Request) []clientv3.Op {
 		switch request.Kind {
 		case history.KindRange:
 			options := []clientv3.OpOption{clientv3.WithRange(request.End), clientv3.WithRev(request.Revision), clientv3.WithLimit(request.Limit)}
-			// A serializable read is promised a linearizable answer too.
-			if w.random.IntN(4) == 0 {
+			// steadykv promises a serializable read a linearizable answer too.
+			if w.random.IntN(4) == 0 && !w.workload.cluster.IsEtcd() {
 				options = append(options, clientv3.WithSerializable())
 			}
 			converted = append(converted, clientv3.OpGet(request.Key, options...))

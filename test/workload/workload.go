@@ -1,4 +1,4 @@
-// Package workload drives a cluster through stock clientv3 clients, records a
+// Package workload drives a cluster through clientv3 clients, records a
 // history.History and checks it.
 package workload
 
@@ -49,6 +49,9 @@ type Options struct {
 	// Proxies, if any, replace the members as the endpoints of the client that has them all.
 	// That client then also takes locks.
 	Proxies []*harness.Member
+	// UsesPackage creates the client that has all endpoints with failover.New. That client
+	// then also takes locks, and its abandoned puts must not follow its later writes.
+	UsesPackage bool
 	// SelectMembers returns the members of the first window. The default is all.
 	SelectMembers func(*harness.Cluster) []*harness.Member
 }
@@ -77,6 +80,8 @@ type Workload struct {
 	// mutex guards the fields below and all that they point to.
 	mutex  sync.Mutex
 	record *history.History
+	// sharedOperations has those of record that shared has sent.
+	sharedOperations []*history.Operation
 }
 
 // pinnedClient has a single endpoint.
@@ -117,10 +122,15 @@ func (w *Workload) Resume(members ...*harness.Member) {
 		})
 	}
 	w.pinned = map[*harness.Member]*pinnedClient{}
-	if len(w.options.Proxies) == 0 {
-		w.shared = w.newClient(members...)
-	} else {
+	switch {
+	case w.options.UsesPackage:
+		w.shared = w.newPackageClient(members)
+	case len(w.options.Proxies) > 0:
 		w.shared = w.newClient(w.options.Proxies...)
+	default:
+		w.shared = w.newClient(members...)
+	}
+	if w.options.UsesPackage || len(w.options.Proxies) > 0 {
 		for range lockWorkerCount {
 			repeat(2*requestInterval, (*worker).cycleLock, w.shared)
 		}
@@ -260,12 +270,12 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 	finished := w.record
 	var err error
 	w.record, err = finished.Check()
-	if err = errors.Join(collectErr, err, w.checkNoFailedWrite(finished), w.checkGaps(finished)); err != nil {
+	if err = errors.Join(collectErr, err, w.checkNoFailedWrite(finished), w.checkGaps(finished), w.checkWriteOrder(finished)); err != nil {
 		encoded, encodeErr := json.Marshal(finished)
 		w.cluster.SaveArtifact("history.json", encoded)
 		w.t.Fatalf("the history of the workload that started at %s: %v", w.startedAt.Format(time.RFC3339Nano), errors.Join(err, encodeErr))
 	}
-	w.checkedCauseCount = w.countGapCauses()
+	w.checkedCauseCount, w.sharedOperations = w.countGapCauses(), nil
 	return finished
 }
 
