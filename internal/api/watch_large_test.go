@@ -56,10 +56,15 @@ func TestLargeDeleteReachesWatchesWithoutBeingQueued(t *testing.T) {
 	_, err := f.store.ApplyTxn(mvcc.AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0")}), 0, mvcc.ApplyOptions{})
 	f.check(err)
 	f.dispatch()
-	addWatches() // resumed
-	if stats := f.hub.Stats(); stats.QueuedBytes > maxTotalBytes || stats.Events != 0 {
-		t.Errorf("stats=%+v, expected no queued event and at most %d bytes", stats, maxTotalBytes)
+	requireQueueLimits := func(maxEventCount int64) {
+		if stats := f.hub.Stats(); stats.QueuedBytes > maxTotalBytes || stats.Events > maxEventCount {
+			t.Errorf("stats=%+v, expected at most %d queued events and %d bytes", stats, maxEventCount, maxTotalBytes)
+		}
 	}
+	requireQueueLimits(0)
+	addWatches() // resumed
+	// The two narrow watches catch up in the background, and may have queued their own events.
+	requireQueueLimits(800 + 1)
 	for _, check := range checks {
 		check()
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
@@ -40,6 +41,15 @@ func callWithCancellation(ctx context.Context, delay time.Duration, call func(co
 	defer time.AfterFunc(delay, cancel).Stop()
 	return call(ctx)
 }
+
+// serverTimeoutContext sends timeout to the server, and leaves its enforcement to it. The server counts from the
+// call's arrival, so a call that the client's own timer has ended may still be within its deadline there.
+type serverTimeoutContext struct {
+	context.Context
+	timeout time.Duration
+}
+
+func (c serverTimeoutContext) Deadline() (time.Time, bool) { return time.Now().Add(c.timeout), true }
 
 func newPutCall(client *clientv3.Client, key, value string) func(context.Context) error {
 	return func(ctx context.Context) error {
@@ -97,10 +107,16 @@ func TestWriteIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
 	t.Parallel()
 	const timeout = 300 * time.Millisecond
 	putOverGRPC := func(ctx context.Context, client *clientv3.Client, _ *harness.Member) error {
-		return callWithTimeout(ctx, timeout, newPutCall(client, "key", "timed out"))
+		return newPutCall(client, "key", "timed out")(serverTimeoutContext{ctx, timeout})
 	}
 	putLargeValue := func(ctx context.Context, client *clientv3.Client, _ *harness.Member) error {
-		return callWithTimeout(ctx, timeout, newPutCall(client, "key", strings.Repeat("x", admission.MaxSmallBytes+1)))
+		putErr := callWithTimeout(ctx, timeout, newPutCall(client, "key", strings.Repeat("x", admission.MaxSmallBytes+1)))
+		// The member answers no large write while a link has it. It has read the put before this call, and counts its timeout from then.
+		if _, err := pb.NewMaintenanceClient(client.ActiveConnection()).Status(ctx, &pb.StatusRequest{}); err != nil {
+			t.Errorf("Status failed: %v", err)
+		}
+		time.Sleep(timeout)
+		return putErr
 	}
 	putOverJSON := func(ctx context.Context, _ *clientv3.Client, member *harness.Member) error {
 		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, member.ClientURL+"/v3/kv/put", strings.NewReader(`{"key":"a2V5"}`))
