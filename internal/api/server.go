@@ -213,6 +213,7 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	if from == originClient {
 		settings.Admit, settings.GetAccount = s.admitCall, s.getCallAccount
 		settings.AnswerUnknownMethod = s.answerPing
+		settings.IsInputSuspended = s.member.GetPriorityGate().IsClosed
 	}
 	server := grpcserver.New(settings)
 	for _, description := range s.describeServices(from) {

@@ -12,6 +12,7 @@ import (
 // A deadline counts from when the server reads a call. After a pause of the process, the sockets have calls whose
 // clients have timed out and written again elsewhere, and the RST_STREAM of each can be megabytes behind it.
 // So an unrepeatable call that may have timed out in a pause starts only after the answer to a PING, which follows that frame.
+// The time for which Config.IsInputSuspended holds counts as a pause, because calls wait in the sockets then too.
 
 const (
 	pauseTickInterval = 20 * time.Millisecond
@@ -33,6 +34,8 @@ type pause struct {
 // pauseDetector finds the intervals in which the process did not run. It is safe for concurrent use.
 type pauseDetector struct {
 	origin time.Time
+	// isInputSuspended may be nil.
+	isInputSuspended func() bool
 	// runningAt is the latest time at which the process was seen to run, as an offset from origin. It is stored after latest.
 	runningAt atomic.Int64
 	latest    atomic.Pointer[pause]
@@ -41,8 +44,8 @@ type pauseDetector struct {
 	timer *time.Timer
 }
 
-func startPauseDetector() *pauseDetector {
-	d := &pauseDetector{origin: time.Now()}
+func startPauseDetector(isInputSuspended func() bool) *pauseDetector {
+	d := &pauseDetector{origin: time.Now(), isInputSuspended: isInputSuspended}
 	d.latest.Store(new(pause))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -59,10 +62,13 @@ func (d *pauseDetector) stop() {
 func (d *pauseDetector) handleTick() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.timer != nil {
-		d.recordRunning(time.Now())
-		d.timer.Reset(pauseTickInterval)
+	if d.timer == nil {
+		return
 	}
+	if d.isInputSuspended == nil || !d.isInputSuspended() {
+		d.recordRunning(time.Now())
+	}
+	d.timer.Reset(pauseTickInterval)
 }
 
 func (d *pauseDetector) getGap(now time.Time) time.Duration {

@@ -47,6 +47,8 @@ type Config struct {
 	// returns false, no balancer makes a client repeat such a call, and none starts after it has
 	// timed out in a pause of the process. See balancer.go and pause.go.
 	IsRepeatable func(fullMethodName string) bool
+	// IsInputSuspended, if not nil, reports whether the owner leaves the sockets unread. It must not block.
+	IsInputSuspended func() bool
 	// MinPingInterval is the period below which pings on an idle connection end it.
 	MinPingInterval time.Duration
 	// A client that sent nothing for KeepaliveInterval must answer a ping within
@@ -84,7 +86,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, methods: map[string]*method{}, connections: map[*Connection]struct{}{}}
 	if config.IsRepeatable != nil {
-		s.pauses = startPauseDetector()
+		s.pauses = startPauseDetector(config.IsInputSuspended)
 	}
 	return s
 }
