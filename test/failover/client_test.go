@@ -98,6 +98,18 @@ func TestSetEndpointsSelectsAnotherCluster(t *testing.T) {
 	}
 }
 
+func TestSetEndpointsSelectsAnotherClusterAfterAListOfBoth(t *testing.T) {
+	first, second := startCluster(t, harness.Options{}), harness.StartCluster(t, harness.Options{})
+	ctx, client := harness.NewContext(t), newClient(t, first, clientv3.Config{})
+	firstID := requireValue(client.Put(ctx, "key", "")).Header.ClusterId
+	client.SetEndpoints(append(first.Endpoints(), second.Endpoints()...)...)
+	requireValue(client.Put(ctx, "key", ""))
+	client.SetEndpoints(second.Endpoints()...)
+	if requireValue(client.Put(ctx, "key", "")).Header.ClusterId == firstID {
+		t.Error("a write reached the cluster that SetEndpoints has removed")
+	}
+}
+
 func TestWaitingCallFollowsSetEndpoints(t *testing.T) {
 	cluster := startCluster(t, harness.Options{})
 	dialed := make(chan struct{}, 1)

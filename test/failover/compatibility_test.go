@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -174,4 +175,18 @@ func TestReadsAndWatchesOutlastAFrozenEtcdMember(t *testing.T) {
 	requireValue(client.Get(ctx, "key"))
 	last := requireValue(cluster.NewClient(cluster.ListOthers(victim)...).Put(ctx, "key", ""))
 	requireRevisions(t, responses, created.Revision+1, last.Header.Revision)
+}
+
+// etcdutl restores a snapshot under a new cluster ID, and by default does not raise the revision.
+func TestClientFollowsEtcdToANewClusterID(t *testing.T) {
+	cluster := startCluster(t, harness.Options{UseEtcd: true})
+	ctx, client, member := harness.NewContext(t), newClient(t, cluster, clientv3.Config{}), cluster.Members[0]
+	formerID := requireValue(client.Put(ctx, "key", "")).Header.ClusterId
+	member.Kill()
+	harness.RequireNoError(t, os.RemoveAll(member.DataDirectory))
+	member.Arguments = append(member.Arguments, "--initial-cluster-token=restored")
+	cluster.StartMembers(member)
+	if clusterID := requireValue(client.Put(ctx, "key", "")).Header.ClusterId; clusterID == formerID {
+		t.Errorf("the cluster ID is still %x", clusterID)
+	}
 }

@@ -34,7 +34,7 @@ func convertConfig(config *clientv3.Config) (settings upstream.Config, usesTLS b
 	}
 	scheme, _ := splitEndpoint(config.Endpoints[0])
 	usesTLS = scheme == "https" || scheme == "unixs" || scheme != "http" && config.TLS != nil
-	settings = upstream.Config{TLS: config.TLS, IsLocal: upstream.NewLocalityCheck(), WaitsForMember: true}
+	settings = upstream.Config{TLS: config.TLS, IsLocal: upstream.NewLocalityCheck(), WaitsForMember: true, PresumesRestore: true}
 	if options.Authority != "" {
 		settings.TLS = cmp.Or(config.TLS.Clone(), &tls.Config{})
 		settings.TLS.ServerName = options.Authority

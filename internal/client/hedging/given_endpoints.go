@@ -5,11 +5,15 @@ import (
 	"time"
 )
 
-// SetEndpoints replaces the URLs of New, of which there must be one. If the Policy knows none of urls, they may belong
-// to another cluster. It then starts over, and returns the members that the owner must retire.
+// SetEndpoints replaces the URLs of New, of which there must be one. If none of urls is known to belong to the
+// current cluster, they may belong to another one. The Policy then starts over, and returns the members that the owner must retire.
 func (p *Policy) SetEndpoints(urls []string, now time.Time) (retired []*Member) {
 	previous := p.endpoints
-	if !slices.ContainsFunc(urls, func(url string) bool { return p.findEndpoint(url) != nil }) {
+	isCurrent := func(url string) bool {
+		e := p.findEndpoint(url)
+		return e != nil && (p.clusterID == 0 || e.isAdvertised || e.hasConnected)
+	}
+	if !slices.ContainsFunc(urls, isCurrent) {
 		retired = slices.Concat(p.members, p.arrivals)
 		for _, m := range retired {
 			p.RemoveMember(m, nil, now)

@@ -39,6 +39,8 @@ type Config struct {
 	Handshake func(ctx context.Context, authority string, conn net.Conn) (net.Conn, error)
 	// WaitsForMember lets a call without a deadline wait for a member for as long as it takes, as in gRPC, and not only 10 s.
 	WaitsForMember bool
+	// PresumesRestore takes any other cluster that cannot report its origin, such as etcd, for a restored one, whatever its revision.
+	PresumesRestore bool
 	// Dial replaces net.Dialer, unless it is nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// RefreshInterval is the mean period of reading the membership and checking idle connections. 0 means 90 s.

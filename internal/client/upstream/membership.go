@@ -96,16 +96,16 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 	var currentID uint64
 	c.update(func(time.Time) { currentID = c.policy.GetClusterID() })
 	if currentID != identity.ClusterID {
-		identity.Succession, err = fetchSuccession(ctx, connection)
+		identity.Succession, err = c.fetchSuccession(ctx, connection)
 	}
 	return identity, err
 }
 
-func fetchSuccession(ctx context.Context, connection *grpcclient.Connection) (hedging.Succession, error) {
+func (c *Cluster) fetchSuccession(ctx context.Context, connection *grpcclient.Connection) (hedging.Succession, error) {
 	response, err := fetchResponse(ctx, connection, requestid.SuccessionMethod, nil)
 	if status.Code(err) == codes.Unimplemented {
 		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
-		return hedging.Succession{IsRestored: header.GetRevision() >= minRestoredRevision}, nil
+		return hedging.Succession{IsRestored: c.config.PresumesRestore || header.GetRevision() >= minRestoredRevision}, nil
 	}
 	if err != nil {
 		return hedging.Succession{}, fmt.Errorf("read whether the cluster was restored: %w", err)
