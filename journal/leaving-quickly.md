@@ -57,6 +57,9 @@ In the run with 432, slightly busy peers probably kept the member from expecting
 a GOAWAY and were served; they are now redirected. With the fleet, a leader failed no call, but 41 streams were over 5 s late. The fleet's write p99 stays above 100 ms for 5-6 s.
 
 **Cost.** Under stops for 150 of 200 ms, the first second's p99 was 520 ms, against 180 ms in 0.4.0. A starved leader's commit gap was 86-697 ms, against 109-275 ms.
+The wait for 30 ms without a pause took most of each run of 50 ms. A member now skips it after a run of 30-90 ms, and a model tester then measured 166-328 ms in four runs, against 158-307 ms in 0.4.0.
+The first pause still has the wait. Five pairs under a quota showed no difference, and one of four other runs failed 15 calls.
+A wait of 10 ms after any single pause gained as much, but the drain under a quota began later in three of four pairs.
 
 ## Two slow members
 

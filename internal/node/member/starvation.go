@@ -24,6 +24,8 @@ const (
 	requestGateTimeout = 60 * time.Millisecond
 	// settlingDuration is how long a member that expects a drain must run without a pause before it reads requests.
 	settlingDuration = 3 * replica.TickInterval
+	// maxShortRunDuration is the longest run of which that wait takes a considerable part.
+	maxShortRunDuration = 3 * settlingDuration
 	// maxUnsettledDuration ends that wait if no drain follows. It also bounds the wait for accepted writes.
 	maxUnsettledDuration = 4 * time.Second
 	// firstGoAwaysDuration lets the connections with waiting calls get their GOAWAYs before that wait.
@@ -41,6 +43,9 @@ type starvation struct {
 	// pauseCount counts the pauses since settledAt.
 	pauseCount  int
 	isThrottled bool
+	// isStoppedPeriodically means that the last run between two pauses was short, but outlasted settlingDuration.
+	// That wait would then prevent no pause, and leave too little of the next run to answer the requests.
+	isStoppedPeriodically bool
 }
 
 // starvationInput is the member's state after a step.
@@ -53,13 +58,15 @@ type starvationInput struct {
 // computeRequestDeadline returns the time until which the request gate is open. isLeaving means that a drain is expected or has begun.
 func (s *starvation) computeRequestDeadline(now time.Duration, isLeaving bool) time.Duration {
 	if now-s.steppedAt > maxUnstarvedGap {
+		runDuration := s.steppedAt - s.resumedAt
+		s.isStoppedPeriodically = runDuration >= settlingDuration && runDuration <= maxShortRunDuration
 		s.resumedAt, s.pauseCount = now, s.pauseCount+1
 	}
 	s.steppedAt = now
 	if now-s.resumedAt >= settlingDuration {
 		s.settledAt, s.pauseCount = now, 0
 	}
-	if isLeaving && s.isUnsettled(now) {
+	if isLeaving && s.isUnsettled(now) && !s.isStoppedPeriodically {
 		return s.resumedAt
 	}
 	return now + requestGateTimeout

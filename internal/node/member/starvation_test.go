@@ -79,6 +79,11 @@ func TestLeavingMemberReadsRequestsOnlyAfterItHasSettled(t *testing.T) {
 		{pause, true, false},
 		{replica.TickInterval, true, false},
 		{settlingDuration - replica.TickInterval, true, true},
+		{pause, true, true},
+		{pause, true, false},
+		{settlingDuration, true, true},
+		{settlingDuration, true, true},
+		{maxUnstarvedGap, true, true},
 		{pause, true, false},
 		{maxUnsettledDuration, true, true},
 	} {
