@@ -18,7 +18,7 @@ The client to protect is heavy too, and may share its user with the flood. So ne
 | Invented prefixes | A history of each node's rate. Up to twice that passes without the window, and weighs as much as all siblings in the queue | Without a history, one heavy client beside 1,000 new prefixes looks like a flood beside 1,000 tenants |
 | Faults | The same history: a fault raises the delay but no rate, so steady load is never throttled by one | A window for all load shrinks at each stall |
 | Amount in flight | A window in cost, at a queueing delay of 20 ms, and up to 45 ms for a small window | A rate needs a window as well, for the first burst. Not built |
-| Excess | Refused after 1.5 s, and by the poller once 2,048 calls wait | Fewer HTTP/2 streams, or unread sockets: an open loop then queues in the client until each call has no time left, and renewals wait too. Not built |
+| Excess | Refused after 7 s at first and then after 1.5 s, and by the poller once 2,048 calls wait | Fewer HTTP/2 streams, or unread sockets: an open loop then queues in the client until each call has no time left, and renewals wait too. Not built |
 
 Scans have no cost in advance. They keep their time slices and memory budgets, whose turns now use the same queue. The replica's FIFO remains behind the gate, and expiries pass it.
 A call that waits in the gate has not been proposed and keeps its absolute deadline, so the [order of abandoned writes](abandoned-writes.md) is unchanged.
@@ -35,6 +35,11 @@ A call that waits in the gate has not been proposed and keeps its absolute deadl
 - **The first sample as the base.** A member that started during a flood kept a window of 390 KiB against its peer's 64 KiB in the model, and of 6 MiB on real links. Round trips and syncs now bound the first base.
 - **A rest after each time slice of a scan** while writes are delayed. Beside lists, the write p99 was 162 and 170 ms with it, and 135 and 152 ms without. It was not kept.
 - **A higher target beside large writes.** Each member measured another, so one was squeezed, took the queue for its base, and squeezed the next: the model's median rose to 300 ms, against 34 ms with one target.
+- **Refusing after 1.5 s from the start.** A model tester compared finite loads with 0.4.0, which refused none of them. The gate refused 22 of 300 puts of 1 MiB, and 1,883 calls of a steady 4,000 a second
+  after a restart. The first refusal now takes 7 s, or a timeout in the queue.
+- **Reopening the window only after a rise of the base by 250 ms.** With syncs of 100 ms, a call waits for up to two, which is near the target, so a window that had shrunk grew by 5% a round.
+  Of 10,000 puts at once, 8,129 were refused. They now take 1.7 s, against 0.6 s in 0.4.0 ([bug 860](bugs/bug-860-burst-on-slow-disks.md)).
+  That applies only from a commit latency of 90 ms. Without that bound, the write p99 beside large puts was 156-504 ms instead of 50-99 ms.
 
 ## The lease clock
 

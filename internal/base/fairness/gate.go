@@ -15,6 +15,9 @@ const (
 	// and does not count a stall, because an election is no overload.
 	maxQueueDelay      = 1500 * time.Millisecond
 	windowGrowthRounds = 4
+	// maxBurstDelay replaces maxQueueDelay until the queue overflows. A burst ends by itself, and
+	// the window needs seconds to follow a restart or a fault of all members. It is etcd's request timeout.
+	maxBurstDelay = 7 * time.Second
 	// maxWaitingCalls bounds the queue. Beyond it the oldest call is refused. From minOverflowCalls on, ShouldRefuse applies.
 	minOverflowCalls = 2048
 	maxWaitingCalls  = 1 << 15
@@ -75,7 +78,7 @@ type Gate struct {
 	startTime time.Time
 	// waitingCount and waitingSourceCount are written under mutex.
 	waitingCount, waitingSourceCount atomic.Int64
-	// refusedAt is the time of the last refusal, as an offset from startTime, or 0.
+	// refusedAt is the time of the last refusal, or of the last timeout after a long wait, as an offset from startTime, or 0.
 	refusedAt atomic.Int64
 
 	mutex        sync.Mutex
@@ -206,6 +209,10 @@ func (g *Gate) waitForAdmission(ctx context.Context, waiting *waiter) error {
 	}
 	g.mutex.Lock()
 	if waiting.leaf != nil {
+		// The next calls would be admitted with no time left.
+		if g.activeTime-waiting.activeTime > g.getQueueDelayLimit(maxQueueDelay) {
+			g.refusedAt.Store(int64(time.Since(g.startTime)))
+		}
 		g.queue.remove(waiting)
 		// clientv3 repeats a write that ends as canceled.
 		g.finishWait(waiting, rpctypes.ErrGRPCTimeout)
@@ -271,12 +278,16 @@ func (g *Gate) sweep() {
 		g.finishAll(now, err)
 	}
 	g.sweptAt = now
+	maxDelay := maxBurstDelay
+	if g.isRecent(g.refusedAt.Load(), now) {
+		maxDelay = maxQueueDelay
+	}
 	for g.arrivals.Len() > 0 {
 		waitDuration := g.activeTime - g.arrivals.Front().Value.(*waiter).activeTime
 		if waitDuration >= minContendedWait {
 			g.contendedAt = now
 		}
-		if waitDuration <= maxQueueDelay+windowGrowthRounds*max(g.window.target, g.window.latency) {
+		if waitDuration <= g.getQueueDelayLimit(maxDelay) {
 			break
 		}
 		g.refuseOldest(now)
@@ -286,6 +297,10 @@ func (g *Gate) sweep() {
 	if g.isSweeping {
 		time.AfterFunc(sweepInterval, g.sweep)
 	}
+}
+
+func (g *Gate) getQueueDelayLimit(maxDelay time.Duration) time.Duration {
+	return maxDelay + windowGrowthRounds*max(g.window.target, g.window.latency)
 }
 
 // finishAll ends each wait with err, which may be nil.

@@ -1,6 +1,7 @@
 package fairness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,12 +28,14 @@ type testCluster struct {
 	capacity    float64
 	baseLatency time.Duration
 	// jitter bounds a delay that is drawn every 100 ms, as that of lost packets.
-	jitter     time.Duration
+	jitter time.Duration
+	// syncWait is the wait for the sync that is in progress.
+	syncWait   time.Duration
 	busyUntil  time.Time
 	stallError error
 }
 
-// GetDelays does not explain the jitter.
+// GetDelays explains neither jitter nor syncWait.
 func (c *testCluster) GetDelays() (delays Delays) {
 	c.update(func() { delays.Commit = c.baseLatency })
 	return delays
@@ -78,7 +81,7 @@ func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 	var endTime time.Time
 	c.update(func() {
 		c.busyUntil = time.Now().Add(max(time.Until(c.busyUntil), 0) + time.Duration(float64(class.Cost)/c.capacity*float64(time.Second)))
-		endTime = c.busyUntil.Add(c.baseLatency)
+		endTime = c.busyUntil.Add(c.baseLatency + c.syncWait)
 		random := rand.New(rand.NewPCG(1, uint64(time.Now().UnixMilli()/100)))
 		endTime = endTime.Add(time.Duration(random.Float64() * float64(c.jitter)))
 	})
@@ -93,6 +96,8 @@ type testLoad struct {
 	prefixCount, connectionCount int
 	cost                         int64
 	costRate                     float64
+	// timeout is 0 for an hour.
+	timeout time.Duration
 }
 
 type loadResult struct {
@@ -117,7 +122,9 @@ func (c *testCluster) offer(load testLoad, duration time.Duration) *loadResult {
 			}
 			calls.Go(func() {
 				startTime := time.Now()
-				err := c.call(c.t.Context(), c.gates[index%len(c.gates)], class)
+				ctx, cancel := context.WithTimeout(c.t.Context(), cmp.Or(load.timeout, time.Hour))
+				defer cancel()
+				err := c.call(ctx, c.gates[index%len(c.gates)], class)
 				c.update(func() {
 					if err != nil {
 						result.refusedCount++
@@ -259,6 +266,52 @@ func TestLargeWritesOfFiveMembersArePaced(t *testing.T) {
 			c.t.Errorf("utilization=%.2f and p99=%v, expected at least 0.8 and at most one write of each member", utilization, result.getP99())
 		}
 	})
+}
+
+func TestBurstWaitsLongerThanAFlood(t *testing.T) {
+	load := testLoad{prefix: "/a/", cost: 16 * CallCost, costRate: 5 * testCapacity}
+	runCluster(t, "burst", func(c *testCluster) {
+		result := c.offer(load, time.Second)
+		if c.calls.Wait(); result.refusedCount > 0 {
+			c.t.Errorf("%d calls of a burst that takes 5 s were refused, expected none", result.refusedCount)
+		}
+	})
+	for name, timeout := range map[string]time.Duration{"flood with a short timeout": 3 * time.Second, "flood with a long timeout": time.Hour} {
+		runCluster(t, name, func(c *testCluster) {
+			load := load
+			load.timeout = timeout
+			c.offer(load, 15*time.Second)
+			time.Sleep(min(timeout, maxBurstDelay) + 3*time.Second)
+			result := c.offer(load, 2*time.Second)
+			if c.calls.Wait(); len(result.latencies) == 0 || result.getP99() > maxQueueDelay*3/2 {
+				c.t.Errorf("latencies=%v, expected some, and a p99 of about %v", result.latencies, maxQueueDelay)
+			}
+		})
+	}
+}
+
+// offerBurstOnSlowDisks lets the gates measure fast disks first, and waits for the end of load.
+func (c *testCluster) offerBurstOnSlowDisks(load testLoad, syncDuration time.Duration) *loadResult {
+	c.capacity *= 100
+	c.offer(testLoad{cost: load.cost, costRate: 10 * float64(load.cost)}, time.Second/2)
+	c.calls.Wait()
+	c.update(func() { c.baseLatency, c.syncWait = syncDuration, syncDuration*9/10 })
+	result := c.offer(load, 100*time.Millisecond)
+	c.calls.Wait()
+	return result
+}
+
+func TestBurstOnDisksThatHaveJustSlowedDownIsNotThrottled(t *testing.T) {
+	for name, load := range map[string]testLoad{
+		"small writes": {cost: CallCost, costRate: 50 * testCapacity}, "large writes": {cost: 1 << 20, costRate: 100 * testCapacity},
+	} {
+		runCluster(t, name, func(c *testCluster) {
+			result := c.offerBurstOnSlowDisks(load, 100*time.Millisecond)
+			if result.refusedCount > 0 || result.getP99() > 3*time.Second {
+				c.t.Errorf("%d refused calls and p99=%v, expected none and at most 3s", result.refusedCount, result.getP99())
+			}
+		})
+	}
 }
 
 func TestStallRefusesNothing(t *testing.T) {

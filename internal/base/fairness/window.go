@@ -31,6 +31,9 @@ const (
 	severeDelay     = 250 * time.Millisecond
 	minHighDuration = time.Second
 
+	// slowCommitLatency is above the round trips and syncs of a healthy cluster during a flood.
+	slowCommitLatency = 90 * time.Millisecond
+
 	// A probe quarters the window for probeRounds, in a period of at least probePeriodRounds and minProbePeriod.
 	probeRounds       = 4
 	probePeriodRounds = 64
@@ -124,10 +127,14 @@ func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun
 	if w.limit > smallWindowCost {
 		w.smallRoundCount = 0
 	}
-	if rise := min(w.latency, commitLatency) - base; rise > 0 && w.smallRoundCount >= 2 {
+	// A window that paces its calls holds only one of them.
+	isCommitSlow, isPaced := commitLatency >= slowCommitLatency, w.pacingInterval >= minRoundDuration
+	if rise := min(w.latency, commitLatency) - base; rise > 0 && (w.smallRoundCount >= 2 || isCommitSlow && isPaced) {
 		base = w.raiseBases(base, rise)
-		if rise >= severeDelay {
-			w.limit = w.getIdleLimit(base)
+		// The window has shrunk for a delay that it did not cause. It would hardly grow
+		// again, because a call waits for up to two syncs with any window, which is near the target.
+		if isCommitSlow && rise >= minDelayTarget {
+			w.limit = max(w.limit, w.getIdleLimit(base))
 		}
 	}
 	delay := max(w.latency-base, lag)
@@ -136,7 +143,7 @@ func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun
 		w.resize(base, delay)
 	}
 	// A queue of large writes is never a base: a member that took it for one would squeeze its peers, which would follow.
-	if lag <= w.target && w.limit <= 2*minWindowCost && w.smallRoundCount >= 2 && w.pacingInterval < minRoundDuration {
+	if lag <= w.target && w.limit <= 2*minWindowCost && w.smallRoundCount >= 2 && !isPaced {
 		isOverrun = w.examineHighDelay(now, base, delay)
 	} else {
 		w.high.roundCount = 0
