@@ -1,6 +1,6 @@
 # Bug 860: a burst is slow just after all disks have slowed down
 
 - **Found by** a model tester of [fair admission](../fairness.md), in single runs with three members.
-- **Symptom.** No call fails, but with syncs of 300 ms, 3,000 puts at once took 3.3-4.8 s, against 0.9 s in 0.4.0. With 100 ms, 100 puts of 1 MiB took 3.8-5.1 s against 1.3 s.
+- **Symptom.** With syncs of 300 ms, 3,000 puts at once took 3.3-4.8 s, against 0.9 s in 0.4.0. With 100 ms, 100 puts of 1 MiB took 3.8-7.0 s against 1.3 s. A longer burst is refused in part.
 - **Cause.** The burst has no history, so it must fit the window. That shrinks for several commits before the gate takes the syncs for its base latency.
 - **Test.** `TestBurstOnDisksThatHaveJustSlowedDownTakesFewCommits`.

@@ -15,7 +15,7 @@ const (
 	// and does not count a stall, because an election is no overload.
 	maxQueueDelay      = 1500 * time.Millisecond
 	windowGrowthRounds = 4
-	// maxBurstDelay replaces maxQueueDelay until the queue overflows. A burst ends by itself, and
+	// maxBurstDelay replaces maxQueueDelay until the queue overflows, or is expected to. A burst ends by itself, and
 	// the window needs seconds to follow a restart or a fault of all members. It is etcd's request timeout.
 	maxBurstDelay = 7 * time.Second
 	// maxWaitingCalls bounds the queue. Beyond it the oldest call is refused. From minOverflowCalls on, ShouldRefuse applies.
@@ -92,6 +92,8 @@ type Gate struct {
 	activeTime                              time.Duration
 	contendedAt, learnedAt, leftAt, sweptAt time.Time
 	isSweeping                              bool
+	// servedCount counts the calls that were admitted from the queue.
+	servedCount int64
 }
 
 type arrival struct {
@@ -99,6 +101,7 @@ type arrival struct {
 	// arrivalElement is in Gate.arrivals.
 	arrivalElement *list.Element
 	activeTime     time.Duration
+	servedCount    int64
 }
 
 // NewGate returns an idle Gate.
@@ -179,7 +182,7 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 		return nil
 	}
 	added := newWaiter(call.Cost)
-	added.arrival = arrival{call, g.arrivals.PushBack(added), g.activeTime}
+	added.arrival = arrival{call, g.arrivals.PushBack(added), g.activeTime, g.servedCount}
 	g.history.setShares(flow)
 	g.queue.add(flow, added)
 	g.countWaiting(call.Source, 1)
@@ -232,6 +235,7 @@ func (g *Gate) finishWait(finished *waiter, err error) {
 func (g *Gate) admitWaiting(now time.Time) {
 	for next := g.queue.getNext(); next != nil && g.tryAdmit(next.call, now); next = g.queue.getNext() {
 		g.queue.serveNext()
+		g.servedCount++
 		g.finishWait(next, nil)
 	}
 }
@@ -279,7 +283,7 @@ func (g *Gate) sweep() {
 	}
 	g.sweptAt = now
 	maxDelay := maxBurstDelay
-	if g.isRecent(g.refusedAt.Load(), now) {
+	if g.isRecent(g.refusedAt.Load(), now) || g.expectsOverflow() {
 		maxDelay = maxQueueDelay
 	}
 	for g.arrivals.Len() > 0 {
@@ -297,6 +301,17 @@ func (g *Gate) sweep() {
 	if g.isSweeping {
 		time.AfterFunc(sweepInterval, g.sweep)
 	}
+}
+
+// expectsOverflow reports whether calls still arrive, and would wait for over maxBurstDelay at the recent rate of admissions.
+// Waiting for that would let a flood's queue grow, and end most of it at once.
+func (g *Gate) expectsOverflow() bool {
+	if g.arrivals.Len() == 0 {
+		return false
+	}
+	oldest, newest := g.arrivals.Front().Value.(*waiter), g.arrivals.Back().Value.(*waiter)
+	return g.activeTime-newest.activeTime < minContendedWait &&
+		(g.activeTime-oldest.activeTime)*time.Duration(g.arrivals.Len()) > maxBurstDelay*time.Duration(g.servedCount-oldest.servedCount)
 }
 
 func (g *Gate) getQueueDelayLimit(maxDelay time.Duration) time.Duration {

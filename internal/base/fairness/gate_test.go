@@ -276,14 +276,16 @@ func TestBurstWaitsLongerThanAFlood(t *testing.T) {
 			c.t.Errorf("%d calls of a burst that takes 5 s were refused, expected none", result.refusedCount)
 		}
 	})
-	for name, timeout := range map[string]time.Duration{"flood with a short timeout": 3 * time.Second, "flood with a long timeout": time.Hour} {
+	for name, test := range map[string]struct {
+		factor                 float64
+		timeout, detectionTime time.Duration
+	}{"flood": {5, time.Hour, 2 * time.Second}, "mild flood with a short timeout": {2, 2 * time.Second, 6 * time.Second}} {
 		runCluster(t, name, func(c *testCluster) {
-			load := load
-			load.timeout = timeout
+			load := testLoad{prefix: load.prefix, cost: load.cost, costRate: test.factor * testCapacity, timeout: test.timeout}
 			c.offer(load, 15*time.Second)
-			time.Sleep(min(timeout, maxBurstDelay) + 3*time.Second)
+			time.Sleep(test.detectionTime)
 			result := c.offer(load, 2*time.Second)
-			if c.calls.Wait(); len(result.latencies) == 0 || result.getP99() > maxQueueDelay*3/2 {
+			if c.calls.Wait(); len(result.latencies) == 0 || result.getP99() > maxQueueDelay*5/4 {
 				c.t.Errorf("latencies=%v, expected some, and a p99 of about %v", result.latencies, maxQueueDelay)
 			}
 		})
