@@ -53,9 +53,9 @@ func (a *callAdmission) runInTurn(run func() error) error {
 	if !a.needsGate() {
 		return run()
 	}
-	err := a.call.server.overload.gate.Enter(a.call.ctx, &a.fairCall, a.prepareWait)
+	err := a.call.server.overload.gate.Enter(a.call.ctx, &a.fairCall, a.getUser, a.beginWait)
 	a.setWorking(true)
-	if a.record.mayHaveQueued {
+	if a.record.hasQueued {
 		a.record.queueDuration = time.Since(a.record.arrivalTime)
 	}
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
@@ -77,9 +77,8 @@ func (a *callAdmission) leaveGate(hasSucceeded bool) {
 	}
 }
 
-// prepareWait returns the user of a call that may wait in the gate.
-func (a *callAdmission) prepareWait() string {
+// beginWait exempts a call in the gate's queue from the in-flight limits.
+func (a *callAdmission) beginWait() {
 	a.setWorking(false)
-	a.record.mayHaveQueued = true
-	return a.getUser()
+	a.record.hasQueued = true
 }

@@ -62,9 +62,9 @@ func newRequestLogs() *requestLogs {
 // requestRecord is what the log needs of a call with one request.
 type requestRecord struct {
 	arrivalTime time.Time
-	// queueDuration is the wait in the gate. It is measured only if mayHaveQueued.
+	// queueDuration is the wait in the gate. It is measured only if hasQueued.
 	queueDuration time.Duration
-	mayHaveQueued bool
+	hasQueued     bool
 	// administrator is the user of an administrative request, which may invalidate its own token.
 	administrator   string
 	deletedKeyCount int64

@@ -48,7 +48,7 @@ func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
 		return c.callWithinBudget(request)
 	}
 	gated.Connection = c.account.GetID()
-	if err := c.gate.Enter(c.Context(), gated, func() string { return serving.GetToken(c.Context()) }); err != nil {
+	if err := c.gate.Enter(c.Context(), gated, func() string { return serving.GetToken(c.Context()) }, func() {}); err != nil {
 		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 			c.service.shedCount.Add(1)
 		}

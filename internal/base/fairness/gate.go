@@ -115,7 +115,8 @@ func NewGate(cluster Cluster) *Gate {
 
 // Enter waits until call may start. Unless it fails, Leave must follow. It sets call.User to the result
 // of getUser, but only for the calls that it must tell apart, which are few without an overload.
-func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string) error {
+// It calls beginWait only if call joins the queue.
+func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string, beginWait func()) error {
 	now := time.Now()
 	g.mutex.Lock()
 	var sampleCost float64
@@ -145,6 +146,7 @@ func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string) err
 	if waiting == nil {
 		return nil
 	}
+	beginWait()
 	return g.waitForAdmission(ctx, waiting)
 }
 

@@ -75,7 +75,7 @@ func runCluster(t *testing.T, name string, run func(*testCluster)) {
 func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 	class.Kind = KindWrite
 	call := &Call{Class: class, Source: new(Source)}
-	if err := gate.Enter(ctx, call, func() string { return class.User }); err != nil {
+	if err := gate.Enter(ctx, call, func() string { return class.User }, func() {}); err != nil {
 		return err
 	}
 	var endTime time.Time
@@ -363,11 +363,30 @@ func TestOnlyAFloodingConnectionIsRefusedEarly(t *testing.T) {
 	}
 }
 
+// A call that began to wait would escape the member's in-flight limits meanwhile.
+func TestSampledCallDoesNotBeginToWait(t *testing.T) {
+	gate, sampleCount := NewGate(&testCluster{}), 0
+	call := &Call{Class: Class{Key: []byte("/key"), Kind: KindWrite, Cost: CallCost}, Source: new(Source)}
+	getUser := func() string {
+		sampleCount++
+		return ""
+	}
+	for range 10000 {
+		if err := gate.Enter(t.Context(), call, getUser, func() { t.Fatal("a call began to wait in an idle gate") }); err != nil {
+			t.Fatal(err)
+		}
+		gate.Leave(call, true)
+	}
+	if sampleCount == 0 {
+		t.Error("no call was sampled")
+	}
+}
+
 func BenchmarkUncongestedCall(b *testing.B) {
 	gate := NewGate(&testCluster{})
 	call := &Call{Class: Class{Key: []byte("/registry/pods/default/name"), Kind: KindWrite, Cost: 2 * CallCost}, Source: new(Source)}
 	for b.Loop() {
-		_ = gate.Enter(b.Context(), call, func() string { return "" })
+		_ = gate.Enter(b.Context(), call, func() string { return "" }, func() {})
 		gate.Leave(call, true)
 	}
 }
