@@ -16,6 +16,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Revision gaps](revision-gaps.md)
 - [The order of abandoned writes](abandoned-writes.md)
 - [Batching of requests in the consensus loop](batching.md)
+- [Wakeups and CPU per write](wakeups.md)
 - [The lease clock](lease-clock.md)
 - [Lease grace](lease-grace.md)
 - [Learners as the serving tier](replica-feed.md)
