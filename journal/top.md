@@ -45,7 +45,8 @@ A span is made when its call ends, and has no children. The OpenTelemetry librar
 ## Too little memory
 
 The resident set alone cannot decide: a healthy member with 256 MiB reached 86% of that under large writes, and all members of equal size would stop together. The index alone would stop members that still fit.
-So a running member needs both. While it loads, no client holds memory, and the resident set decides.
+So a member needs both. At first the resident set alone decided while it loaded. That stopped all three full members after an upgrade from 0.4.0,
+at 128 MiB with default settings, and at 256 MiB with `GOGC=off GOMEMLIMIT=160MiB`. Both now start, with peaks of 120 and 239 MiB.
 
 It stays up instead of exiting, because a supervisor would repeat the load for ever and status could not show the cause. With 3.5 million small keys and a real cgroup of 512 MiB,
 it stopped at 435-436 MiB in three of three starts, then held under 190 MiB, and caught up once the limit was gone. With the guard off, the kernel kills the test's member.

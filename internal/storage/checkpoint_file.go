@@ -158,7 +158,7 @@ func (r *blockReader) readBlock() ([]byte, error) {
 }
 
 // loadCheckpoint fills an empty machine from the file at path, if there is one.
-func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine, checkMemory func() error) (loaded manifest, fileBytes int64, err error) {
+func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine, checkMemory func(*state.Machine) error) (loaded manifest, fileBytes int64, err error) {
 	file, err := fileSystem.Open(path, vfs.Direct)
 	if errors.Is(err, fs.ErrNotExist) {
 		return manifest{}, 0, nil
@@ -170,7 +170,7 @@ func loadCheckpoint(fileSystem vfs.FS, path string, machine *state.Machine, chec
 		reader := &blockReader{checksum: baseFormatVersion}
 		reader.window.Reset(file, fileBytes)
 		defer reader.window.Reset(nil, 0)
-		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader(), checkMemory)
+		loaded, err = loadBlocks(reader, machine.NewCheckpointLoader(), func() error { return checkMemory(machine) })
 	}
 	if err != nil {
 		return manifest{}, 0, fmt.Errorf("load %q: %w", path, err)

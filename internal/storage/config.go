@@ -43,8 +43,8 @@ type Config struct {
 	// IsReplaceable, unless nil, is asked after a read error in the checkpoint or the log. If it
 	// returns true for the directory's identity, Open quarantines the data as if it were corrupt.
 	IsReplaceable func(identity []byte) bool
-	// CheckMemory, unless nil, precedes each block and record that Open loads. Its error ends Open.
-	CheckMemory func() error
+	// CheckMemory, unless nil, precedes each block and record that Open loads into the machine. Its error ends Open.
+	CheckMemory func(*state.Machine) error
 	// Machine configures the state machine. Open sets its Store.Values.
 	Machine state.Config
 	Logger  *slog.Logger
@@ -80,7 +80,7 @@ func (c Config) applyDefaults() Config {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	if c.CheckMemory == nil {
-		c.CheckMemory = func() error { return nil }
+		c.CheckMemory = func(*state.Machine) error { return nil }
 	}
 	if c.Now == nil {
 		start := time.Now()

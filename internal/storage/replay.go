@@ -36,7 +36,7 @@ type replay struct {
 }
 
 func (r *replay) visitRecord(record wal.Record) error {
-	if err := r.config.CheckMemory(); err != nil {
+	if err := r.config.CheckMemory(r.machine); err != nil {
 		return err
 	}
 	if err := r.replayRecord(record); err != nil {
@@ -129,7 +129,7 @@ func (r *replay) applyThrough(index uint64) error {
 			return fmt.Errorf("apply index %d: %w", next, err)
 		}
 		r.machine.Store().TrimIfOverLimit()
-		if err := r.config.CheckMemory(); err != nil {
+		if err := r.config.CheckMemory(r.machine); err != nil {
 			return err
 		}
 		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {

@@ -1,13 +1,17 @@
 package quota
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/testing/bench/testbed"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -53,5 +57,33 @@ func TestMemberWithTooLittleMemoryLeavesServiceAndReturnsWithMore(t *testing.T) 
 	response, err := cluster.NewClient(small).Get(harness.NewContext(t), fillPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
 	if err != nil || response.Count != putCount*writeCount || cluster.CountInLog(small, "quarantine") > 0 {
 		t.Errorf("Get returned %v, %v, expected %d keys and no quarantine", response, err, putCount*writeCount)
+	}
+}
+
+func TestFullMembersOfEqualSizeRestartWithALargeResidentSet(t *testing.T) {
+	f := startFixture(t, slices.Repeat([]machine{{memoryBytes: 128 << 20}}, 3))
+	f.fillStore(newPuts(8, 0, 0, 4000), 10_000)
+	for _, member := range f.Members {
+		// The garbage of the replay then takes the resident set beyond 85% of the limit.
+		member.Environment = append(slices.Clone(member.Environment), "GOGC=off")
+	}
+	f.restartMembers()
+}
+
+func TestMemberThatIsOutOfMemoryCountsAsFull(t *testing.T) {
+	knownbug.ExpectFailure(t, 893, "no NOSPACE alarm")
+	// maxAnswerAge exceeds the time for which a member uses a peer's last quota level.
+	const keyBytes, smallBytes, mediumBytes, maxAnswerAge = 4000, 64 << 20, 256 << 20, 4 * time.Second
+	f := startFixture(t, []machine{{memoryBytes: smallBytes}, {memoryBytes: mediumBytes}, {}})
+	f.client = f.NewClient(f.Members[2])
+	if leader := f.WaitForLeader(); leader != f.Members[2] {
+		_, err := f.NewClient(leader).MoveLeader(harness.NewContext(t), f.GetMemberID(f.Members[2]))
+		harness.RequireNoError(t, err)
+	}
+	f.requireWrites(newPuts(8, 0, keyBytes, 0), smallBytes*5/8/keyBytes/8)
+	harness.WaitUntil(t, "the small member is out of memory", func() bool { return f.ReadStatus(f.Members[0]).Phase == "out of memory" })
+	time.Sleep(maxAnswerAge)
+	if _, err := f.runWrites(newPuts(8, 0, keyBytes, 0), mediumBytes/4/keyBytes/8); !errors.Is(err, rpctypes.ErrNoSpace) {
+		t.Errorf("no NOSPACE alarm although only one voter is within its quota: err=%v, errors=%q", err, f.ReadStatus(f.Members[1]).Errors)
 	}
 }
