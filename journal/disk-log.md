@@ -40,6 +40,28 @@ only how much the open varies. The run with 4 KB had 20% steal, and no run witho
 With 2 million keys of 256 B, 50,000 writes/s and 32 MiB of log in memory, on a busy machine, the disk served the member in both runs. It was current
 2.1 and 2.6 s after its open, and ce72930 after 3.6 s with an import. The second run, at a load average of 67, failed 413 calls.
 
+## With a control, and with faults
+
+A model that had not written the code compared dc8e6000 with a7f07a2b. Three members had 250,000 keys of 4 KB and 16 MiB of log in memory, and shared
+12 CPUs with the generator, at a load average of 30 to 120. A follower was down for 4 s. Each figure is one run of 12 s, as write p99 or as failed calls.
+
+| Case | Writes/s, storage | dc8e6000, from the disk | a7f07a2b, import |
+|---|---|---|---|
+| No restart | 10,000, disk | 8 ms | 12 ms |
+| Restart | 10,000, disk | 31 ms | 11 ms |
+| No restart | 30,000, tmpfs | 24 ms | 14 ms |
+| Restart | 30,000, tmpfs | 21 and 23 ms | 43 and 28 ms |
+| The leader's disk hangs as the follower returns, load average 45 to 65 | 30,000, tmpfs | 5,154 failed | 705 ms |
+| The same, load average 75 to 120 | 30,000, tmpfs | 20,193, 19,742 and 32,502 failed | 47,104, 93,012 and 87,709 failed |
+
+A restart alone failed no call in these runs. The run at 75,000 writes/s was not repeated, so its failures remain unexplained.
+With the hung disk, the quorum needs the returning member, and commits wait for its whole backlog. In the first such pair it was promoted after 1.5 s from the disk,
+and after 0.85 s by an import, which skips overwritten versions.
+
+A member that was killed four more times caught up, as did one of 0.4.0, with equal hashes. A damaged entry on the leader's disk ended in an import within 0.2 s.
+On a link of 13 MB/s at 4,000 writes/s, the leader sent from its disk for 11.6 s before it asked for an import. The member was current after 18.7 s, and at a7f07a2b after 11.0 s.
+The machine was overloaded in that pair, and both runs failed over 20,000 calls. **A slow link can thus cost one or more periods of 5 s before the import starts.**
+
 ## Import
 
 In a profile of 2 million keys, zstd took 69% of the source's time, and cache misses in the index most of the receiver's. The source now compresses
