@@ -26,16 +26,22 @@ The proxy's own queue does not know priorities.
 
 Its size is 1/24 of the lowest quota. Usage is measured from the alarm, because writes in flight took an 8 MiB quota to 18 MiB. Ordinary writes end at twice the size, critical ones at three times.
 
-- **A fixed reserve ends**, as each write adds history. With the usual five minutes of history, 2 MiB would allow 7 KB/s. The cluster compacts to 10 s instead once history takes half of it, which allows 52 KB/s.
+- **A fixed reserve ends**, as each write adds history. The design of 08415465 and 98ebd10d compacted all but the last 10 s once history took half of it, so a 2 MiB reserve allowed 52 KB/s for ever.
+  It lost because it destroyed history that nobody had asked to discard, which etcd and 0.4.0 keep, and which an operator may need to undo a runaway client's writes.
+  Now only other compactions refill the reserve: a client's, `--auto-compaction`, and that of 0.4.0 from 80% of a quota, which leaves five minutes.
+- **Heavy flows end first.** After half of the size (critical: all of it), a flow passes only if its share of the remaining room would last 160 s at its demand, which includes refused writes.
+  Counting only accepted writes would make a refused flood light again in each window. A flood thus stops at once, and a moderate flow leaves at least 80 s of its own rate to lighter ones.
+- **Kubernetes writes `compact_rev_key` before it compacts.** That put may create the key, and uses the critical tier, so it passes after the ordinary one has ended.
 - **Updates are not enough** for `concurrency`: a candidate needs a lease and a new key. Leases of up to 60 s and keys that end in their lease's ID pass too. No compaction frees them, so they have a bound of their own.
 - **The first ledger failed.** It let any flow within its share drain the bucket to one floor. A flood that began a window alone took the whole rate, the election added to that, and at the floor
   19 of 442 renewals failed. A unit test of five minutes had missed the drift. Now the floor rises with the flow's load.
 
-Five members with a quota of 200 MB, 15,000 keys of heartbeats at about 7,000 offered writes/s, and an election under a sibling prefix, for 90 s without a client's compaction:
-none of 441 renewals failed, about 280 heartbeats/s passed, and the last samples of retained data were 202.6 to 204.5 MB. With kube-apiserver and a quota of 50 MB, a Lease changed its holder under the alarm, and
+The removed design was run on five members with 15,000 keys of heartbeats at about 7,000 offered writes/s for 90 s, and failed none of 441 renewals. That run was not repeated, nor was the next.
+With kube-apiserver and a quota of 50 MB, a Lease changed its holder under the alarm, and
 a limit's refusal reached `kubectl` with its text.
 
 **Weak points.** Without auth, grants have no prefix, so a flood of them competes with a new session. Leases that are kept alive can use up the room for new ones; updates continue.
+An election under the same prefix as a flood is refused with it. A flood in bursts over 4 s apart takes 1/40 of the remaining room with each.
 An election whose key does not exist yet needs a critical prefix. A restart measures the growth anew, so only the bound on the files is absolute.
 
 ## Cost

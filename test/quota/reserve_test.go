@@ -101,7 +101,7 @@ func TestElectionContinuesAfterAFloodOfLeases(t *testing.T) {
 	}
 }
 
-func TestHeartbeatsUnderNoSpaceFillNoDiskAndStarveNoElection(t *testing.T) {
+func TestHeartbeatsUnderNoSpaceKeepHistoryAndFillNoDiskAndStarveNoElection(t *testing.T) {
 	const agentCount = 200
 	f := startOnSmallDisks(t)
 	value := harness.NewRandomValue(heartbeatValueBytes)
@@ -111,6 +111,8 @@ func TestHeartbeatsUnderNoSpaceFillNoDiskAndStarveNoElection(t *testing.T) {
 	}
 	f.requireWrites(sendHeartbeat, agentCount)
 	f.renewLeadership(0)
+	original, err := f.client.Get(harness.NewContext(t), electionKey)
+	harness.RequireNoError(t, err)
 	f.fillStore(newPuts(1, 0, 0, 64<<10), *diskBytes>>16)
 	fullBytes := int64(f.ReadMetric(f.Members[0], "steadykv_retained_bytes"))
 
@@ -129,27 +131,35 @@ func TestHeartbeatsUnderNoSpaceFillNoDiskAndStarveNoElection(t *testing.T) {
 			}
 		})
 	}
-	// The reserve is a fortieth of the disk. No client compacts, so this takes a compaction of the cluster's own.
-	reserveBytes, compactionCount := *diskBytes/40, f.countCompactions()
-	for index, deadline := 0, time.Now().Add(2*harness.Timeout); f.countCompactions() == compactionCount; index++ {
+	// The reserve is a fortieth of the disk. The loop ends once no heartbeat has succeeded during 20 renewals.
+	reserveBytes, deadline := *diskBytes/40, time.Now().Add(2*harness.Timeout)
+	var heartbeatCount int64
+	for index, lastSuccessIndex := 0, 0; index < lastSuccessIndex+20; index++ {
 		f.renewLeadership(index)
-		if retainedBytes := int64(f.ReadMetric(f.Members[index%3], "steadykv_retained_bytes")); retainedBytes > fullBytes+2*reserveBytes || time.Now().After(deadline) {
-			t.Fatalf("%d bytes are retained after %d heartbeats and no compaction, expected at most %d", retainedBytes, successCount.Load(), fullBytes+2*reserveBytes)
+		if count := successCount.Load(); count > heartbeatCount {
+			heartbeatCount, lastSuccessIndex = count, index
+		}
+		_, err = f.client.Get(harness.NewContext(t), electionKey, clientv3.WithRev(original.Header.Revision))
+		harness.RequireNoError(t, err)
+		if retainedBytes := int64(f.ReadMetric(f.Members[index%3], "steadykv_retained_bytes")); retainedBytes > fullBytes+reserveBytes || time.Now().After(deadline) {
+			t.Fatalf("%d bytes are retained after %d heartbeats, expected their refusal below %d", retainedBytes, heartbeatCount, fullBytes+reserveBytes)
 		}
 		time.Sleep(250 * time.Millisecond)
 	}
-	if successCount.Load() < reserveBytes/4/heartbeatValueBytes || successCount.Load() > sentCount.Load()/2 {
-		t.Errorf("%d of %d heartbeats succeeded, expected a quarter of the reserve and under half", successCount.Load(), sentCount.Load())
+	if heartbeatCount < reserveBytes/4/heartbeatValueBytes {
+		t.Errorf("%d heartbeats succeeded, expected a quarter of the reserve of %d bytes", heartbeatCount, reserveBytes)
 	}
+
+	// kube-apiserver creates this key before its first compaction.
+	const claimKey = "compact_rev_key"
+	claim, err := f.client.Txn(harness.NewContext(t)).If(clientv3.Compare(clientv3.Version(claimKey), "=", 0)).
+		Then(clientv3.OpPut(claimKey, "0")).Else(clientv3.OpGet(claimKey)).Commit()
+	harness.RequireNoError(t, err)
+	_, err = f.client.Compact(harness.NewContext(t), claim.Header.Revision)
+	harness.RequireNoError(t, err)
+	harness.WaitUntil(t, "the compaction refills the reserve", func() bool { return successCount.Load() > heartbeatCount+reserveBytes/16/heartbeatValueBytes })
 	f.requireAlarmCount(1)
 	f.requireNoFullDisk()
-}
-
-func (f *fixture) countCompactions() (count int) {
-	for _, member := range f.Members {
-		count += f.CountInLog(member, "compacting history")
-	}
-	return count
 }
 
 func requireErrorText(t *testing.T, err error, expected string) {

@@ -19,6 +19,8 @@ const (
 	maxReserveBytes = 4 << 10
 	// maxReserveTTL is the default TTL of a session of clientv3's package concurrency, in seconds.
 	maxReserveTTL = 60
+	// compactionClaimKey is the key that kube-apiserver must write before each of its compactions.
+	compactionClaimKey = "compact_rev_key"
 )
 
 // Addition is a command that may add data: a lease grant, or a transaction with a put in any branch.
@@ -45,6 +47,11 @@ func (c Command) ParseAddition(puts []mvcc.Put) (addition Addition, isAddition b
 		addition.Puts = mvcc.AppendPuts(addition.Puts, payload)
 	}
 	return addition, addition.IsGrant || len(addition.Puts) > 0
+}
+
+// IsCompactionClaim reports whether the only put of a is that of compactionClaimKey.
+func (a *Addition) IsCompactionClaim() bool {
+	return len(a.Puts) == 1 && string(a.Puts[0].Key) == compactionClaimKey
 }
 
 // EstimateGrowth returns about the most that a adds to the memory or the disk use of a member.
@@ -101,7 +108,7 @@ func (m *Machine) checkAddition(command Command) error {
 }
 
 // FitsReserve reports whether NOSPACE permits addition: if it is critical, a grant with a short TTL, or
-// has only small puts of existing keys and of lock keys. Its proposer bounds the sum of such additions.
+// has only small puts of existing keys, lock keys or compactionClaimKey. Its proposer bounds the sum of such additions.
 func (m *Machine) FitsReserve(addition *Addition) bool {
 	switch {
 	case m.ClusterVersion() < version.Cluster4:
@@ -115,7 +122,7 @@ func (m *Machine) FitsReserve(addition *Addition) bool {
 		if int64(len(put.Key))+put.Size.ValueBytes > maxReserveBytes {
 			return false
 		}
-		if _, isLive := m.store.GetKeySize(put.Key); !isLive && !isLockKey(put) {
+		if _, isLive := m.store.GetKeySize(put.Key); !isLive && !isLockKey(put) && !addition.IsCompactionClaim() {
 			return false
 		}
 	}

@@ -121,9 +121,6 @@ func (q *quota) checkUsage(ctx context.Context) {
 	}
 	n.growth.isPaused.Store(level >= levelReclaiming && !hasAlarm)
 	revision := sample.chooseCompaction(q.history.getExpiredRevision(n.getTime()))
-	if hasAlarm {
-		revision = max(revision, q.reserve.chooseCompaction(n.getTime(), &sample))
-	}
 	switch {
 	case level == levelNormal:
 	case revision > max(sample.compactRevision, 0):
@@ -154,7 +151,7 @@ func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	q.history.observe(q.node.getTime(), sample.revision)
 	q.awaitedTrim.observeSample(sample, hasAlarm)
 	q.survey.observeSample(sample, hasAlarm, q.hadAlarm)
-	q.reserve.observeSample(q.node.getTime(), sample, hasAlarm)
+	q.reserve.observeSample(sample, hasAlarm)
 	isDisarmed := q.hadAlarm && !hasAlarm
 	if isDisarmed {
 		q.shortage = state.DiskShortage{}

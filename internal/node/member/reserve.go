@@ -24,8 +24,6 @@ const (
 	// growthCostFactor weighs new current data once half of its room is used, because no compaction frees it.
 	// A flood of leases then expires as fast as it is granted, and leaves the other half to new candidates.
 	growthCostFactor = 16
-	// reserveRetention is the history that a compaction for the reserve leaves.
-	reserveRetention = 10 * time.Second
 	// Files may exceed their quota by 1/fileReserveDivisor of the disk's capacity for any write, and twice that for a light one.
 	fileReserveDivisor = 32
 )
@@ -42,12 +40,11 @@ type reserveTier struct {
 //
 //   - state.Machine.FitsReserve says which writes may use it. The applier checks only that, so all members agree.
 //   - Their rate is bounded and shared by a reserveLedger. Critical writes have a ledger of their own.
-//   - Their history is compacted once it takes half of the reserve, so that rate can last.
+//   - Beyond reserveTier.maxSpareGrowth only light flows pass, and a flow must be lighter as less room remains.
+//   - The reserve never compacts. Any compaction refills it, because it lowers the usage.
 //   - Whatever the ledgers say, the member admits none once its usage has grown by reserveTier.maxGrowth.
 type reserve struct {
 	machine *state.Machine
-	// history belongs to quota.run.
-	history revisionHistory
 
 	mutex              sync.Mutex
 	ordinary, critical reserveTier
@@ -58,8 +55,8 @@ type reserve struct {
 type reserveGrowth struct {
 	// totalFloors and currentFloors have the lowest use of each resource since then.
 	totalFloors, currentFloors [resourceCount]int64
-	// total, current and history are the highest growth of any resource, in units of the reserve's size.
-	total, current, history float64
+	// total and current are the highest growth of any resource, in units of the reserve's size.
+	total, current float64
 	// files is the excess of the files, in units of 1/fileReserveDivisor of the capacity.
 	files    float64
 	hadAlarm bool
@@ -72,19 +69,18 @@ func computeReserveBytes(limit mvcc.Usage) int64 {
 
 func newReserve(machine *state.Machine, sample *quotaSample) *reserve {
 	r := &reserve{
-		machine: machine, history: revisionHistory{retention: reserveRetention},
-		ordinary: reserveTier{maxCurrentGrowth: 1, maxSpareGrowth: 1.5, maxGrowth: 2},
-		critical: reserveTier{maxCurrentGrowth: 1.5, maxSpareGrowth: 2.5, maxGrowth: 3},
+		machine:  machine,
+		ordinary: reserveTier{maxCurrentGrowth: 1, maxSpareGrowth: 0.5, maxGrowth: 2},
+		critical: reserveTier{maxCurrentGrowth: 1.5, maxSpareGrowth: 1, maxGrowth: 3},
 	}
 	for _, tier := range []*reserveTier{&r.ordinary, &r.critical} {
 		tier.ledger, tier.inflight = newReserveLedger(), admission.NewByteBudget(computeReserveBytes(sample.limit)/inflightDivisor+1)
 	}
-	r.observeSample(0, sample, false)
+	r.observeSample(sample, false)
 	return r
 }
 
-func (r *reserve) observeSample(now time.Duration, sample *quotaSample, hasAlarm bool) {
-	r.history.observe(now, sample.revision)
+func (r *reserve) observeSample(sample *quotaSample, hasAlarm bool) {
 	sizeBytes := computeReserveBytes(sample.limit)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -95,31 +91,19 @@ func (r *reserve) observeSample(now time.Duration, sample *quotaSample, hasAlarm
 
 func (g *reserveGrowth) observeSample(sample *quotaSample, hasAlarm bool, sizeBytes float64) {
 	totals, currents := sample.listResources(sample.stats.GetTotalUsage()), sample.listResources(sample.stats.GetCurrentUsage())
-	g.total, g.current, g.history = 0, 0, 0
+	g.total, g.current = 0, 0
 	for i, total := range totals {
 		currentBytes := currents[i].usedBytes
 		if !g.hadAlarm {
 			g.totalFloors[i], g.currentFloors[i] = total.usedBytes, currentBytes
 		}
 		g.totalFloors[i], g.currentFloors[i] = min(g.totalFloors[i], total.usedBytes), min(g.currentFloors[i], currentBytes)
-		totalGrowthBytes := total.usedBytes - max(g.totalFloors[i], total.limitBytes)
-		g.total = max(g.total, float64(totalGrowthBytes)/sizeBytes)
-		g.history = max(g.history, float64(min(totalGrowthBytes, total.usedBytes-currentBytes))/sizeBytes)
+		g.total = max(g.total, float64(total.usedBytes-max(g.totalFloors[i], total.limitBytes))/sizeBytes)
 		g.current = max(g.current, float64(currentBytes-max(g.currentFloors[i], total.limitBytes))/sizeBytes)
 	}
 	g.hadAlarm = hasAlarm
 	files := sample.getFileUsage()
 	g.files = float64(files.usedBytes-files.limitBytes) * fileReserveDivisor / float64(max(sample.space.CapacityBytes, 1))
-}
-
-// chooseCompaction returns 0 unless the history beyond the quota takes half of the reserve, or the files are beyond theirs.
-func (r *reserve) chooseCompaction(now time.Duration, sample *quotaSample) (revision int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if !sample.isTrimmed() || r.growth.history < 0.5 && r.growth.files < 0.5 {
-		return 0
-	}
-	return r.history.getExpiredRevision(now)
 }
 
 // reserveWrite is an addition as the reserve sees it.
@@ -135,7 +119,8 @@ type reserveWrite struct {
 // describeWrite leaves the growth of keys to measureGrowth.
 func (r *reserve) describeWrite(addition *state.Addition) reserveWrite {
 	write := reserveWrite{tier: &r.ordinary, flow: newReserveFlow(addition.User, addition.GetKey(0)), cost: addition.EstimateGrowth(), addsData: addition.IsGrant}
-	if r.machine.IsCritical(addition) {
+	// Kubernetes must be able to compact, and so refill the reserve, after the ordinary tier has ended.
+	if r.machine.IsCritical(addition) || addition.IsCompactionClaim() {
 		write.tier = &r.critical
 	}
 	return write
@@ -185,8 +170,17 @@ func (r *reserve) checkWrite(now time.Duration, write *reserveWrite, isFinal boo
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	tier, growth, cost := write.tier, &r.growth, r.weighCost(write)
-	if write.addsData && growth.current >= tier.maxCurrentGrowth || growth.total >= tier.maxGrowth || growth.files >= 2 ||
-		!tier.ledger.permitsWrite(now, &write.flow, cost, growth.total < tier.maxSpareGrowth && growth.files < 1) {
+	room := min(tier.maxGrowth-growth.total, 2-growth.files)
+	if write.addsData && growth.current >= tier.maxCurrentGrowth || room <= 0 {
+		return false
+	}
+	hasSpareSpace := growth.total < tier.maxSpareGrowth && growth.files < 1
+	if !hasSpareSpace && !tier.ledger.isLight(now, &write.flow, cost, room) {
+		// Without this, a refused flood would be light again in each window.
+		tier.ledger.recordDemand(now, &write.flow, cost)
+		return false
+	}
+	if !tier.ledger.permitsWrite(now, &write.flow, cost) {
 		return false
 	}
 	if isFinal {

@@ -13,8 +13,8 @@ const (
 	reserveBurstDuration  = 10 * time.Second
 	// shareWindow is the period in which the use of each flow is compared with its share.
 	shareWindow = 2 * time.Second
-	// maxLightLoad is the load below which a write is light.
-	maxLightLoad = 0.25
+	// A flow is light if its share of the remaining room lasts for minLightDuration at its present demand.
+	minLightDuration = 160 * time.Second
 	// maxLevelFlows bounds the flows of each level that one window records.
 	maxLevelFlows = 1 << 14
 	// flowLevelCount is the depth of the tree of flows: the user, and then each prefix.
@@ -81,12 +81,18 @@ func (l *reserveLedger) advanceWindow(now time.Duration) {
 	}
 }
 
-// permitsWrite reports whether flow may spend cost. Unless hasSpareSpace, only a light write may.
-func (l *reserveLedger) permitsWrite(now time.Duration, flow *reserveFlow, cost float64, hasSpareSpace bool) bool {
+// isLight takes the remaining room in units of the reserve's size. It must be under minLightDuration/reserveRefillDuration.
+func (l *reserveLedger) isLight(now time.Duration, flow *reserveFlow, cost, room float64) bool {
+	l.advanceWindow(now)
+	return l.computeLoad(flow, cost) < room*reserveRefillDuration.Seconds()/minLightDuration.Seconds()
+}
+
+// permitsWrite reports whether the bucket lets flow spend cost.
+func (l *reserveLedger) permitsWrite(now time.Duration, flow *reserveFlow, cost float64) bool {
 	l.advanceWindow(now)
 	load := l.computeLoad(flow, cost)
 	minTokens := load*l.bucket.capacity/2 - (1-load)*l.bucket.maxDebt
-	return (hasSpareSpace || load < maxLightLoad) && l.bucket.getTokens(now)-cost >= minTokens
+	return l.bucket.getTokens(now)-cost >= minTokens
 }
 
 // computeLoad returns at most 1. It covers both windows, so the start of one favors no flood.
@@ -107,8 +113,13 @@ func (l *reserveLedger) computeLoad(flow *reserveFlow, cost float64) float64 {
 }
 
 func (l *reserveLedger) recordWrite(now time.Duration, flow *reserveFlow, cost float64) {
-	l.advanceWindow(now)
 	l.bucket.takeTokens(now, cost)
+	l.recordDemand(now, flow, cost)
+}
+
+// recordDemand adds cost to the load of flow, and takes no tokens.
+func (l *reserveLedger) recordDemand(now time.Duration, flow *reserveFlow, cost float64) {
+	l.advanceWindow(now)
 	tree, parentID := &l.current, uint64(0)
 	for level, id := range flow {
 		use, isActive := tree.nodes[id]
