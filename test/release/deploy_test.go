@@ -39,15 +39,18 @@ func readRepositoryFile(t *testing.T, path string) string {
 
 func TestNamedMetricsAreExportedAndDocumented(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--metrics=extensive"}})
-	// steadykv_degraded exists only while a condition is active.
+	// steadykv_degraded exists only while a condition is active, and steadykv_top_* only while the member has load.
 	member := cluster.Members[0]
 	cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
 	_, err := cluster.NewClient().Put(harness.NewContext(t), "key", "value")
 	harness.RequireNoError(t, err)
 	var exported string
-	harness.WaitUntil(t, member.Name+" exports steadykv_degraded", func() bool {
+	memberClient := cluster.NewClient(member)
+	harness.WaitUntil(t, member.Name+" exports steadykv_degraded and steadykv_top_load_ratio", func() bool {
+		_, err := memberClient.Get(harness.NewContext(t), "key")
+		harness.RequireNoError(t, err)
 		exported = string(cluster.GetHTTP(member, "/metrics"))
-		return strings.Contains(exported, "\nsteadykv_degraded{")
+		return strings.Contains(exported, "\nsteadykv_degraded{") && strings.Contains(exported, "\nsteadykv_top_load_ratio{")
 	})
 	exportedNames := metricNamePattern.FindAllString(exported, -1)
 
