@@ -72,3 +72,15 @@ The first guess was that peer messages are the cost. Removing 57% of them at 15,
 - Under load a tick can come every 7.5 ms, because any step may be an early one. Keeping the phase would save up to a quarter of the UDP packets, and slow the detection of loss as much.
 - The peak's profile is flat: workers 40%, the applier 18%, pollers 13%, the scheduler 10%, consensus 7% and the log 3%. In that overload the applier used about 0.9 cores while a fifth of the machine was idle, so it is probably the first limit.
   At 0.07 ms per write, 300,000 writes/s and the generator need 26 of 32 hardware threads, so CPU time is the second. A write without a goroutine of its own would lower it.
+
+## Five members at the target
+
+The command in [the change ring's entry](change-ring.md#five-members-at-the-target), in alternating runs on an otherwise idle machine, with a CPU steal of at most 1%.
+`dc8e6000` also has the work on the store, fair admission and `top`, so this is their joint effect.
+
+| Commit | Write p99, ms | Worst second, ms | Watch p99, ms | Members' CPU per write, ms | Generator's lag p99, ms |
+|---|---|---|---|---|---|
+| ce72930 | 70, 69, 52 | 120, 100, 137 | 4,850, 2,785, 2,163 | 0.246, 0.242, 0.240 | 4.5, 2.4, 2.2 |
+| dc8e6000 | 44, 20.2, 19.5 | 125, 32, 42 | 44, 22, 22 | 0.221, 0.218, 0.214 | 2.3, 2.0, 1.9 |
+
+No run failed a call, lost a lease or gave a wrong answer. The spread of the watch streams over the members was 0-206% of the mean, against 89-110% for ce72930. The cause is not known.
