@@ -22,7 +22,8 @@ func (m *model) prepareGeneration(b *member, d *disk) {
 	if !d.needsGeneration() {
 		return
 	}
-	if d.hasDrawn = true; m.weakened != generationPerDirectory {
+	d.hasDrawn = true
+	if m.weakened != generationPerDirectory {
 		d.generations = b.drawGeneration(d.generations)
 	}
 	if m.weakened != reportBeforeSync {

@@ -28,7 +28,8 @@ func (m *model) visitCandidacies(i, k uint8) {
 }
 
 func (m *model) assignCampaign(d *disk, c uint8) {
-	if d.ownCampaign = c + 1; m.hasFormerLeaderVotes {
+	d.ownCampaign = c + 1
+	if m.hasFormerLeaderVotes {
 		d.ownCampaigns |= 1 << c
 	}
 }
@@ -127,7 +128,8 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 		}
 		m.syncBeforeAnswer(follower, acknowledgeBeforeSync)
 		b.acknowledgements[c] = follower.newAcknowledgement(length)
-		if m.advanceCommit(c); m.next.campaigns[c].commitLength > leader.commitLength {
+		m.advanceCommit(c)
+		if m.next.campaigns[c].commitLength > leader.commitLength {
 			m.emitStep("m#.# acknowledges entry # of L#, which commits", i, k, length, c)
 		} else if *b != s.members[i] {
 			m.emitStep("m#.# acknowledges entry # of L#", i, k, length, c)

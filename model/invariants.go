@@ -76,7 +76,8 @@ func (m *model) hasBlockedSubset(s *state) bool {
 			continue
 		}
 		for i := range s.memberCount {
-			if disks[i] = (disk{}); subset>>i&1 != 0 {
+			disks[i] = (disk{})
+			if subset>>i&1 != 0 {
 				disks[i] = s.members[i].disks[0]
 			}
 		}

@@ -110,7 +110,8 @@ func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 	if s.isLimitExceeded {
 		return
 	}
-	if m.visitFaults(); m.checksRecovery && s.faultCount < m.faults {
+	m.visitFaults()
+	if m.checksRecovery && s.faultCount < m.faults {
 		return
 	}
 	m.visitOperatorCommands()

@@ -42,7 +42,8 @@ func (m *model) acceptDisks(reachedDisks *[maxMembers]uint8) {
 		memberMask |= 1 << i
 		if d := &b.disks[k]; m.operator != acceptOld && m.operator != restoreCopies && d.status == statusUnverified {
 			m.prepareGeneration(b, d)
-			if d.isAccepted = m.weakened != acceptanceVerifies; !d.isAccepted {
+			d.isAccepted = m.weakened != acceptanceVerifies
+			if !d.isAccepted {
 				d.status, d.offeredToken, d.heldTokens, d.hasDrawn = statusVerified, 0, 0, false
 			}
 			m.startWrite(d)

@@ -94,7 +94,8 @@ func searchDepthFirst(m *model) searchResult {
 		if found := m.checkState(&current.state); found != findingNone {
 			return searchResult{visited.count, found, trace}
 		}
-		if m.visitSuccessors(&current.state, visit); len(stack) == 0 {
+		m.visitSuccessors(&current.state, visit)
+		if len(stack) == 0 {
 			return searchResult{visited.count, findingNone, nil}
 		}
 		current, stack = stack[len(stack)-1], stack[:len(stack)-1]
@@ -165,7 +166,8 @@ func searchRandomly(m *model) searchResult {
 					weight = float64(int(1) << random.IntN(7))
 					weights[step.format] = weight
 				}
-				if totalWeight += weight; random.Float64()*totalWeight <= weight {
+				totalWeight += weight
+				if random.Float64()*totalWeight <= weight {
 					chosen, chosenStep = *next, step
 				}
 			})
@@ -174,7 +176,8 @@ func searchRandomly(m *model) searchResult {
 			}
 			trace = append(trace, chosenStep)
 			result.stateCount++
-			if result.finding = m.checkState(&chosen); result.finding != findingNone {
+			result.finding = m.checkState(&chosen)
+			if result.finding != findingNone {
 				result.trace = trace
 				return result
 			}

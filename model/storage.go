@@ -31,7 +31,8 @@ func (m *model) visitSyncSteps(i, k uint8) {
 	m.emitStep("m#.# syncs", i, k)
 
 	// A write has the hard state before the entries, and a crash can keep any prefix of it.
-	if d.durable.lastEntry = current.durable.lastEntry; d.durable != d.record && d.durable != current.durable {
+	d.durable.lastEntry = current.durable.lastEntry
+	if d.durable != d.record && d.durable != current.durable {
 		m.emitStep("m#.# syncs its hard state only", i, k)
 	}
 
@@ -57,7 +58,8 @@ func (m *model) visitImports(i, k uint8) {
 			if m.weakened == importVerifies {
 				d.status = statusVerified
 			}
-			if d.sync(); *d != s.members[i].disks[k] {
+			d.sync()
+			if *d != s.members[i].disks[k] {
 				m.emitStep("m#.# imports the state at entry # of L#", i, k, length, c)
 			}
 		}

@@ -42,7 +42,8 @@ func newAbuseCommand() *cobra.Command {
 						return err
 					}
 					result, err := suite.Run(ctx, selected)
-					if result.Server = target.Label; err == nil {
+					result.Server = target.Label
+					if err == nil {
 						results = append(results, result)
 					}
 					return err

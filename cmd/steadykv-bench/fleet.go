@@ -136,7 +136,8 @@ func (o *fleetOptions) resolveBenchmark(command *cobra.Command) error {
 	}
 	o.workload.LeaseCount = o.workload.AgentCount
 	b.Plan.Workload, b.Plan.Timing, b.Plan.Windows = o.workload, o.timing, slices.Repeat(b.Plan.Windows, o.runCount)
-	if b.MemoryBytes = int64(o.memoryGigabytes * 1e9); b.MemoryBytes <= 0 {
+	b.MemoryBytes = int64(o.memoryGigabytes * 1e9)
+	if b.MemoryBytes <= 0 {
 		b.MemoryBytes = fleet.GetDefaultMemoryBytes(len(o.workload.Endpoints) == 0)
 	}
 	if o.startUnixSeconds != 0 {

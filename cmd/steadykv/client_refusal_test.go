@@ -19,7 +19,8 @@ func TestRequestOutlastsRefusedConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	client.Transport = &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		if dialCount++; dialCount <= refusalRetryCount {
+		dialCount++
+		if dialCount <= refusalRetryCount {
 			return nil, syscall.ECONNREFUSED
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)

@@ -41,7 +41,8 @@ func TestRepeatedAcceptanceKeepsLongestLog(t *testing.T) {
 	var commandCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost {
-			if commandCount.Add(1); request.URL.RawQuery != "min_log_term=2&min_log_index=9" {
+			commandCount.Add(1)
+			if request.URL.RawQuery != "min_log_term=2&min_log_index=9" {
 				t.Errorf("the command has query %q, expected term 2 and index 9", request.URL.RawQuery)
 			}
 		}

@@ -117,7 +117,8 @@ func (a *authorizer) waitForDisabledAuthToExpire(ctx context.Context) error {
 func (k *keepAliveSession) queueConfirmation(id int64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.unconfirmedIDs = append(k.unconfirmedIDs, id); !k.isConfirming {
+	k.unconfirmedIDs = append(k.unconfirmedIDs, id)
+	if !k.isConfirming {
 		k.isConfirming = true
 		go k.confirmRenewals()
 	}

@@ -85,7 +85,8 @@ func (c *call) serveRequest() error {
 	memory.logRequest(err)
 	memory.traceRequest(err)
 	// The goroutines of a stream may outlast it.
-	if memory.release(); c.method.unaryHandler != nil {
+	memory.release()
+	if c.method.unaryHandler != nil {
 		memory.callAdmission = callAdmission{}
 		if err == nil {
 			callMemories.Put(memory)
@@ -106,7 +107,8 @@ func (a *callAdmission) admit(c *call) error {
 		a.account = &c.connection.Account
 		c.connection.RecordRequest(a.record.arrivalTime, c.request.buffer.ReadOnlyData())
 	} else if c.origin == originGateway {
-		if a.gatewayRequest = s.gateway.FindRequest(c.ctx); a.gatewayRequest != nil {
+		a.gatewayRequest = s.gateway.FindRequest(c.ctx)
+		if a.gatewayRequest != nil {
 			a.account = a.gatewayRequest.Account
 			a.gatewayRequest.ReleaseProcessor()
 		}
@@ -157,7 +159,8 @@ func (a *callAdmission) setWorking(isWorking bool) (isWithinLimits bool) {
 		return true
 	}
 	s, delta := a.call.server, int64(-1)
-	if a.isWorking = isWorking; isWorking {
+	a.isWorking = isWorking
+	if isWorking {
 		delta = 1
 	}
 	if a.call.isLoad() {

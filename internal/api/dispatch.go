@@ -130,7 +130,8 @@ func (s *Server) describeServices(from origin) map[string]*grpc.ServiceDesc {
 		descriptions[serviceName].Streams = append(descriptions[serviceName].Streams, stream)
 	}
 	for _, m := range s.methods {
-		if add(m.serviceName, m); slices.Contains(requestid.WriteMethods[:], m.fullName) {
+		add(m.serviceName, m)
+		if slices.Contains(requestid.WriteMethods[:], m.fullName) {
 			add(requestid.ServiceName, m)
 		}
 	}

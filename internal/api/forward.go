@@ -289,7 +289,8 @@ func (c *call) waitForRecall(ctx context.Context, peerID uint64) {
 		case <-ctx.Done():
 			return
 		}
-		if state = c.server.routes.state.Load(); state.mode != routing.ModeServe && state.forwardTarget != peerID && !slices.Contains(state.servingPeers, peerID) {
+		state = c.server.routes.state.Load()
+		if state.mode != routing.ModeServe && state.forwardTarget != peerID && !slices.Contains(state.servingPeers, peerID) {
 			return
 		}
 	}

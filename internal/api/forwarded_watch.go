@@ -60,10 +60,12 @@ func (s *reservingStream) RecvMsg(message any) error {
 	}
 	err := s.reserveResponse(int(binary.BigEndian.Uint32(data[1:])))
 	response.buffer.Free()
-	if response.buffer = nil; err == nil {
+	response.buffer = nil
+	if err == nil {
 		err = s.ClientStream.RecvMsg(message)
 	}
-	if s.isSending = err == nil && s.reserved.GetByteCount() > 0; s.isSending {
+	s.isSending = err == nil && s.reserved.GetByteCount() > 0
+	if s.isSending {
 		s.call.connection.Account.StartSend()
 	}
 	return err
@@ -86,7 +88,8 @@ func (s *reservingStream) releaseResponse() {
 	if s.call.gatewayStream != nil {
 		s.call.gatewayStream.ReleaseUnsentMessage()
 	}
-	if s.reserved.Release(); s.isSending {
+	s.reserved.Release()
+	if s.isSending {
 		s.isSending = false
 		s.call.connection.Account.FinishSend()
 	}

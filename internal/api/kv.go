@@ -122,7 +122,8 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	if keyrange.IsSingleChunk(request) {
 		// That chunk can have any size, so it needs the reservation of a Range.
 		response, err := s.Range(stream.Context(), request)
-		if memory.processor.Release(); err != nil {
+		memory.processor.Release()
+		if err != nil {
 			return err
 		}
 		return stream.Send(&pb.RangeStreamResponse{RangeResponse: response})
@@ -181,7 +182,8 @@ func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRe
 			return err
 		}
 		mustYield := isSlow
-		if sender.Go(func() error { return sendTimed(chunk) }); chunk.Header != nil {
+		sender.Go(func() error { return sendTimed(chunk) })
+		if chunk.Header != nil {
 			return nil
 		}
 		if mustYield {
@@ -207,7 +209,8 @@ func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *
 		return mvcc.Cost{}, apierror.ErrRedirect
 	}
 	cost := measure(machine.Store(), &memory.scratch)
-	if memory.processor.Release(); cost.ApplierBytes > mvcc.MaxApplierBytes {
+	memory.processor.Release()
+	if cost.ApplierBytes > mvcc.MaxApplierBytes {
 		return cost, mvcc.ErrTxnTooExpensive
 	}
 	return cost, nil

@@ -244,7 +244,8 @@ func (k *keepAliveSession) SendResponses() (bool, error) {
 	err := cmp.Or(cause, k.sendAnswers(k.sent))
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.addPending(-len(k.sent)); cap(k.sent) > renewalGroupSize {
+	k.addPending(-len(k.sent))
+	if cap(k.sent) > renewalGroupSize {
 		k.sent = nil // It is no longer charged.
 	}
 	k.isFinished = err != nil || k.hasEOF && k.pendingCount == 0

@@ -18,7 +18,8 @@ const renewalForwardTimeout = time.Second
 func (k *keepAliveSession) deferRenewal(id int64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.deferredIDs = append(k.deferredIDs, id); !k.isRouting {
+	k.deferredIDs = append(k.deferredIDs, id)
+	if !k.isRouting {
 		k.isRouting = true
 		go k.routeDeferred()
 	}
@@ -158,7 +159,8 @@ func (k *keepAliveSession) renewByDatagram(unanswered *renewalSet) {
 		}
 		unanswered.datagramCount.Add(1)
 		s.leases.RenewLeaseByDatagram(id, stamp, func(answer member.LeaseAnswer, err error) {
-			if unanswered.datagramCount.Add(-1); err == nil && unanswered.takeRenewal(id) {
+			unanswered.datagramCount.Add(-1)
+			if err == nil && unanswered.takeRenewal(id) {
 				k.recordAnswer(renewal{id: id, ttl: answer.TTL}, nil)
 			}
 		})

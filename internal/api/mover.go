@@ -100,7 +100,8 @@ func (m *mover) selectStreams() {
 		if m.selectedFor.isDrained || !c.isMovableWatch(m.selectionTime) {
 			continue
 		}
-		if m.movableCount++; m.selectedFor.isRebalancing {
+		m.movableCount++
+		if m.selectedFor.isRebalancing {
 			m.surplus.streams = append(m.surplus.streams, c)
 		}
 	}
@@ -144,7 +145,8 @@ func (c *call) refuseDeferredWatch() bool {
 	if c.server.routes.state.Load().isBlocked() || c.connection.streamWindow.IsOpen() {
 		return false
 	}
-	if c.waitForReplayedRequest(); !c.connection.OpenRetryWindow(&c.connection.streamWindow, streamRetryBackoff) {
+	c.waitForReplayedRequest()
+	if !c.connection.OpenRetryWindow(&c.connection.streamWindow, streamRetryBackoff) {
 		return false
 	}
 	c.Refuse()

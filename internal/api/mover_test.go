@@ -55,7 +55,8 @@ func TestStreamsStayOnceTheModeAllowsIt(t *testing.T) {
 		mode          routing.Mode
 		expectedCount int
 	}{{routing.ModeUnavailable, 1}, {routing.ModeRedirectCalls, 0}} {
-		if m.moveStreams(now, routing.Decision{Mode: step.mode}, 0); len(m.departures.streams) != step.expectedCount {
+		m.moveStreams(now, routing.Decision{Mode: step.mode}, 0)
+		if len(m.departures.streams) != step.expectedCount {
 			t.Errorf("mode=%v: %d streams wait for a move, expected %d", step.mode, len(m.departures.streams), step.expectedCount)
 		}
 	}

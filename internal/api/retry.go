@@ -100,7 +100,8 @@ type trackedRequest struct {
 
 // recordAttempt reports whether arrived is a return of the first call.
 func (r *trackedRequest) recordAttempt(arrived attempt) bool {
-	if r.maxTimeout = max(r.maxTimeout, arrived.timeout); r.maxTimeout-arrived.timeout >= minRetryInterval {
+	r.maxTimeout = max(r.maxTimeout, arrived.timeout)
+	if r.maxTimeout-arrived.timeout >= minRetryInterval {
 		r.retryCount++
 	} else if arrived.timeout != 0 {
 		r.callCount++
@@ -134,7 +135,8 @@ func (t *retryTracker) shouldRedirect(key uint64, arrived attempt, serveCost tim
 		return true
 	}
 	hasReturned := tracked.recordAttempt(arrived)
-	if t.requests[key] = tracked; !hasReturned {
+	t.requests[key] = tracked
+	if !hasReturned {
 		return true
 	}
 	elapsed := now.Sub(tracked.firstTime)

@@ -58,7 +58,8 @@ func (s retryScenario) simulate() (outcome retryOutcome) {
 				continue
 			}
 			retryMillis := millis + 1 + s.roundTripMillis
-			if c.attemptCount++; c.attemptCount%(s.endpointCount/2+1) == 0 {
+			c.attemptCount++
+			if c.attemptCount%(s.endpointCount/2+1) == 0 {
 				retryMillis += backoffMillis
 			}
 			arrivals[retryMillis] = append(arrivals[retryMillis], c)

@@ -58,7 +58,8 @@ func (c *call) route() error {
 		if !errors.Is(err, apierror.ErrRedirect) || c.isForwarded() {
 			return err
 		}
-		if decision, _ = s.member.GetDecision(); !isWaiting && c.mayRedirect(decision) && c.shouldRedirect(infiniteServeCost) {
+		decision, _ = s.member.GetDecision()
+		if !isWaiting && c.mayRedirect(decision) && c.shouldRedirect(infiniteServeCost) {
 			return c.getRedirectError()
 		}
 		if err := wait.waitForChange(c, state); err != nil {

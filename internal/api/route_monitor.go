@@ -118,7 +118,8 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 	} else {
 		next.forwardTarget, next.servingPeers = m.member.SelectForwardTarget(false), m.member.ListServingPeers()
 	}
-	if m.wasBlocked = m.wasBlocked || next.isBlocked(); m.wasBlocked && decision.Mode == routing.ModeServe {
+	m.wasBlocked = m.wasBlocked || next.isBlocked()
+	if m.wasBlocked && decision.Mode == routing.ModeServe {
 		m.wasBlocked = false
 		m.outageCount.Add(1)
 	}
@@ -128,7 +129,8 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 	}
 	m.health.SetServingStatus("", status)
 	if current := m.state.Load(); next.routeConditions != current.routeConditions || !slices.Equal(next.servingPeers, current.servingPeers) {
-		if next.blockedTime = current.blockedTime; next.isBlocked() && !current.isBlocked() {
+		next.blockedTime = current.blockedTime
+		if next.isBlocked() && !current.isBlocked() {
 			next.blockedTime = time.Now()
 		}
 		close(m.state.Swap(next).changed)

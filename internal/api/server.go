@@ -143,7 +143,8 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.methods = append(listMethods(s.services), convertLockMethods(locks.ListMethods(s.delegateLockCall))...)
 	s.methodsByName = make(map[string]*method)
 	for _, m := range s.methods {
-		if s.methodsByName[m.fullName] = m; slices.Contains(requestid.WriteMethods[:], m.fullName) {
+		s.methodsByName[m.fullName] = m
+		if slices.Contains(requestid.WriteMethods[:], m.fullName) {
 			s.methodsByName[requestid.FormatWriteMethod(m.fullName)] = m
 		}
 	}

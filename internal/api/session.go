@@ -56,7 +56,8 @@ func (c *call) openSession() (grpcserver.Session, error) {
 		return nil, apierror.ErrRedirect
 	}
 	local := s.watches.newSession(hub, c, &watchAccess{access: streamAccess{authorizer: s.authorizer, ctx: c.ctx}})
-	if c.watchStream = local.stream; c.isResumedByCaller() && c.pinTime == nil {
+	c.watchStream = local.stream
+	if c.isResumedByCaller() && c.pinTime == nil {
 		return local, nil
 	}
 	return newRelayedWatch(c, local), nil

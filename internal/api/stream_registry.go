@@ -34,7 +34,8 @@ func (r *streamRegistry) add(c *call) bool {
 	if r.streams == nil {
 		r.streams = make(map[*call]struct{})
 	}
-	if r.streams[c] = (struct{}{}); c.isWatch() {
+	r.streams[c] = (struct{}{})
+	if c.isWatch() {
 		r.watchCount.Add(1)
 	}
 	return true

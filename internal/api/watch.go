@@ -184,7 +184,8 @@ func (w *watchSession) signalSent() {
 func (w *watchSession) sendResponse() (bool, error) {
 	message, err := w.takeResponse()
 	// Skipping discarded responses shrinks the backlog too.
-	if w.signalSent(); err != nil {
+	w.signalSent()
+	if err != nil {
 		return false, newUnreadableError(err)
 	}
 	switch {
@@ -200,7 +201,8 @@ func (w *watchSession) sendResponse() (bool, error) {
 		}
 	}
 	// After an error, net/http may still read the buffer.
-	if w.response.data = nil; err == nil {
+	w.response.data = nil
+	if err == nil {
 		message.Head.Release()
 	}
 	return true, err
@@ -257,7 +259,8 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	case request.GetProgressRequest() != nil:
 		w.stream.RequestProgress()
 	}
-	if w.requestCount++; w.requestCount%watchRequestGroupSize == 0 {
+	w.requestCount++
+	if w.requestCount%watchRequestGroupSize == 0 {
 		now := time.Now()
 		if delay := w.service.requestLimiter.ReserveN(now, watchRequestGroupSize).DelayFrom(now); delay > 0 && wait.Sleep(w.call.Context(), delay) != nil {
 			return w.call.GetCause()

@@ -47,7 +47,8 @@ func TestWatchRequestsContinueAfterBacklogOfDiscardedResponses(t *testing.T) {
 		go func() { results <- session.HandleRequest(request) }()
 		_, err = session.SendResponses()
 		f.check(err)
-		if synctest.Wait(); len(results) == 0 {
+		synctest.Wait()
+		if len(results) == 0 {
 			t.Fatal("HandleRequest still waits although the queue is empty")
 		}
 		f.check(<-results)

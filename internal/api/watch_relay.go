@@ -57,7 +57,8 @@ func (w *relayedWatch) HandleRequest(data []byte) error {
 	w.mutex.Lock()
 	for w.local != nil {
 		err := w.local.HandleRequest(data)
-		if w.mutex.Unlock(); w.call.mustRelay.Load() {
+		w.mutex.Unlock()
+		if w.call.mustRelay.Load() {
 			w.call.Wake()
 		}
 		if !errors.Is(err, errNeedsRelay) {
@@ -92,7 +93,8 @@ func (w *relayedWatch) SendResponses() (bool, error) {
 		w.local, w.relay = nil, w.newRelay(local.stream.Detach())
 		w.mutex.Unlock()
 		err := local.sendRemaining()
-		if local.close(); err != nil {
+		local.close()
+		if err != nil {
 			w.relay.Close()
 			return true, err
 		}
@@ -173,7 +175,8 @@ func (u *relayUpstream) Receive() ([]byte, error) {
 // sendResponse ends the call after an error, because the relay counts the response as delivered.
 func (w *relayedWatch) sendResponse(head, events []byte) error {
 	err := w.call.SendMsg(&borrowedMessage{data: append(head, events...)})
-	if w.call.Flush(); err != nil {
+	w.call.Flush()
+	if err != nil {
 		w.hasSendFailed = true
 		w.call.Interrupt(err)
 	}

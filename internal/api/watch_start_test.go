@@ -11,7 +11,8 @@ func TestOnlyLongSeriesOfWatchesShareAuthConfirmations(t *testing.T) {
 	now := time.Now()
 	countConfirmations := func(watchCount int) (count int) {
 		for range watchCount {
-			if now = now.Add(200 * time.Microsecond); !confirmations.isShared(now) {
+			now = now.Add(200 * time.Microsecond)
+			if !confirmations.isShared(now) {
 				count, now = count+1, now.Add(roundTrip)
 				confirmations.record(now)
 			}

@@ -147,7 +147,8 @@ func (s *Storage) scanCheckpoint(shouldSync bool) error {
 func (s *Storage) finishCheckpointScan() error {
 	for s.maintenance.checkpoint != nil && s.maintenance.checkpoint.scan != nil {
 		if err := s.scanCheckpoint(false); err != nil {
-			if err = s.abandonCheckpoint(err); !vfs.IsTransient(err) {
+			err = s.abandonCheckpoint(err)
+			if !vfs.IsTransient(err) {
 				return err
 			}
 		}

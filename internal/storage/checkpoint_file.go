@@ -150,7 +150,8 @@ func (r *blockReader) readBlock() ([]byte, error) {
 		return nil, fmt.Errorf("%w: the block at offset %d is truncated", ErrCorrupt, r.offset)
 	}
 	payload := block[blockHeaderBytes:]
-	if r.checksum = wal.Checksum(r.checksum, payload); len(payload) == 0 || r.checksum != binary.LittleEndian.Uint32(block[4:]) {
+	r.checksum = wal.Checksum(r.checksum, payload)
+	if len(payload) == 0 || r.checksum != binary.LittleEndian.Uint32(block[4:]) {
 		return nil, fmt.Errorf("%w: the block at offset %d does not match its checksum", ErrCorrupt, r.offset)
 	}
 	r.offset += int64(len(block))

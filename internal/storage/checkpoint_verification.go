@@ -76,7 +76,8 @@ func (s *Storage) stepVerification() (didWork bool, err error) {
 	if err == nil {
 		return true, nil
 	}
-	if v.closeFile(); vfs.IsTransient(err) && !errors.Is(err, fs.ErrNotExist) {
+	v.closeFile()
+	if vfs.IsTransient(err) && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	s.config.Logger.Error("the checkpoint is damaged; writing a new one from memory", "error", err)

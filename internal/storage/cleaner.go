@@ -87,7 +87,8 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 	selected, reclaimableBytes := map[uint32]bool{}, int64(0)
 	m.deferredVictims = map[uint32]bool{}
 	for _, victim := range victims {
-		if budgetBytes -= victim.liveBytes; budgetBytes >= 0 || len(selected) == 0 {
+		budgetBytes -= victim.liveBytes
+		if budgetBytes >= 0 || len(selected) == 0 {
 			selected[victim.Number] = true
 			reclaimableBytes += victim.FileBytes - victim.liveBytes
 		} else {

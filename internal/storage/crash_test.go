@@ -36,7 +36,8 @@ type coverage struct{ checkpointCount, relocatedBytes, noSpaceCount, overwriteCo
 func runScenario(t *testing.T, seed uint64, firstCrash, stepCount int, covered *coverage) {
 	s := &scenario{fixture: newFixture(t, seed), logs: map[uint64][]modelEntry{0: nil}, remainingOperations: firstCrash, coverage: covered}
 	s.memory.SetHook(func(vfs.Operation, string) error {
-		if s.remainingOperations--; s.remainingOperations < 0 {
+		s.remainingOperations--
+		if s.remainingOperations < 0 {
 			return errCrashed
 		}
 		return nil
@@ -185,7 +186,8 @@ func (s *scenario) checkRecovery() {
 		if entry.Index > lastIndex+1 || entry.Term != expected.term || !bytes.Equal(entry.Data, expected.encode(entry.Index)) {
 			s.t.Fatalf("recovered a wrong entry at index %d, term %d", entry.Index, entry.Term)
 		}
-		if lastIndex = entry.Index; entry.Index > restored.Applied.Index {
+		lastIndex = entry.Index
+		if entry.Index > restored.Applied.Index {
 			s.unapplied = append(s.unapplied, entry)
 		}
 	}
@@ -263,7 +265,8 @@ func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 		f.replaceDisk(marked.Clone())
 		remainingOperations := crashPoint
 		f.memory.SetHook(func(vfs.Operation, string) error {
-			if remainingOperations--; remainingOperations < 0 {
+			remainingOperations--
+			if remainingOperations < 0 {
 				return errCrashed
 			}
 			return nil
@@ -282,7 +285,8 @@ func TestQuarantineSurvivesACrashAtEveryOperation(t *testing.T) {
 	}
 	f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(repairedStatus))
 	f.commitOperations()
-	if f.mustOpen(); f.storage.GetQuarantineReason() != "" || f.restored.Applied.Index != uint64(len(f.model.committed)) {
+	f.mustOpen()
+	if f.storage.GetQuarantineReason() != "" || f.restored.Applied.Index != uint64(len(f.model.committed)) {
 		t.Fatalf("after the repair: reason %q, applied index %d", f.storage.GetQuarantineReason(), f.restored.Applied.Index)
 	}
 }

@@ -16,7 +16,8 @@ func TestInterruptedCreationIsRefusedOrComplete(t *testing.T) {
 		for changeCount, wasInterrupted := 0, true; wasInterrupted; changeCount++ {
 			f, remainingCount := newFixture(t, 1), changeCount
 			f.memory.SetHook(func(vfs.Operation, string) error {
-				if remainingCount--; remainingCount < 0 {
+				remainingCount--
+				if remainingCount < 0 {
 					return errCrashed
 				}
 				return nil
@@ -35,7 +36,8 @@ func TestInterruptedCreationIsRefusedOrComplete(t *testing.T) {
 			f.memory.SetHook(nil)
 			wasInterrupted = remainingCount < 0
 			names, err := directory{f.memory, testStateDirectory}.listNames("")
-			if f.requireNoError(err); len(names) == 0 {
+			f.requireNoError(err)
+			if len(names) == 0 {
 				continue
 			}
 			if err := f.open(); err == nil && (f.restored.Applied.Index != 1 || string(f.storage.ReadIdentity()) != testIdentity) {

@@ -56,7 +56,8 @@ func TestFailedOpenOrReadInRecoveryChangesNothing(t *testing.T) {
 		for failurePoint, remainingCount := 0, -1; remainingCount < 0; failurePoint++ {
 			remainingCount = failurePoint
 			f.memory.SetReadHook(func(vfs.Operation, string) error {
-				if remainingCount--; remainingCount == -1 {
+				remainingCount--
+				if remainingCount == -1 {
 					return errno
 				}
 				return nil
@@ -66,7 +67,8 @@ func TestFailedOpenOrReadInRecoveryChangesNothing(t *testing.T) {
 			if remainingCount < 0 && (!errors.Is(err, errno) || errors.Is(err, ErrBrokenInvariant)) {
 				t.Fatalf("operation %d: error = %v, expected %v", failurePoint, err, errno)
 			}
-			if f.expectStatus(raft.DiskVerified); !maps.Equal(f.readTree(testDirectory), expected) {
+			f.expectStatus(raft.DiskVerified)
+			if !maps.Equal(f.readTree(testDirectory), expected) {
 				t.Fatalf("operation %d: the files changed after %v", failurePoint, err)
 			}
 		}
@@ -103,7 +105,8 @@ func TestDamagedCheckpointIsRewrittenFromMemory(t *testing.T) {
 			expectNewCheckpoints := func(expected int64) {
 				t.Helper()
 				f.now += verificationInterval
-				if f.maintainUntilIdle(); f.storage.Stats().CheckpointCount-initialCount != expected {
+				f.maintainUntilIdle()
+				if f.storage.Stats().CheckpointCount-initialCount != expected {
 					t.Fatalf("%d checkpoints were written, expected %d", f.storage.Stats().CheckpointCount-initialCount, expected)
 				}
 			}
@@ -157,7 +160,8 @@ func TestQuarantineIsKeptUntilTheBackfillIsDurable(t *testing.T) {
 	c.expectStatus(raft.DiskStale)
 	expectQuarantines := func(expected int) {
 		t.Helper()
-		if c.requireNoError(c.storage.DiscardQuarantinesIfRepaired(repairedStatus)); len(c.storage.ListQuarantines()) != expected {
+		c.requireNoError(c.storage.DiscardQuarantinesIfRepaired(repairedStatus))
+		if len(c.storage.ListQuarantines()) != expected {
 			t.Fatalf("quarantines = %v, expected %d", c.storage.ListQuarantines(), expected)
 		}
 	}

@@ -64,7 +64,8 @@ func (m *model) commit(entry modelEntry) {
 	if entry.key == "" {
 		compactRevision = max(compactRevision, entry.compactRevision)
 	} else if content[entry.key] != "" || entry.value != "" {
-		if content[entry.key] = entry.value; entry.value == "" {
+		content[entry.key] = entry.value
+		if entry.value == "" {
 			delete(content, entry.key)
 		}
 		m.contents = append(m.contents, content)
@@ -254,7 +255,8 @@ func (f *fixture) writeHistory(putCount, keyCount int) {
 
 func (f *fixture) expectStatus(expected raft.DiskStatus) {
 	f.t.Helper()
-	if f.mustOpen(); f.restored.DiskStatus != expected {
+	f.mustOpen()
+	if f.restored.DiskStatus != expected {
 		f.t.Fatalf("the disk is %v, expected %v", f.restored.DiskStatus, expected)
 	}
 }

@@ -30,7 +30,8 @@ func TestAppendAllowanceKeepsGarbageFromFillingTheDisk(t *testing.T) {
 	f.mustOpen()
 	for index := range 3000 {
 		f.maintainUntil(func() bool { f.now += spaceInterval; return f.storage.GetAppendAllowance() > 0 })
-		if f.commitOperations(f.newPut(fmt.Sprint("key", f.random.IntN(200)), 700)); index%20 == 0 {
+		f.commitOperations(f.newPut(fmt.Sprint("key", f.random.IntN(200)), 700))
+		if index%20 == 0 {
 			f.commitOperations(f.newCompaction())
 		}
 	}
@@ -70,7 +71,8 @@ func TestFullDiskFreesItsGarbage(t *testing.T) {
 		t.Fatalf("the disk is still full: %v", err)
 	}
 	f.commitOperations(f.newPut("key", 700))
-	if f.mustOpen(); f.storage.Stats().TotalBytes > fullBytes/2 {
+	f.mustOpen()
+	if f.storage.Stats().TotalBytes > fullBytes/2 {
 		t.Fatalf("the directory has %+v, expected at most half of %d bytes", f.storage.Stats(), fullBytes)
 	}
 }
@@ -85,7 +87,8 @@ func TestFullDiskKeepsEverySegmentOfItsCheckpoint(t *testing.T) {
 		}
 		f.memory.LosePower(f.random)
 		f.memory.SetCapacity(0)
-		if f.expectStatus(raft.DiskVerified); f.storage.log.HasDamagedSegments() {
+		f.expectStatus(raft.DiskVerified)
+		if f.storage.log.HasDamagedSegments() {
 			t.Fatalf("a listed segment is missing after %d steps", stepCount/2)
 		}
 		f.waitUntilQuiet()
@@ -125,7 +128,8 @@ func TestImportDiscardsEarlierKeysOnASmallDisk(t *testing.T) {
 			t.Fatal("the import discarded no keys")
 		}
 		c.requireNoError(c.storage.flushLog())
-		if c.mustOpen(); c.restored.Applied.Index != uint64(len(c.model.committed)) {
+		c.mustOpen()
+		if c.restored.Applied.Index != uint64(len(c.model.committed)) {
 			t.Fatalf("applied index = %d, expected %d", c.restored.Applied.Index, len(c.model.committed))
 		}
 	}

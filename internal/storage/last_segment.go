@@ -62,7 +62,8 @@ func (s *Storage) syncLastSegment() error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(file.Sync(), file.Close()); err == nil && !last.isNameDurable {
+	err = errors.Join(file.Sync(), file.Close())
+	if err == nil && !last.isNameDurable {
 		err = s.config.FS.SyncDirectory(s.config.Directory)
 		last.isNameDurable = err == nil
 	}

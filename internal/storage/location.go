@@ -83,7 +83,8 @@ func (l *stateLocation) moveToMember() error {
 			refusal = err
 			return l.data.root, nil
 		}
-		if refusal = l.data.moveState("", movingName); vfs.IsDeviceFailure(refusal) {
+		refusal = l.data.moveState("", movingName)
+		if vfs.IsDeviceFailure(refusal) {
 			return "", refusal
 		} else if refusal != nil {
 			return l.data.root, l.data.publishFlat()

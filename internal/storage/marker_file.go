@@ -62,7 +62,8 @@ func mapMarker(path, bootID string) (Marker, error) {
 		return nil, err
 	}
 	marker := &fileMarker{file, &markerLayout{}}
-	if _, err = file.ReadAt(marker.layout.getBytes(), 0); err == nil || errors.Is(err, io.EOF) {
+	_, err = file.ReadAt(marker.layout.getBytes(), 0)
+	if err == nil || errors.Is(err, io.EOF) {
 		if bootHash := xxhash.Sum64String(markerVersion + bootID); marker.layout.bootHash.Load() != bootHash {
 			clear(marker.layout.getBytes())
 			marker.layout.bootHash.Store(bootHash)

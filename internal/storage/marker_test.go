@@ -80,7 +80,8 @@ func TestStopTokenRevokesMarker(t *testing.T) {
 	}
 	f.memory.SetHook(nil)
 	f.requireNoError(f.storage.flushLog())
-	if f.expectStatus(raft.DiskUnverified); f.restored.HardState.StopToken.Value != 7 {
+	f.expectStatus(raft.DiskUnverified)
+	if f.restored.HardState.StopToken.Value != 7 {
 		t.Fatalf("recovered %+v, expected token 7", f.restored.HardState)
 	}
 	f.replaceDisk(beforeToken)
@@ -99,7 +100,8 @@ func TestStopTokenInTheFirstWriteOfARunRevokesMarker(t *testing.T) {
 	_, err := f.storage.WriteBatch()
 	f.requireNoError(err)
 	revoked := f.marker
-	if f.expectStatus(raft.DiskUnverified); f.restored.HardState.StopToken.Value != 7 {
+	f.expectStatus(raft.DiskUnverified)
+	if f.restored.HardState.StopToken.Value != 7 {
 		t.Fatalf("recovered %+v, expected token 7", f.restored.HardState)
 	}
 	f.replaceDisk(older)

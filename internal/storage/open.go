@@ -176,7 +176,8 @@ func (s *Storage) beginRun(end wal.End) error {
 	}
 	marker := s.marker.load()
 	disk := MarkerValue{End: end, Term: s.consensus.hardState.Term, CommitIndex: s.recoveredCommitIndex}
-	if s.restored.DiskStatus = getDiskStatus(marker, disk, s.consensus); isTruncated {
+	s.restored.DiskStatus = getDiskStatus(marker, disk, s.consensus)
+	if isTruncated {
 		s.restored.DiskStatus = raft.DiskStale
 	}
 	s.marker.recordAppend(disk)

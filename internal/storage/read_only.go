@@ -37,7 +37,8 @@ type ReadOnly struct {
 // Close releases the machine, the files and the directory's lock.
 func (r *ReadOnly) Close() {
 	r.Machine.Close()
-	if r.log.Close(); r.lock != nil {
+	r.log.Close()
+	if r.lock != nil {
 		r.lock.Close()
 	}
 }
@@ -112,7 +113,8 @@ func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error)
 	if err != nil {
 		return nil, err
 	}
-	if opened.Losses = append(opened.Losses, files.describeReadErrors()...); !opened.hasState() {
+	opened.Losses = append(opened.Losses, files.describeReadErrors()...)
+	if !opened.hasState() {
 		opened.Close()
 		return nil, fmt.Errorf("%w; missing: %q", errNoState, opened.Losses)
 	}
@@ -162,7 +164,8 @@ func (r *directoryReader) recoverWithDamagedCheckpoint(cause error) (*ReadOnly, 
 		fromCheckpoint.Close()
 		return fromLog, nil
 	}
-	if fromLog.Close(); err == nil {
+	fromLog.Close()
+	if err == nil {
 		fromCheckpoint.Notes = append(fromCheckpoint.Notes, fmt.Sprintf("The checkpoint is damaged: %v.", cause))
 	}
 	return fromCheckpoint, err

@@ -76,7 +76,8 @@ func TestCheckpointIsNotTruncatedWhileRecoveryMayNeedIt(t *testing.T) {
 	f.writeHistory(400, 400)
 	isRenamed := false
 	f.memory.SetHook(func(operation vfs.Operation, _ string) error {
-		if isRenamed = isRenamed || operation == vfs.OperationRename; isRenamed && operation == vfs.OperationSyncDirectory {
+		isRenamed = isRenamed || operation == vfs.OperationRename
+		if isRenamed && operation == vfs.OperationSyncDirectory {
 			return vfs.ErrNoSpace
 		}
 		return nil

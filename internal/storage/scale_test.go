@@ -61,7 +61,8 @@ func (l *scaleLoad) commitPuts(count int, chooseKey func(index int) int) {
 		key := fmt.Appendf(nil, "/registry/pods/namespace-0000/workload-%020d", chooseKey(index))
 		_, _ = l.values.Read(value) // never fails
 		l.userBytes += int64(len(key) + len(value))
-		if commands = append(commands, state.NewPutCommand(&pb.PutRequest{Key: key, Value: value})); len(commands) == putsPerEntry || index == count-1 {
+		commands = append(commands, state.NewPutCommand(&pb.PutRequest{Key: key, Value: value}))
+		if len(commands) == putsPerEntry || index == count-1 {
 			l.commit(commands...)
 			commands = commands[:0]
 		}

@@ -44,7 +44,8 @@ func TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree(t *testing.T) {
 	}
 	f.marker.Value = marker
 	f.failReads(freePath)
-	if f.expectStatus(raft.DiskVerified); f.restored.Applied.Index != uint64(len(f.model.committed)) {
+	f.expectStatus(raft.DiskVerified)
+	if f.restored.Applied.Index != uint64(len(f.model.committed)) {
 		t.Fatalf("applied index = %d, expected %d", f.restored.Applied.Index, len(f.model.committed))
 	}
 }
@@ -117,7 +118,8 @@ func TestAppendDoesNotWaitForTheMarker(t *testing.T) {
 	f.storage.Append(&hardState, nil, 0)
 	storeCount := 0
 	marker.onStore = func() {
-		if storeCount++; !f.storage.marker.mutex.TryLock() {
+		storeCount++
+		if !f.storage.marker.mutex.TryLock() {
 			t.Fatal("Store runs under the mutex that Append takes")
 		}
 		f.storage.marker.mutex.Unlock()
@@ -177,7 +179,8 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 			t.Fatalf("%s: Open returned %v without space for a copy, expected EIO", name, err)
 		}
 		f.memory.SetCapacity(space.TotalBytes)
-		if f.expectStatus(raft.DiskStale); f.storage.GetQuarantineReason() == "" {
+		f.expectStatus(raft.DiskStale)
+		if f.storage.GetQuarantineReason() == "" {
 			t.Fatalf("%s: the directory has no quarantine", name)
 		}
 		f.commitOperations()

@@ -187,7 +187,8 @@ func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
 // lost and it can be called again. Any other error is final.
 func (s *Storage) WriteBatch() (bool, error) {
 	didWrite, err := s.log.WriteBatch()
-	if s.isWriterFull.Store(vfs.IsNoSpace(err)); vfs.IsNoSpace(err) {
+	s.isWriterFull.Store(vfs.IsNoSpace(err))
+	if vfs.IsNoSpace(err) {
 		s.writerNeedsSpace.Store(true)
 		s.RequestMaintenance()
 	}

@@ -44,7 +44,8 @@ func TestMissingFileIsCorruption(t *testing.T) {
 	for _, name := range []string{formatName, checkpointName} {
 		f.replaceDisk(intact.Clone())
 		f.requireNoError(f.memory.Remove(filepath.Join(testStateDirectory, name)))
-		if f.expectStatus(raft.DiskStale); f.storage.GetQuarantineReason() == "" {
+		f.expectStatus(raft.DiskStale)
+		if f.storage.GetQuarantineReason() == "" {
 			t.Fatalf("the loss of %q was not reported", name)
 		}
 	}
@@ -115,7 +116,8 @@ func TestCreate(t *testing.T) {
 		t.Fatal("Create accepted a directory that is not empty")
 	}
 	f.memory.LosePower(nil)
-	if f.expectStatus(raft.DiskUnverified); f.restored.Applied.Index != 30 || f.restored.HardState.Term != 1 {
+	f.expectStatus(raft.DiskUnverified)
+	if f.restored.Applied.Index != 30 || f.restored.HardState.Term != 1 {
 		t.Fatalf("restored %+v", f.restored)
 	}
 
@@ -186,7 +188,8 @@ func TestConcurrentWorkersOnTheRealFileSystem(t *testing.T) {
 		}
 		stop()
 		f.requireNoError(f.storage.Close())
-		if f.expectStatus(raft.DiskVerified); f.restored.Applied.Index != uint64(len(f.model.committed)) {
+		f.expectStatus(raft.DiskVerified)
+		if f.restored.Applied.Index != uint64(len(f.model.committed)) {
 			t.Fatalf("applied index %d after a clean restart, expected %d", f.restored.Applied.Index, len(f.model.committed))
 		}
 	}
@@ -244,7 +247,8 @@ func FuzzLoadCheckpoint(fuzzer *testing.F) {
 		f.replaceDisk(seed.memory.Clone())
 		f.requireNoError(vfs.ReplaceFile(f.memory, path, data))
 		f.model = seed.model
-		if f.mustOpen(); (f.restored.Applied.Index == 0) != (f.storage.GetQuarantineReason() != "") {
+		f.mustOpen()
+		if (f.restored.Applied.Index == 0) != (f.storage.GetQuarantineReason() != "") {
 			t.Fatalf("applied index %d with quarantine reason %q", f.restored.Applied.Index, f.storage.GetQuarantineReason())
 		}
 	})

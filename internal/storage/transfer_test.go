@@ -153,7 +153,8 @@ func TestRejectedTransferRecordDoesNotPreventRecovery(t *testing.T) {
 		t.Fatal("a malformed record was accepted")
 	}
 	f.commitOperations(f.newPut("key", 10))
-	if f.expectStatus(raft.DiskVerified); f.restored.Applied.Index != 2 {
+	f.expectStatus(raft.DiskVerified)
+	if f.restored.Applied.Index != 2 {
 		t.Fatalf("applied index %d, expected 2", f.restored.Applied.Index)
 	}
 }

@@ -79,7 +79,8 @@ func (s *Storage) finishRepair() (needsCheckpoint bool) {
 func (s *Storage) logUnavailableValues() {
 	var descriptions []string
 	for _, value := range s.machine.Store().ListUnavailableValues() {
-		if descriptions = append(descriptions, value.Error()); !slices.Contains(s.maintenance.repair.loggedValues, value.Error()) {
+		descriptions = append(descriptions, value.Error())
+		if !slices.Contains(s.maintenance.repair.loggedValues, value.Error()) {
 			s.config.Logger.Error("cannot repair a value yet", "error", value)
 		}
 	}

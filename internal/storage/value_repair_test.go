@@ -32,7 +32,8 @@ func (f *fixture) findValue(value string) (path string, offset int64) {
 	f.requireNoError(err)
 	for _, name := range names {
 		content, err := vfs.ReadFile(f.memory, filepath.Join(directory, name))
-		if f.requireNoError(err); bytes.Contains(content, []byte(value)) {
+		f.requireNoError(err)
+		if bytes.Contains(content, []byte(value)) {
 			return filepath.Join(directory, name), int64(bytes.Index(content, []byte(value)))
 		}
 	}
@@ -65,12 +66,14 @@ func TestRepairOfMissingSegmentSurvivesPowerLossAtEveryOperation(t *testing.T) {
 		f.replaceDisk(damaged.Clone())
 		operationCount := 0
 		f.memory.SetHook(func(vfs.Operation, string) error {
-			if operationCount++; operationCount > operationLimit {
+			operationCount++
+			if operationCount > operationLimit {
 				return errPowerLoss
 			}
 			return nil
 		})
-		if isInterrupted = repair() != nil; isInterrupted {
+		isInterrupted = repair() != nil
+		if isInterrupted {
 			f.memory.SetHook(nil)
 			f.memory.LosePower(f.random)
 			f.requireNoError(repair())
@@ -79,7 +82,8 @@ func TestRepairOfMissingSegmentSurvivesPowerLossAtEveryOperation(t *testing.T) {
 		}
 		f.memory.SetHook(nil)
 		f.memory.LosePower(f.random)
-		if f.mustOpen(); f.storage.log.HasDamagedSegments() || f.restored.Applied.Index != uint64(len(f.model.committed)) {
+		f.mustOpen()
+		if f.storage.log.HasDamagedSegments() || f.restored.Applied.Index != uint64(len(f.model.committed)) {
 			t.Fatalf("after %d operations, the segment is still needed or entries are lost", operationLimit)
 		}
 	}
@@ -130,7 +134,8 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 		}
 		// A marker takes a disk with a lower commit index for an old copy.
 		c.requireNoError(c.storage.writeCheckpointNow())
-		if c.requireNoError(c.open()); c.storage.recoveredCommitIndex != expectedLastIndex {
+		c.requireNoError(c.open())
+		if c.storage.recoveredCommitIndex != expectedLastIndex {
 			t.Errorf("isImported=%t: commit index %d after a checkpoint, expected %d", isImported, c.storage.recoveredCommitIndex, expectedLastIndex)
 		}
 	}
@@ -146,7 +151,8 @@ func checkQuarantineWithMissingValue(t *testing.T, isSuperseded bool) {
 	c := &catchUp{fixture: newFixture(t, 1), source: newFixture(t, 1)}
 	for _, f := range []*fixture{c.fixture, c.source} {
 		f.mustOpen()
-		if f.commitPutIf("a", value); isSuperseded {
+		f.commitPutIf("a", value)
+		if isSuperseded {
 			f.commitPutIf("a", "current value")
 		}
 		f.requireNoError(f.storage.writeCheckpointNow())
@@ -172,7 +178,8 @@ func checkQuarantineWithMissingValue(t *testing.T, isSuperseded bool) {
 		}
 		stream.Close()
 	}
-	if expectQuarantines(1); isSuperseded {
+	expectQuarantines(1)
+	if isSuperseded {
 		c.requireNoError(errors.Join(c.storage.writeCheckpointNow(), c.open()))
 		for store := c.storage.Machine().Store(); store.Stats().IsLoadingValues; {
 			_, err := store.LoadValuesStep()

@@ -46,7 +46,8 @@ func checkRandomMixes(t *testing.T, beforeMixes func(*harness.Cluster)) {
 	for mix := range slices.Chunk(cases, casesPerMix) {
 		result, err := suite.Run(t.Context(), abuse.Combine(mix))
 		harness.RequireNoError(t, err)
-		if results = append(results, result); result.DeadMemberCount > 0 || result.TermChanges > 0 || result.HasLostLease {
+		results = append(results, result)
+		if result.DeadMemberCount > 0 || result.TermChanges > 0 || result.HasLostLease {
 			t.Fatalf("seed %d caused an outage:\n%s", *seed, abuse.FormatTable(results))
 		}
 	}

@@ -135,7 +135,8 @@ func requireNoDecision(t *testing.T, conn *grpc.ClientConn) {
 	} {
 		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 		err := invoke(ctx, conn, sent.method, sent.message)
-		if cancel(); status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded {
+		cancel()
+		if status.Code(err) != codes.Unavailable && status.Code(err) != codes.DeadlineExceeded {
 			t.Errorf("%s without a user returned %v, expected no decision", sent.method, err)
 		}
 	}

@@ -67,7 +67,8 @@ func expectEvent(t *testing.T, member *harness.Member, watches []clientv3.WatchC
 			select {
 			case response, isOpen := <-watch:
 				// A stream gets progress before it moves.
-				if hasEvent = len(response.Events) == 1; !isOpen || response.Err() != nil {
+				hasEvent = len(response.Events) == 1
+				if !isOpen || response.Err() != nil {
 					t.Fatalf("watch %d has %d events and the error %v", index, len(response.Events), response.Err())
 				}
 			case <-time.After(harness.Timeout):
@@ -206,7 +207,8 @@ func TestFailoverShedsNoWrite(t *testing.T) {
 		})
 		time.Sleep(20 * time.Millisecond)
 	}
-	if writers.Wait(); shedCount.Load() > 0 {
+	writers.Wait()
+	if shedCount.Load() > 0 {
 		t.Errorf("%d writes were shed without an overload", shedCount.Load())
 	}
 }

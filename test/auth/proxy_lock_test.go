@@ -76,7 +76,8 @@ func TestPausedProxyGrantsNoLockAfterItsLeaseHasEnded(t *testing.T) {
 	time.Sleep(time.Second) // The two deletions reach the proxy in separate responses.
 	_, err = root.Revoke(harness.NewContext(t), firstWaiterLease)
 	harness.RequireNoError(t, err)
-	if harness.RequireNoError(t, proxy.Resume()); <-result == nil {
+	harness.RequireNoError(t, proxy.Resume())
+	if <-result == nil {
 		t.Error("Lock succeeded after its lease had ended")
 	}
 }

@@ -51,7 +51,8 @@ func expectRejectionAfterRevocation(t *testing.T, cluster *harness.Cluster, conf
 	for range 8 {
 		agent, err := clientv3.New(config)
 		harness.RequireNoError(t, err)
-		if agents = append(agents, agent); !(<-agent.Watch(ctx, "shared/key", clientv3.WithCreatedNotify())).Created {
+		agents = append(agents, agent)
+		if !(<-agent.Watch(ctx, "shared/key", clientv3.WithCreatedNotify())).Created {
 			t.Fatal("the first watch was not created")
 		}
 	}

@@ -317,7 +317,8 @@ func TestRestoredMembersFormOneClusterWithKubeadmFlags(t *testing.T) {
 	source, cluster := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 3})
 	restoreMembers(t, saveSnapshot(t, source), cluster.Members)
 	for i, member := range cluster.Members {
-		if member.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[:i+1]); i > 0 {
+		member.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[:i+1])
+		if i > 0 {
 			member.InitialClusterState = "existing"
 		}
 		harness.RequireNoError(t, member.Start())

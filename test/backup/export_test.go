@@ -116,7 +116,8 @@ func findInSegments(t *testing.T, member *harness.Member, text string) (path str
 	for path := range harness.ListDataFiles(member) {
 		if strings.HasSuffix(path, ".segment") {
 			content, err := os.ReadFile(path)
-			if harness.RequireNoError(t, err); bytes.Contains(content, []byte(text)) {
+			harness.RequireNoError(t, err)
+			if bytes.Contains(content, []byte(text)) {
 				return path, int64(bytes.Index(content, []byte(text)))
 			}
 		}

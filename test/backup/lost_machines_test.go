@@ -77,7 +77,8 @@ func startEmptySurvivorBesideLostMachines(t *testing.T, isRebooted bool) {
 	cluster, restored, lost := restoreSurvivors(t)
 	survivor := restored[0]
 	cluster.Kill()
-	if harness.RequireNoError(t, survivor.Wipe()); isRebooted {
+	harness.RequireNoError(t, survivor.Wipe())
+	if isRebooted {
 		cluster.DeleteMarkers(survivor)
 	}
 	joinCount := cluster.CountInLog(survivor, "became a member")

@@ -86,7 +86,8 @@ func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
 	r.cluster.RollBackData(copied.Member)
 	copied.wasDamaged, copied.mayBeOld, copied.mayBeForeign = true, true, true
 	r.losePower()
-	if r.recoverCluster(); r.totals["accept-unverified-disks"] == 0 {
+	r.recoverCluster()
+	if r.totals["accept-unverified-disks"] == 0 {
 		t.Error("the cluster recovered without the operator")
 	}
 	r.load.Finish(r.listMembers()...)

@@ -72,7 +72,8 @@ func (r *run) requireProxyActivity() {
 	for _, proxy := range r.proxies {
 		r.countCopies(proxy)
 	}
-	if r.totals["locks"] = int(r.load.CountLockAcquisitions()); r.totals["locks"] == 0 || r.totals["proxy copies"] == 0 {
+	r.totals["locks"] = int(r.load.CountLockAcquisitions())
+	if r.totals["locks"] == 0 || r.totals["proxy copies"] == 0 {
 		r.t.Errorf("totals=%v, expected locks and proxy copies", r.totals)
 	}
 }

@@ -20,7 +20,8 @@ func TestOperatorRecoversPowerLossBesideStaleLongestLog(t *testing.T) {
 		r.recoverCluster()
 	}
 	r.losePower()
-	if r.recoverCluster(); r.totals["accept-unverified-disks"] == 0 {
+	r.recoverCluster()
+	if r.totals["accept-unverified-disks"] == 0 {
 		t.Error("the cluster recovered without the operator")
 	}
 	r.load.Finish(r.listMembers()...)

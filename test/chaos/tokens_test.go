@@ -40,7 +40,8 @@ func TestOperatorRecoversFromWipeOfTokenHolder(t *testing.T) {
 		r.heal(current)
 	}
 	r.requireProgress()
-	if r.recoverCluster(); r.totals["lost token"] == 0 || r.totals["accept-unverified-disks"] == 0 {
+	r.recoverCluster()
+	if r.totals["lost token"] == 0 || r.totals["accept-unverified-disks"] == 0 {
 		t.Errorf("totals=%v, expected a lost token and the operator's command", r.totals)
 	}
 	r.load.Finish(r.listMembers()...)

@@ -26,7 +26,8 @@ func (r *run) damageValues() {
 	for i, current := range targets {
 		key := fmt.Sprintf("fill/%05d", 1+(r.windowCount*r.voterCount+i)%damageableFillCount)
 		response, err := client.Get(harness.NewContext(r.t), key)
-		if harness.RequireNoError(r.t, err); !r.cluster.DamageValue(current.Member, string(response.Kvs[0].Value[:patternBytes])) {
+		harness.RequireNoError(r.t, err)
+		if !r.cluster.DamageValue(current.Member, string(response.Kvs[0].Value[:patternBytes])) {
 			r.t.Fatalf("%s does not store the value of key %q", current.Name, key)
 		}
 		r.recordStep(name, current.Name, key)

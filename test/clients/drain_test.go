@@ -88,7 +88,8 @@ func endHoldDown(cluster *harness.Cluster, victim *harness.Member) {
 func isInRotation(t *testing.T, client *clientv3.Client, memberID uint64) bool {
 	for range 6 {
 		response, err := client.MemberList(harness.NewContext(t), clientv3.WithSerializable())
-		if harness.RequireNoError(t, err); response.Header.MemberId == memberID {
+		harness.RequireNoError(t, err)
+		if response.Header.MemberId == memberID {
 			return true
 		}
 	}

@@ -44,7 +44,8 @@ func TestLateRetryAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint(t *testing
 	harness.RequireNoError(t, victim.Resume())
 	time.Sleep((ttlSeconds + 7) * time.Second)
 	listed, err := cluster.NewClient(leader).Leases(ctx)
-	if harness.RequireNoError(t, err); len(listed.Leases) != len(cluster.Members) {
+	harness.RequireNoError(t, err)
+	if len(listed.Leases) != len(cluster.Members) {
 		t.Errorf("%d renewed leases remain, expected %d", len(listed.Leases), len(cluster.Members))
 	}
 }

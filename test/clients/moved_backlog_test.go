@@ -60,7 +60,8 @@ func expectAllVersions(t *testing.T, watches []clientv3.WatchChan, eventCount in
 				t.Fatalf("watch %d ended at version %d of %d: %v", index, version, eventCount, response.Err())
 			}
 			for _, event := range response.Events {
-				if version++; event.Kv.Version != version {
+				version++
+				if event.Kv.Version != version {
 					t.Fatalf("watch %d: version=%d, expected %d", index, event.Kv.Version, version)
 				}
 			}
@@ -86,7 +87,8 @@ func TestDrainOfABackloggedStreamDeliversNoEarlierWrite(t *testing.T) {
 			for index := range streamsPerClient {
 				for _, key := range []string{"busy", "idle"} {
 					watch := client.Watch(metadata.AppendToOutgoingContext(ctx, "stream", fmt.Sprint(index)), key, clientv3.WithCreatedNotify())
-					if watches[key] = append(watches[key], watch); !(<-watch).Created {
+					watches[key] = append(watches[key], watch)
+					if !(<-watch).Created {
 						t.Fatalf("watch %d of key %q was not created", index, key)
 					}
 				}
@@ -146,7 +148,8 @@ func TestDrainedMemberLeavesTheBacklogToTheNextEndpoint(t *testing.T) {
 		var watches []clientv3.WatchChan
 		for index := range streamCount {
 			watch := client.Watch(metadata.AppendToOutgoingContext(ctx, "stream", fmt.Sprint(index)), "busy", clientv3.WithCreatedNotify())
-			if watches = append(watches, watch); !(<-watch).Created {
+			watches = append(watches, watch)
+			if !(<-watch).Created {
 				t.Fatalf("watch %d was not created", index)
 			}
 		}

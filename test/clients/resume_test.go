@@ -59,7 +59,8 @@ func (p *watchProcess) readEvent(output *bufio.Reader) (isRunning bool) {
 	_, err := fmt.Fscan(output, &eventType, &key, &value)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.hasExited = err != nil; !p.hasExited {
+	p.hasExited = err != nil
+	if !p.hasExited {
 		p.values[key] = append(p.values[key], value)
 	}
 	return !p.hasExited

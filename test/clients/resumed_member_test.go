@@ -47,7 +47,8 @@ func TestDrainAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint(t *testing.T) 
 	harness.RequireNoError(t, victim.Resume())
 	time.Sleep(ttlSeconds * time.Second)
 	listed, err := cluster.NewClient(leader).Leases(ctx)
-	if harness.RequireNoError(t, err); len(listed.Leases) != len(cluster.Members) {
+	harness.RequireNoError(t, err)
+	if len(listed.Leases) != len(cluster.Members) {
 		t.Errorf("%d renewed leases remain, expected %d", len(listed.Leases), len(cluster.Members))
 	}
 }

@@ -102,7 +102,8 @@ func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 		waitForReadiness(t, victim, health, false)
 		stopLoad()
 		harness.RequireNoError(t, callers.Wait())
-		if requireNoFailure(t, set); dialCount.Load() != 1 {
+		requireNoFailure(t, set)
+		if dialCount.Load() != 1 {
 			t.Errorf("the client with one endpoint connected %d times, expected 1", dialCount.Load())
 		}
 		cluster.SetFault(victim, harness.Fault{})

@@ -64,7 +64,8 @@ func checkCompactionPastSlowWatches(t *testing.T, waitsForTrim bool) {
 	}
 	// The stream is not read while 480 MiB of events accumulate.
 	for i := range writeCount {
-		if revision = f.putKey("key", newRandomValue(valueBytes)); i%compactionInterval == compactionInterval/2 {
+		revision = f.putKey("key", newRandomValue(valueBytes))
+		if i%compactionInterval == compactionInterval/2 {
 			f.compactHistory(revision)
 		}
 	}
@@ -83,7 +84,8 @@ func checkCompactionPastSlowWatches(t *testing.T, waitsForTrim bool) {
 			nextRevisions[watchID]++
 		}
 		if response.Canceled {
-			if compactedCount++; response.CompactRevision <= nextRevisions[watchID] {
+			compactedCount++
+			if response.CompactRevision <= nextRevisions[watchID] {
 				t.Fatalf("watch %d needs revision %d but was canceled with %v", watchID, nextRevisions[watchID], response)
 			}
 		}
@@ -123,7 +125,8 @@ func TestProgressIsOrderedWithEventsUnderWrites(t *testing.T) {
 	for i := 0; i < progressCount || lastRevision < revisionCount; i++ {
 		w.receiveUntil(true, func(response *pb.WatchResponse) bool {
 			for _, event := range response.Events {
-				if lastRevision++; event.Kv.ModRevision != lastRevision {
+				lastRevision++
+				if event.Kv.ModRevision != lastRevision {
 					t.Fatalf("received revision %d, expected %d", event.Kv.ModRevision, lastRevision)
 				}
 			}

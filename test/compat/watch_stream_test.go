@@ -36,7 +36,8 @@ func openWatchStream(t *testing.T, connection *grpc.ClientConn) *watchStream {
 		defer close(w.responses)
 		for {
 			var response *pb.WatchResponse
-			if response, w.err = stream.Recv(); w.err != nil {
+			response, w.err = stream.Recv()
+			if w.err != nil {
 				return
 			}
 			select {

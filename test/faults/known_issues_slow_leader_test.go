@@ -34,7 +34,8 @@ func TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) 
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		_, err := client.Put(ctx, "key", "value")
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 	}

@@ -99,7 +99,8 @@ func TestWipedMemberCatchesUpWithLongKeys(t *testing.T) {
 	})
 	cluster.WaitForMembers(wiped)
 	response, err := cluster.NewClient(wiped).Get(harness.NewContext(t), "long/", clientv3.WithPrefix(), clientv3.WithCountOnly())
-	if harness.RequireNoError(t, err); response.Count != keyCount {
+	harness.RequireNoError(t, err)
+	if response.Count != keyCount {
 		t.Fatalf("the wiped member has %d keys, expected %d", response.Count, keyCount)
 	}
 }

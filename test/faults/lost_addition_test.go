@@ -46,7 +46,8 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
 	voter, added := cluster.Members[0], joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
 	for _, fault := range []string{"restart", "reboot", "pause"} {
-		if voter.Kill(); fault == "reboot" {
+		voter.Kill()
+		if fault == "reboot" {
 			cluster.DeleteMarkers(voter)
 		}
 		if fault == "pause" {

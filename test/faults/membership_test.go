@@ -126,10 +126,12 @@ func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
 	// After the restart, no leader has heard from the stopped member.
 	cluster.Kill()
 	cluster.StartMembers(running...)
-	if _, err = client.MemberAdd(ctx, []string{unstarted[0].PeerURL}); !isQuorumRefusal(err) {
+	_, err = client.MemberAdd(ctx, []string{unstarted[0].PeerURL})
+	if !isQuorumRefusal(err) {
 		t.Fatalf("adding a fourth voter to two active ones returned %v", err)
 	}
-	if _, err = client.MemberRemove(ctx, runningID); !isQuorumRefusal(err) {
+	_, err = client.MemberRemove(ctx, runningID)
+	if !isQuorumRefusal(err) {
 		t.Fatalf("removing one of two active voters returned %v", err)
 	}
 	load.WaitForWrites(progressWrites)

@@ -257,7 +257,8 @@ func repeatStep(ctx context.Context, interval time.Duration, step func(context.C
 func (r *overlapRun) restartMembers(cluster *harness.Cluster) {
 	for round := range 4 {
 		member := cluster.Members[1+round%2]
-		if member.Kill(); round == 2 {
+		member.Kill()
+		if round == 2 {
 			harness.RequireNoError(r.t, member.Wipe())
 		}
 		// These writes exceed the log in memory.

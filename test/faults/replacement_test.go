@@ -35,7 +35,8 @@ func writeLongHistory(t *testing.T, cluster *harness.Cluster, versionCount int) 
 	return func(reader *harness.Member) {
 		t.Helper()
 		response, err := cluster.NewClient(reader).Get(harness.NewContext(t), "key", clientv3.WithRev(first.Header.Revision))
-		if harness.RequireNoError(t, err); len(response.Kvs) != 1 || string(response.Kvs[0].Value) != "first" {
+		harness.RequireNoError(t, err)
+		if len(response.Kvs) != 1 || string(response.Kvs[0].Value) != "first" {
 			t.Fatalf("revision %d has %d keys, expected the first value", first.Header.Revision, len(response.Kvs))
 		}
 	}

@@ -138,7 +138,8 @@ func TestReplicasDoNotCountAgainstMaxLearners(t *testing.T) {
 	for _, expectedErr := range []error{nil, rpctypes.ErrTooManyLearners} {
 		learner, err := cluster.NewMember()
 		harness.RequireNoError(t, err)
-		if _, err = client.MemberAddAsLearner(ctx, []string{learner.PeerURL}); !errors.Is(err, expectedErr) {
+		_, err = client.MemberAddAsLearner(ctx, []string{learner.PeerURL})
+		if !errors.Is(err, expectedErr) {
 			t.Fatalf("the addition of %s returned %v, expected %v", learner.Name, err, expectedErr)
 		}
 	}

@@ -57,7 +57,8 @@ func TestCopiesOfAWriteGetOneOutcomeOnEveryMemberAndAfterRestarts(t *testing.T) 
 			harness.RequireNoError(t, err)
 			encoded, outcome := requestid.DecodeOutcome(encoded)
 			actual := write.expected.ProtoReflect().New().Interface().(response)
-			if harness.RequireNoError(t, proto.Unmarshal(encoded, actual)); outcome == nil {
+			harness.RequireNoError(t, proto.Unmarshal(encoded, actual))
+			if outcome == nil {
 				actual.GetHeader().MemberId, actual.GetHeader().RaftTerm = 0, 0
 			}
 			if memberIndex == 0 {

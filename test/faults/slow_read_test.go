@@ -29,7 +29,8 @@ func TestHungDiskStopsNoReadOrWatch(t *testing.T) {
 	c.requireAllValues(member)
 	swapped, err := c.swapValue(client, c.current[0])
 	harness.RequireNoError(t, err)
-	if c.requireEvents(live, swapped); c.CountInLog(member, damageMessage) > 0 {
+	c.requireEvents(live, swapped)
+	if c.CountInLog(member, damageMessage) > 0 {
 		t.Error("the member took the hang for damage")
 	}
 }

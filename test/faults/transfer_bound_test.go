@@ -31,7 +31,8 @@ func TestTransferOfQueueFasterThanLinkUsesBoundedDisk(t *testing.T) {
 		keyCount++
 		response, err := client.Txn(harness.NewContext(t)).
 			Then(clientv3.OpPut(formatKey(keyCount), string(value)), clientv3.OpDelete(formatKey(keyCount-queueLength))).Commit()
-		if harness.RequireNoError(t, err); keyCount%keysPerCompaction == 0 {
+		harness.RequireNoError(t, err)
+		if keyCount%keysPerCompaction == 0 {
 			_, err := client.Compact(harness.NewContext(t), response.Header.Revision)
 			harness.RequireNoError(t, err)
 		}
@@ -57,7 +58,8 @@ func TestTransferOfQueueFasterThanLinkUsesBoundedDisk(t *testing.T) {
 	}
 	cluster.WaitForMembers(receiver)
 	response, err := cluster.NewClient(receiver).Get(harness.NewContext(t), "queue/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
-	if harness.RequireNoError(t, err); response.Count != queueLength || string(response.Kvs[queueLength-1].Key) != formatKey(keyCount) {
+	harness.RequireNoError(t, err)
+	if response.Count != queueLength || string(response.Kvs[queueLength-1].Key) != formatKey(keyCount) {
 		t.Fatalf("the receiver has keys %v, expected the last %d up to %q", response.Kvs, queueLength, formatKey(keyCount))
 	}
 }

@@ -106,7 +106,8 @@ func (c *valueCluster) flipByte(member *harness.Member, version storedVersion) {
 func (c *valueCluster) requireValue(client *clientv3.Client, expected storedVersion) {
 	c.t.Helper()
 	response, err := client.Get(c.ctx, expected.key, clientv3.WithRev(expected.revision))
-	if harness.RequireNoError(c.t, err); len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected.value {
+	harness.RequireNoError(c.t, err)
+	if len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected.value {
 		c.t.Fatalf("key %q has a wrong value at revision %d", expected.key, expected.revision)
 	}
 }
@@ -208,7 +209,8 @@ func TestDifferentDamageOnEveryMemberIsRepaired(t *testing.T) {
 				member.Kill()
 				damageCount := c.CountInLog(member, damageMessage)
 				c.StartMembers(member)
-				if c.requireAllValues(member); damageCount == 0 || c.CountInLog(member, damageMessage) != damageCount {
+				c.requireAllValues(member)
+				if damageCount == 0 || c.CountInLog(member, damageMessage) != damageCount {
 					t.Errorf("%s reported no damage, or found it again after its repair", member.Name)
 				}
 				if c.CountInLog(member, importMessage) != importCounts[i] {
@@ -246,7 +248,8 @@ func TestTransientReadErrorOnEveryMemberIsNotDamage(t *testing.T) {
 		watches = append(watches, c.watchHistory(client))
 		ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
 		_, err := client.Get(ctx, c.old[0].key, clientv3.WithRev(c.old[0].revision))
-		if cancel(); err == nil || strings.Contains(err.Error(), "damaged") {
+		cancel()
+		if err == nil || strings.Contains(err.Error(), "damaged") {
 			t.Errorf("%s: error = %v, expected a transient one", member.Name, err)
 		}
 		c.putValue(client, "other", "")
@@ -254,7 +257,8 @@ func TestTransientReadErrorOnEveryMemberIsNotDamage(t *testing.T) {
 	for i, member := range c.Members {
 		c.SetFault(member, harness.Fault{})
 		c.requireEvents(watches[i], slices.Concat(c.old, c.current)...)
-		if c.requireAllValues(member); c.CountInLog(member, damageMessage) > 0 || c.ReadMetric(member, damagedValuesName) > 0 {
+		c.requireAllValues(member)
+		if c.CountInLog(member, damageMessage) > 0 || c.ReadMetric(member, damagedValuesName) > 0 {
 			t.Errorf("%s took the error for damage", member.Name)
 		}
 	}
@@ -279,7 +283,8 @@ func TestCompareOfDamagedValueIsApplied(t *testing.T) {
 			c.WaitForStatus(peer, "has trimmed its history", func(status harness.Status) bool { return status.InUseBytes < 100<<10 })
 		}
 		c.StartMembers(member)
-		if c.requireValue(c.NewClient(member), swapped); c.CountInLog(member, "no peer supplies a damaged value") != 1 {
+		c.requireValue(c.NewClient(member), swapped)
+		if c.CountInLog(member, "no peer supplies a damaged value") != 1 {
 			t.Error("the member did not import once")
 		}
 	})
@@ -296,7 +301,8 @@ func testReplayOfCompare(c *valueCluster, damagedCount int) {
 	c.Kill()
 	c.StartMembers(c.Members...)
 	for i, member := range c.Members {
-		if c.requireValue(c.NewClient(member), swapped); i < damagedCount {
+		c.requireValue(c.NewClient(member), swapped)
+		if i < damagedCount {
 			// The replay uses the logged result, so only a read shows that the compared value is damaged.
 			_, _ = c.NewClient(member).Get(c.ctx, c.current[0].key, clientv3.WithRev(c.current[0].revision))
 			harness.WaitUntil(c.t, member.Name+" reports the damage", func() bool { return c.CountInLog(member, damageMessage) > 0 })
@@ -380,7 +386,8 @@ func (c *valueCluster) requireOnlyOwnReadsFail(client *clientv3.Client, lost sto
 		}
 	}
 	keys, err := client.Get(c.ctx, lost.key, clientv3.WithKeysOnly())
-	if harness.RequireNoError(c.t, err); keys.Count != 1 || keys.Header.Revision != revision {
+	harness.RequireNoError(c.t, err)
+	if keys.Count != 1 || keys.Header.Revision != revision {
 		c.t.Errorf("count = %d at revision %d after the refused writes, expected 1 at revision %d", keys.Count, keys.Header.Revision, revision)
 	}
 	c.requireValue(client, c.current[1])

@@ -8,7 +8,8 @@ func (c *Cluster) NewProxy(arguments ...string) *Member {
 	c.t.Helper()
 	proxy, err := c.Cluster.NewProxy(c.Endpoints())
 	RequireNoError(c.t, err)
-	if proxy.Binary = BuildSteadykv(c.t); c.authority != nil {
+	proxy.Binary = BuildSteadykv(c.t)
+	if c.authority != nil {
 		identity := c.authority.Issue(c.t, proxy.Name, "127.0.0.1", "localhost")
 		proxy.ClientURL = strings.Replace(proxy.ClientURL, "http:", "https:", 1)
 		proxy.Arguments = append(proxy.Arguments,

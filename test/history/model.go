@@ -81,7 +81,8 @@ func (m *model) execute(operation *Operation, baseRevision int64) effect {
 			}
 		case KindPut:
 			e.events = append(e.events, m.buildPutEvent(request, baseRevision))
-			if result.Count = 0; request.OmitsPrevious {
+			result.Count = 0
+			if request.OmitsPrevious {
 				result.KeyValues = nil
 			}
 		case KindDelete:

@@ -39,7 +39,8 @@ func (s *apiServer) readLeaderLock(component string) (lock leaderLock) {
 	body, err := s.request(s.t.Context(), http.MethodGet, "/apis/coordination.k8s.io/v1/namespaces/kube-system/leases?fieldSelector=metadata.name="+component, nil)
 	harness.RequireNoError(s.t, err)
 	var list struct{ Items []leaderLock }
-	if harness.RequireNoError(s.t, json.Unmarshal(body, &list)); len(list.Items) > 0 {
+	harness.RequireNoError(s.t, json.Unmarshal(body, &list))
+	if len(list.Items) > 0 {
 		lock = list.Items[0]
 	}
 	return lock

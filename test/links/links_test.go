@@ -83,7 +83,8 @@ func TestCommitsFollowThePathMTU(t *testing.T) {
 			if test.dropsFragments {
 				c.dropFragments(test.routerMTU)
 			}
-			if c.setRouterMTU(test.routerMTU); !test.isLate {
+			c.setRouterMTU(test.routerMTU)
+			if !test.isLate {
 				c.StartMembers(c.Members...)
 			}
 			c.setRule("numgen random mod 100 < 5 drop")

@@ -80,7 +80,8 @@ func sendHTTP(t *testing.T, client *http.Client, url, body string, headers ...st
 	}
 	request := requireValue(http.NewRequestWithContext(harness.NewContext(t), method, url, strings.NewReader(body)))
 	for i := 0; i < len(headers); i += 2 {
-		if request.Header.Set(headers[i], headers[i+1]); headers[i] == "Host" {
+		request.Header.Set(headers[i], headers[i+1])
+		if headers[i] == "Host" {
 			request.Host = headers[i+1]
 		}
 	}

@@ -64,7 +64,8 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 				startReader(ctx, conn)
 			}
 			for step := range 20 {
-				if time.Sleep(100 * time.Millisecond); step == 10 {
+				time.Sleep(100 * time.Millisecond)
+				if step == 10 {
 					requireValue(client.Delete(ctx, "key/", clientv3.WithPrefix()))
 				}
 				if heapBytes := cluster.ReadMetric(proxy, "go_memstats_heap_inuse_bytes"); heapBytes > maxHeapBytes {

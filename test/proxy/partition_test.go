@@ -38,7 +38,8 @@ func TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember(t *testing.T) {
 	for serving := cluster.Members; ; {
 		requireValue(cluster.NewClient(cluster.WaitForLeader(serving...)).Put(ctx, "key", ""))
 		response, err := stream.Recv()
-		if harness.RequireNoError(t, err); !slices.Equal(serving, cluster.Members) {
+		harness.RequireNoError(t, err)
+		if !slices.Equal(serving, cluster.Members) {
 			return
 		}
 		isolated := findMember(t, cluster, response.Header)

@@ -140,7 +140,8 @@ func TestLockHasOneHolderWhileEachMemberHangs(t *testing.T) {
 		}
 		harness.RequireNoError(t, member.Resume())
 		cluster.WaitForMembers(member)
-		if holder = waiter; countContenders(ctx, client) != 1 {
+		holder = waiter
+		if countContenders(ctx, client) != 1 {
 			t.Fatal("the holder has lost its key")
 		}
 		if cluster.ReadMetric(member, `grpc_server_started_total{grpc_method="Lock",grpc_service="v3lockpb.Lock",grpc_type="unary"}`) > 0 {

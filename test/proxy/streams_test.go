@@ -43,7 +43,8 @@ func TestWatchStreamMovesUnnoticed(t *testing.T) {
 			}
 		}()
 		for id := range int64(idleWatchCount) {
-			if created = requireValue(stream.Recv()); !created.Created || created.WatchId != id+1 {
+			created = requireValue(stream.Recv())
+			if !created.Created || created.WatchId != id+1 {
 				t.Fatalf("got %v, expected the creation of watch %d", created, id+1)
 			}
 		}
@@ -60,7 +61,8 @@ func TestWatchStreamMovesUnnoticed(t *testing.T) {
 				t.Fatalf("got %v after version %d, expected events of watch 0", response, version)
 			}
 			for _, event := range response.Events {
-				if version++; event.Kv.Version != version || event.PrevKv.GetVersion() != version-1 {
+				version++
+				if event.Kv.Version != version || event.PrevKv.GetVersion() != version-1 {
 					t.Fatalf("got %v, expected version %d", event, version)
 				}
 			}
@@ -157,7 +159,8 @@ func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
 	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") || hasMoved() })
 	// The member counts a response before it is written.
 	time.Sleep(100 * time.Millisecond)
-	if hasKilled = !hasMoved(); hasKilled {
+	hasKilled = !hasMoved()
+	if hasKilled {
 		serving.Kill()
 	}
 	requireValue(client.Put(ctx, "idle", ""))

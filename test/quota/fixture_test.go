@@ -72,7 +72,8 @@ func (f *fixture) runWrites(write writeFunction, maxCount int64) (successCount i
 			for index := startedCount.Add(1); index <= maxCount && running.Err() == nil; {
 				ctx, cancel := context.WithTimeout(f.t.Context(), harness.Timeout)
 				err := write(ctx, f.client, index)
-				if cancel(); err == nil {
+				cancel()
+				if err == nil {
 					finishedCount.Add(1)
 					index = startedCount.Add(1)
 				} else if !errors.Is(err, rpctypes.ErrTooManyRequests) {

@@ -25,7 +25,8 @@ func TestMovedWatchesFitOnAMemberWhoseWatchMemoryIsFull(t *testing.T) {
 		for {
 			watch := client.Watch(streamCtx, key, clientv3.WithCreatedNotify())
 			response := <-watch
-			if harness.RequireNoError(t, ctx.Err()); response.Canceled {
+			harness.RequireNoError(t, ctx.Err())
+			if response.Canceled {
 				break
 			}
 			watches, fullMembers[response.Header.MemberId] = append(watches, watch), true

@@ -32,7 +32,8 @@ func TestDocumentedTestsExist(t *testing.T) {
 		page, err := os.ReadFile(path)
 		harness.RequireNoError(t, err)
 		for _, match := range referencePattern.FindAllStringSubmatch(string(page), -1) {
-			if referenceCount++; !isDefined[match[1]] {
+			referenceCount++
+			if !isDefined[match[1]] {
 				t.Errorf("%s names %s, which does not exist", filepath.Base(path), match[1])
 			}
 		}

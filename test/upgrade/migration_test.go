@@ -221,7 +221,8 @@ func (m *migration) killWithDifferentLogs() (expected string) {
 	alarm := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: m.ReadStatus(m.Members[0]).ID, Alarm: pb.AlarmType_NOSPACE}
 	_, err := pb.NewMaintenanceClient(client.ActiveConnection()).Alarm(harness.NewContext(m.t), alarm)
 	harness.RequireNoError(m.t, err)
-	if expected = m.describeCluster(); !strings.Contains(expected, "NOSPACE") {
+	expected = m.describeCluster()
+	if !strings.Contains(expected, "NOSPACE") {
 		m.t.Fatalf("the cluster has no alarm:\n%s", expected)
 	}
 

@@ -200,7 +200,8 @@ func TestThousandsOfConcurrentWritesAreNotShed(t *testing.T) {
 			}
 		})
 	}
-	if writers.Wait(); readVersion(t, cluster, "key") != 3000 {
+	writers.Wait()
+	if readVersion(t, cluster, "key") != 3000 {
 		t.Errorf("%d puts were applied, expected 3000", readVersion(t, cluster, "key"))
 	}
 }
@@ -217,7 +218,8 @@ func TestLargeMessagesAreReservedAndIntact(t *testing.T) {
 		request := upstream.Request{Method: pb.KV_Range_FullMethodName, Body: requireValue(proto.Marshal(&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}))}
 		request.ReserveResponse = func(byteCount int) error { reservedBytes += byteCount; return nil }
 		response := requireValue(c.Call(ctx, request))
-		if harness.RequireNoError(t, proto.Unmarshal(response.Data, list)); reservedBytes != len(response.Data) || !bytes.Equal(list.Kvs[7].Value, value) {
+		harness.RequireNoError(t, proto.Unmarshal(response.Data, list))
+		if reservedBytes != len(response.Data) || !bytes.Equal(list.Kvs[7].Value, value) {
 			t.Errorf("reserved %d bytes for a response of %d, or its last value differs", reservedBytes, len(response.Data))
 		}
 		request.ReserveResponse = func(int) error { return rpctypes.ErrGRPCRequestTooManyRequests }

@@ -121,7 +121,8 @@ func (r *Request) ReleaseUnsentMessage() {
 func (r *Request) RecordMessage(byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.sentCount++; byteCount > WindowBytes && r.unsent.GetByteCount() > 0 {
+	r.sentCount++
+	if byteCount > WindowBytes && r.unsent.GetByteCount() > 0 {
 		r.messages, r.unsent = append(r.messages, reservedMessage{r.unsent, r.sentCount}), admission.Reservation{}
 	}
 }

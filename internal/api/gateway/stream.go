@@ -49,7 +49,8 @@ func (g *Gateway) registerStreamHandlers() (err error) {
 // startStream lets r respond before its body has ended. net/http cannot reuse an HTTP/1
 // connection after such a response, so r closes it unless serveStream has read the whole body.
 func (r *Request) startStream() {
-	if r.isStream = true; r.isHTTP1 {
+	r.isStream = true
+	if r.isHTTP1 {
 		_ = http.NewResponseController(r).EnableFullDuplex()
 		r.Header().Set("Connection", "close")
 	}
@@ -81,14 +82,16 @@ func (g *Gateway) serveStream(r *Request, request *http.Request, method streamMe
 	go func() {
 		defer close(requestErrors)
 		if err := r.sendRequests(stream, marshaler, method); err != nil {
-			if requestErrors <- convertBodyError(err); !method.endsAfterRequests {
+			requestErrors <- convertBodyError(err)
+			if !method.endsAfterRequests {
 				cancel()
 			}
 		}
 		_ = stream.CloseSend() // It always returns nil.
 	}()
 	defer func() {
-		if cancel(); !r.isBodyComplete.Load() {
+		cancel()
+		if !r.isBodyComplete.Load() {
 			_ = http.NewResponseController(r).SetReadDeadline(time.Now()) // Both protocols support it.
 		}
 		for range requestErrors {

@@ -75,7 +75,8 @@ func (s *EventScanner) GetFirstKey() []byte {
 		for number := protowire.Number(0); number != expected; {
 			var payloadBytes uint64
 			var headerBytes int
-			if number, payloadBytes, headerBytes = readFieldHeader(rest); headerBytes == 0 {
+			number, payloadBytes, headerBytes = readFieldHeader(rest)
+			if headerBytes == 0 {
 				return nil
 			}
 			rest = rest[headerBytes:]

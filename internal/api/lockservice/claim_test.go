@@ -144,7 +144,8 @@ func isDeletion(request *pb.TxnRequest) bool {
 func failAfter(callCount int, duration time.Duration, err error) txnFault {
 	endTime := time.Now().Add(duration)
 	return func(_ *pb.TxnRequest, apply func() error) error {
-		if callCount--; callCount < 0 && time.Now().Before(endTime) {
+		callCount--
+		if callCount < 0 && time.Now().Before(endTime) {
 			return err
 		}
 		return apply()
@@ -161,7 +162,8 @@ func TestFailedRepeatedCallKeepsTheHoldersKey(t *testing.T) {
 				}
 				c.requireLock(2)
 				_, err := c.acquireLock(2, time.Hour, failAfter(callCount, time.Second, rpctypes.ErrGRPCTimeout))
-				if time.Sleep(time.Hour); c.getKey(formatKey(2)) == nil {
+				time.Sleep(time.Hour)
+				if c.getKey(formatKey(2)) == nil {
 					t.Errorf("hasWaited=%t, callCount=%d: the holder lost its key after a call that returned %v", hasWaited, callCount, err)
 				}
 			})
@@ -214,7 +216,8 @@ func TestReturnedKeyOutlastsEveryOtherCall(t *testing.T) {
 							return rpctypes.ErrGRPCRequestTooManyRequests
 						}
 						err := apply()
-						if time.Sleep(getDelay()); outcome == 1 {
+						time.Sleep(getDelay())
+						if outcome == 1 {
 							return rpctypes.ErrGRPCTimeout
 						}
 						return err
@@ -234,7 +237,8 @@ func TestReturnedKeyOutlastsEveryOtherCall(t *testing.T) {
 				if self.key == nil {
 					continue
 				}
-				if holders[self.lease] = true; len(holders) > 1 || c.getKey(self.key).GetCreateRevision() != self.createRevision {
+				holders[self.lease] = true
+				if len(holders) > 1 || c.getKey(self.key).GetCreateRevision() != self.createRevision {
 					t.Errorf("seed %d: a call returned %+v, but the key is %v and the holders are %v", seed, self, c.getKey(self.key), holders)
 				}
 			}

@@ -149,7 +149,8 @@ func (c lockCall) observe(request lockMessage) error {
 	}
 	for {
 		var err error
-		if query.Revision, err = c.followLeader(query, sendLeader); errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		query.Revision, err = c.followLeader(query, sendLeader)
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			// After a compaction only the current leader is known.
 			query.Revision = 0
 		} else if err != nil {

@@ -73,7 +73,8 @@ func (c *MethodCollector) AddMethod(serviceName string, stream grpc.StreamDesc, 
 	case stream.ServerStreams:
 		kind = "server_stream"
 	}
-	if counters.labels = []string{kind, serviceName, stream.StreamName}; c.measuresLatency {
+	counters.labels = []string{kind, serviceName, stream.StreamName}
+	if c.measuresLatency {
 		counters.latency = c.latency.WithLabelValues(counters.labels...)
 	}
 	c.methods = append(c.methods, counters)

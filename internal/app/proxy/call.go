@@ -43,7 +43,8 @@ func (s *service) dispatch(m *method, stream *grpcserver.Call) error {
 	c.ctx, c.callerCtx = stream.Context(), stream.Context()
 	if from == s.pipeCaller {
 		c.ctx, c.callerCtx = s.pipe.JoinCaller(c.ctx)
-		if c.gatewayRequest = s.gateway.FindRequest(c.Context()); c.gatewayRequest != nil {
+		c.gatewayRequest = s.gateway.FindRequest(c.Context())
+		if c.gatewayRequest != nil {
 			c.account, c.address = c.gatewayRequest.Account, c.gatewayRequest.ClientAddress
 			c.gatewayRequest.ReleaseProcessor()
 		}

@@ -37,7 +37,8 @@ func (s *Server) CallMember(ctx context.Context, fullMethodName string, request,
 			err = stream.RecvMsg(response)
 		}
 		shouldMove := err != nil && route.ShouldMove(err)
-		if route.Close(); !shouldMove {
+		route.Close()
+		if !shouldMove {
 			return err
 		}
 	}

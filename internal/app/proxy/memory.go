@@ -19,7 +19,8 @@ type responseMemory struct {
 }
 
 func (c *call) ReleaseResponse() {
-	if c.reserved.Release(); c.gatewayRequest != nil {
+	c.reserved.Release()
+	if c.gatewayRequest != nil {
 		c.gatewayRequest.ReleaseUnsentMessage()
 	}
 }
@@ -66,7 +67,8 @@ func (c *call) ReserveResponse(byteCount int) (err error) {
 func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
 	responses := c.service.clients.Responses
 	probe, err := responses.Reserve(c.Context(), c.account, upstream.UnreservedResponseBytes)
-	if probe.Release(); err != nil {
+	probe.Release()
+	if err != nil {
 		return nil, err
 	}
 	response, err := c.callCluster(c.method.fullName, request)
@@ -74,7 +76,8 @@ func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
 		return response, err
 	}
 	byteCount, isReserved := len(response.Data), false
-	if c.reserved, isReserved = responses.TryReserve(c.account, c.countMemory(byteCount)); isReserved {
+	c.reserved, isReserved = responses.TryReserve(c.account, c.countMemory(byteCount))
+	if isReserved {
 		return response, nil
 	}
 	response.Release()

@@ -63,7 +63,8 @@ func (s *Server) checkRead(ctx context.Context) error {
 	defer cancel()
 	request, _ := proto.Marshal(&pb.RangeRequest{Key: []byte("health"), CountOnly: true}) // Only a string field can make it fail.
 	response, err := s.cluster.Call(ctx, upstream.Request{Method: pb.KV_Range_FullMethodName, Metadata: upstream.Metadata{RequiresLeader: true}, Body: request})
-	if response.Release(); errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+	response.Release()
+	if errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 		return nil
 	}
 	return err
@@ -74,7 +75,8 @@ func (s *Server) reportReadiness(logger *slog.Logger) {
 	for failureCount, isLogged := 0, false; wait.Sleep(s.stopping, readinessInterval) == nil; {
 		if err := s.cluster.CheckReady(); err != nil {
 			s.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-			if failureCount++; failureCount == warningCheckCount {
+			failureCount++
+			if failureCount == warningCheckCount {
 				logger.Warn("no member answers", "error", err)
 				isLogged = false
 			}

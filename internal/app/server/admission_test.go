@@ -48,7 +48,8 @@ func TestIdleCallsTakeNoSlotsOfWorkingOnes(t *testing.T) {
 	} {
 		idle := m.dialFrames()
 		for streamID := uint32(1); streamID < 200; streamID += 2 {
-			if testhttp2.WriteRequest(idle.Framer, streamID, method); message != nil {
+			testhttp2.WriteRequest(idle.Framer, streamID, method)
+			if message != nil {
 				_ = idle.WriteData(streamID, true, message)
 			}
 			if _, err := client.Put(newContext(t), "key", "value"); err != nil {
@@ -91,7 +92,8 @@ func TestLargeRequestsAboveTheLimitWaitAndSucceed(t *testing.T) {
 		})
 		puts.Go(func() {
 			response := m.postJSON(newContext(t), "/v3/kv/put", body)
-			if response.Body.Close(); response.StatusCode != http.StatusOK {
+			response.Body.Close()
+			if response.StatusCode != http.StatusOK {
 				t.Errorf("a JSON put returned %s", response.Status)
 			}
 		})

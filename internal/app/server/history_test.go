@@ -56,7 +56,8 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	client := newClient(receiver)
 	assertForwarded := func(description string, call func()) {
 		before := receiver.getCounter("steadykv_client_forwarded_total")
-		if call(); receiver.getCounter("steadykv_client_forwarded_total") == before {
+		call()
+		if receiver.getCounter("steadykv_client_forwarded_total") == before {
 			t.Errorf("%s was not forwarded", description)
 		}
 	}

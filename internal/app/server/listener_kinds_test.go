@@ -98,7 +98,8 @@ func (l *testListener) newHTTPClients(t *testing.T) map[string]*http.Client {
 			},
 		}}
 	}
-	if addClient("HTTP/1.1", nil, "http/1.1"); l.clientTLS != nil {
+	addClient("HTTP/1.1", nil, "http/1.1")
+	if l.clientTLS != nil {
 		var protocols http.Protocols
 		protocols.SetUnencryptedHTTP2(true)
 		addClient("HTTP/2", &protocols, "h2", "http/1.1")

@@ -10,7 +10,8 @@ func TestFounderIsReadyOnlyWithALeader(t *testing.T) {
 		m.start()
 	}
 	for _, m := range members {
-		if m.waitReady(); m.getCounter("etcd_server_leader_changes_seen_total") == 0 {
+		m.waitReady()
+		if m.getCounter("etcd_server_leader_changes_seen_total") == 0 {
 			t.Errorf("%s sent READY=1 before it had seen a leader", m.name)
 		}
 	}

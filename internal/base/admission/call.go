@@ -214,7 +214,8 @@ func (c *Call) release(chargedBytes int64) {
 		return
 	}
 	c.stopReceiving()
-	if c.addCharge(-chargedBytes); c.body != nil {
+	c.addCharge(-chargedBytes)
+	if c.body != nil {
 		c.body.Release()
 		c.body = nil
 	}

@@ -136,7 +136,8 @@ func TestProcessorIsSharedInTimeSlices(t *testing.T) {
 		go func() { _ = second.Acquire(t.Context(), account) }()
 		synctest.Wait()
 		startTime := time.Now()
-		if _ = first.Acquire(t.Context(), account); time.Since(startTime) != maxSlotDuration {
+		_ = first.Acquire(t.Context(), account)
+		if time.Since(startTime) != maxSlotDuration {
 			t.Errorf("the first call waited %v for a blocked one, expected %v", time.Since(startTime), maxSlotDuration)
 		}
 		first.Release()

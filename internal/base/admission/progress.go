@@ -74,7 +74,8 @@ func (a *Account) scheduleProgressCheck(budgetIndex int) {
 	t.hasEmptied.Store(false)
 	batch.mutex.Lock()
 	defer batch.mutex.Unlock()
-	if batch.checks = append(batch.checks, progressCheck{a, budgetIndex, a.getTransferredBytes(budgetIndex)}); len(batch.checks) == 1 {
+	batch.checks = append(batch.checks, progressCheck{a, budgetIndex, a.getTransferredBytes(budgetIndex)})
+	if len(batch.checks) == 1 {
 		time.AfterFunc(progressBatchDuration, batch.runChecks)
 	}
 }

@@ -12,11 +12,13 @@ func TestPausedReaderOfTheLargestResponseStaysWhileNobodyWaits(t *testing.T) {
 		paused := newTestConnection(clients)
 		_, _ = clients.Responses.Reserve(t.Context(), &paused.Account, clients.GetMaxResponseBytes())
 		paused.StartSend()
-		if time.Sleep(3 * progressInterval); paused.isEvicted.Load() {
+		time.Sleep(3 * progressInterval)
+		if paused.isEvicted.Load() {
 			t.Error("the connection was evicted without a waiting reservation")
 		}
 		clients.Responses.Add(&paused.Account, clients.GetMaxResponseBytes())
-		if time.Sleep(2 * progressInterval); !paused.isEvicted.Load() {
+		time.Sleep(2 * progressInterval)
+		if !paused.isEvicted.Load() {
 			t.Error("the connection stays with unreserved responses beyond the budget")
 		}
 	})
@@ -29,7 +31,8 @@ func TestStalledConnectionsAboveTheirShareOfCallsAreEvicted(t *testing.T) {
 		openCalls := func(maxCount int, hasRequests bool) *testConnection {
 			conn := newTestConnection(clients)
 			for call := new(Call); maxCount > 0 && call.Open(&conn.Account, CallWorking, 0) == nil; call, maxCount = new(Call), maxCount-1 {
-				if call.ExpectRequest(); hasRequests {
+				call.ExpectRequest()
+				if hasRequests {
 					call.FinishBody()
 				}
 				calls = append(calls, call)
@@ -37,7 +40,8 @@ func TestStalledConnectionsAboveTheirShareOfCallsAreEvicted(t *testing.T) {
 			return conn
 		}
 		busy, stalled, light := openCalls(2000, true), openCalls(1e6, false), openCalls(10, false)
-		if time.Sleep(2 * progressInterval); busy.isEvicted.Load() || !stalled.isEvicted.Load() || light.isEvicted.Load() {
+		time.Sleep(2 * progressInterval)
+		if busy.isEvicted.Load() || !stalled.isEvicted.Load() || light.isEvicted.Load() {
 			t.Errorf("evicted: busy=%t stalled=%t light=%t, expected only stalled", busy.isEvicted.Load(), stalled.isEvicted.Load(), light.isEvicted.Load())
 		}
 		for _, call := range calls {

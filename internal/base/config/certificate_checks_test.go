@@ -46,7 +46,8 @@ func TestHandshakesDoNotWaitForAHungDisk(t *testing.T) {
 			t.Errorf("two calls returned %q after %v, expected the old value after one timeout", values, time.Since(startTime))
 		}
 		results <- "new"
-		if synctest.Wait(); getValue() != "new" {
+		synctest.Wait()
+		if getValue() != "new" {
 			t.Error("the late result was not used")
 		}
 	})

@@ -135,7 +135,8 @@ func (p *proxyParser) parseListeners() (err error) {
 		return fmt.Errorf("--listen-client-urls: %w", err)
 	}
 	mode, err := strconv.ParseUint(p.socketMode, 8, 9)
-	if p.proxy.SocketMode = os.FileMode(mode); err != nil || mode&0o222 == 0 {
+	p.proxy.SocketMode = os.FileMode(mode)
+	if err != nil || mode&0o222 == 0 {
 		return fmt.Errorf("--socket-mode is %q, expected octal permissions that allow writing, such as 0600 or 0660", p.socketMode)
 	}
 	return nil

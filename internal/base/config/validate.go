@@ -120,7 +120,8 @@ func (p *parser) addOwnEntry() error {
 	if len(p.AdvertisePeerURLs) == 0 && !slices.ContainsFunc(p.ListenPeerURLs, isWildcard) {
 		p.AdvertisePeerURLs = p.ListenPeerURLs
 	}
-	if p.HasOutdatedInitialCluster = len(p.InitialCluster) > 0; p.HasOutdatedInitialCluster {
+	p.HasOutdatedInitialCluster = len(p.InitialCluster) > 0
+	if p.HasOutdatedInitialCluster {
 		p.FormationError = fmt.Errorf("--initial-cluster %q has no member with --name %q", p.initialCluster, p.Name)
 	} else if len(p.AdvertisePeerURLs) == 0 {
 		p.FormationError = errors.New("--initial-advertise-peer-urls is required when --listen-peer-urls has a wildcard address")

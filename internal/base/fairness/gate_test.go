@@ -272,7 +272,8 @@ func TestBurstWaitsLongerThanAFlood(t *testing.T) {
 	load := testLoad{prefix: "/a/", cost: 16 * CallCost, costRate: 5 * testCapacity}
 	runCluster(t, "burst", func(c *testCluster) {
 		result := c.offer(load, time.Second)
-		if c.calls.Wait(); result.refusedCount > 0 {
+		c.calls.Wait()
+		if result.refusedCount > 0 {
 			c.t.Errorf("%d calls of a burst that takes 5 s were refused, expected none", result.refusedCount)
 		}
 	})
@@ -285,7 +286,8 @@ func TestBurstWaitsLongerThanAFlood(t *testing.T) {
 			c.offer(load, 15*time.Second)
 			time.Sleep(test.detectionTime)
 			result := c.offer(load, 2*time.Second)
-			if c.calls.Wait(); len(result.latencies) == 0 || result.getP99() > maxQueueDelay*5/4 {
+			c.calls.Wait()
+			if len(result.latencies) == 0 || result.getP99() > maxQueueDelay*5/4 {
 				c.t.Errorf("latencies=%v, expected some, and a p99 of about %v", result.latencies, maxQueueDelay)
 			}
 		})

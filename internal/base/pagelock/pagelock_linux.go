@@ -63,7 +63,8 @@ func LockAll() error {
 		return err
 	}
 	// A finite limit would fail a later allocation. With a limit of 0, only the capability lets mlockall succeed.
-	if limit.Cur = 0; limit.Max == unix.RLIM_INFINITY {
+	limit.Cur = 0
+	if limit.Max == unix.RLIM_INFINITY {
 		limit.Cur = limit.Max
 	}
 	if err := unix.Setrlimit(unix.RLIMIT_MEMLOCK, &limit); err != nil {

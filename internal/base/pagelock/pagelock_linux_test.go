@@ -28,7 +28,8 @@ func TestCopiedPagesNoLongerDependOnTheirFile(t *testing.T) {
 	address := uintptr(unsafe.Pointer(&data[0]))
 	check(copyPages(&procfs.ProcMap{StartAddr: address, EndAddr: address + uintptr(len(data)), Perms: &procfs.ProcMapPermissions{Read: true}}))
 	_, err = file.WriteAt([]byte("new"), 0)
-	if check(err); string(data[:3]) != "old" {
+	check(err)
+	if string(data[:3]) != "old" {
 		t.Errorf("the mapping has %q, expected its copy of \"old\"", data[:3])
 	}
 }

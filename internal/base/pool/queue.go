@@ -27,7 +27,8 @@ func (q *Queue[T]) Grow(count int) { q.array = slices.Grow(q.array, count) }
 // DropFirst removes the count oldest elements, in amortized constant time for each.
 func (q *Queue[T]) DropFirst(count int) {
 	clear(q.Items()[:count])
-	if q.start += count; q.start < q.Len() {
+	q.start += count
+	if q.start < q.Len() {
 		return
 	}
 	items := q.Items()

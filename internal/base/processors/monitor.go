@@ -62,7 +62,8 @@ func (m *Monitor) addSample(periodCount int) {
 	sample := m.takeSample()
 	isCongested := sample.IsCongested
 	m.hasIdleProcessor.Store(sample.HasIdleProcessor)
-	if m.history <<= min(periodCount, historyPeriods); isCongested {
+	m.history <<= min(periodCount, historyPeriods)
+	if isCongested {
 		m.history |= 1<<min(periodCount, maxPeriodsPerSample) - 1
 	}
 	congestedCount := bits.OnesCount32(m.history & (1<<historyPeriods - 1))

@@ -386,7 +386,8 @@ func (m *Memory) List(path string) ([]string, error) {
 	if err := m.runHook(OperationOpen, path); err != nil {
 		return nil, err
 	}
-	if path = filepath.Clean(path); !m.directories[path] {
+	path = filepath.Clean(path)
+	if !m.directories[path] {
 		return nil, &fs.PathError{Op: "list", Path: path, Err: syscall.ENOENT}
 	}
 	return m.listNames(path), nil
@@ -407,7 +408,8 @@ func (m *Memory) listNames(directory string) []string {
 func (m *Memory) Lock(path string) (DirectoryLock, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if path = filepath.Clean(path); m.locks[path] {
+	path = filepath.Clean(path)
+	if m.locks[path] {
 		return nil, fmt.Errorf("lock %q: %w", path, ErrLocked)
 	}
 	m.locks[path] = true
@@ -460,7 +462,8 @@ func (f *memoryFile) ReadAt(destination []byte, offset int64) (count int, err er
 		if err := f.memory.runHook(OperationRead, f.path); err != nil {
 			return err
 		}
-		if count = copy(destination, f.inode.data[min(offset, int64(len(f.inode.data))):]); count < len(destination) {
+		count = copy(destination, f.inode.data[min(offset, int64(len(f.inode.data))):])
+		if count < len(destination) {
 			return io.EOF
 		}
 		return nil
@@ -483,7 +486,8 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 				err = &fs.PathError{Op: "write", Path: f.path, Err: ErrNoSpace}
 			}
 		}
-		if count = len(data); count > 0 {
+		count = len(data)
+		if count > 0 {
 			f.inode.data = writeBytes(f.inode.data, data, offset)
 			f.inode.unsynced = append(f.inode.unsynced, extent{offset, slices.Clone(data)})
 		}

@@ -142,7 +142,8 @@ func (f *osFile) ReadAt(destination []byte, offset int64) (int, error) {
 	}
 	buffer := NewAlignedBuffer(AlignUp(skipped+len(destination), f.directAlignment))
 	count, err := f.readAligned(buffer, offset-int64(skipped))
-	if count = copy(destination, buffer[min(skipped, count):count]); count == len(destination) {
+	count = copy(destination, buffer[min(skipped, count):count])
+	if count == len(destination) {
 		err = nil
 	}
 	return count, err

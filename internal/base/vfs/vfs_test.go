@@ -111,7 +111,8 @@ func TestWindowReadsUnalignedFile(t *testing.T) {
 			if data, err := window.Read(int64(start), end-start); !bytes.Equal(data, contents[start:end]) {
 				t.Fatalf("wrong bytes from %d to %d, error %v", start, end, err)
 			}
-			if start = end + random.IntN(1000) - 500; start < 0 || end == len(contents) || start > len(contents) {
+			start = end + random.IntN(1000) - 500
+			if start < 0 || end == len(contents) || start > len(contents) {
 				start = random.IntN(len(contents))
 			}
 		}

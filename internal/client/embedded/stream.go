@@ -155,7 +155,8 @@ func (s *stream) submitRequests(next *pool.Buffer) {
 		}
 		s.mutex.Lock()
 		removeFirst(&s.requests).Release()
-		if hasNext = len(s.requests) > 0; hasNext {
+		hasNext = len(s.requests) > 0
+		if hasNext {
 			next = s.requests[0]
 		}
 		s.unlock()

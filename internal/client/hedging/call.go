@@ -150,11 +150,13 @@ func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 	case c.CountPendingCopies() == 0:
 		step = p.repeatCall(c, now)
 	case now.Sub(c.sendTime) >= delay:
-		if step = p.hedgeCall(c, delay, now); c.subject == nil {
+		step = p.hedgeCall(c, delay, now)
+		if c.subject == nil {
 			step.Pings = p.StartPings(min(max(delay, age*3/4), minStallTimeout), now)
 		}
 	}
-	if step.WakeTime = c.sendTime.Add(delay); c.CountPendingCopies() == 0 || !now.Before(step.WakeTime) {
+	step.WakeTime = c.sendTime.Add(delay)
+	if c.CountPendingCopies() == 0 || !now.Before(step.WakeTime) {
 		step.WakeTime = now.Add(min(max(age/8, minPollInterval), maxPollInterval))
 	}
 	return step
@@ -193,7 +195,8 @@ func (c *Call) findCopy(m *Member) int {
 func (p *Policy) sendFirstCopy(c *Call, now time.Time) Step {
 	target := c.subject
 	if target == nil {
-		if target = p.SelectMember(); target == nil {
+		target = p.SelectMember()
+		if target == nil {
 			return Step{}
 		}
 		if p.primary != nil && p.primary != target {
@@ -229,7 +232,8 @@ func (p *Policy) repeatCall(c *Call, now time.Time) Step {
 	if target == nil || now.Before(c.retryTime) {
 		return Step{}
 	}
-	if p.countCopy(c, isShed && !c.IsLight); isShed {
+	p.countCopy(c, isShed && !c.IsLight)
+	if isShed {
 		p.budget.speculationTime = now.Add(p.getEstimator(c.kind).getDelay())
 	}
 	return c.addCopy(sentCopy{member: target, sendTime: now})
@@ -289,7 +293,8 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Time) {
 	ended := c.copies[index]
 	c.copies[index] = sentCopy{}
-	if c.endedCount++; c.isAnswered {
+	c.endedCount++
+	if c.isAnswered {
 		if ended.member == c.subject && outcome == OutcomeAnswer {
 			c.lastMember = ended.member
 		}
@@ -351,7 +356,8 @@ func (p *Policy) FinishCall(c *Call, now time.Time) {
 		return
 	}
 	if estimator := p.getEstimator(c.kind); c.isSample {
-		if estimator.isSampling = false; c.isAnswered {
+		estimator.isSampling = false
+		if c.isAnswered {
 			estimator.recordLatency(c.answerLatency)
 		}
 	}

@@ -40,7 +40,8 @@ func TestCallIsRefusedOnlyIfEveryCopyWas(t *testing.T) {
 				if m := rapid.SampledFrom(p.members).Draw(t, "pinged"); m.isPingPending {
 					p.RecordPing(m, now)
 				}
-				if now = step.WakeTime; len(pending) > 0 && rapid.IntRange(0, 2).Draw(t, "ends") == 2 {
+				now = step.WakeTime
+				if len(pending) > 0 && rapid.IntRange(0, 2).Draw(t, "ends") == 2 {
 					position, outcome := rapid.IntRange(0, len(pending)-1).Draw(t, "copy"), Outcome(rapid.IntRange(int(OutcomeRedirect), int(OutcomeLoss)).Draw(t, "outcome"))
 					p.RecordOutcome(&c, pending[position], outcome, now)
 					pending, hasUnknownCopy = slices.Delete(pending, position, position+1), hasUnknownCopy || outcome == OutcomeError || outcome == OutcomeLoss
@@ -80,7 +81,8 @@ func TestShedCallsAreRepeatedOnlyWithinTheBudgetOrForALightCaller(t *testing.T) 
 		c := p.NewCall(KindWrite, now)
 		p.budget.credit, c.IsLight = 0, isLight
 		for step := p.Advance(&c, now); step.Verdict != VerdictRefused; step = p.Advance(&c, now) {
-			if now = step.WakeTime; step.Target != nil {
+			now = step.WakeTime
+			if step.Target != nil {
 				p.RecordOutcome(&c, step.CopyIndex, OutcomeShed, now)
 			}
 		}

@@ -68,7 +68,8 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 				count++
 			}
 		}
-		if answerCount++; count > leadingCount {
+		answerCount++
+		if count > leadingCount {
 			leadingID, leadingCount = e.clusterID, count
 		}
 	}
@@ -114,7 +115,8 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 		return
 	}
 	formerID := p.clusterID
-	if p.clusterID = p.selectCluster(now); p.clusterID == 0 {
+	p.clusterID = p.selectCluster(now)
+	if p.clusterID == 0 {
 		return
 	}
 	if p.clusterID != formerID {

@@ -17,7 +17,8 @@ func TestSlowMajorityOutvotesAFastForeignEndpoint(t *testing.T) {
 		for index, e := range dials[1:] {
 			p.RecordConnection(e, Identity{ClusterID: majorityID, MemberID: uint64(2 + index)}, 0, now)
 		}
-		if p.Maintain(now); p.GetClusterID() != expectedID {
+		p.Maintain(now)
+		if p.GetClusterID() != expectedID {
 			t.Errorf("dialDuration=%v: cluster ID %d, expected %d", dialDuration, p.GetClusterID(), expectedID)
 		}
 	}

@@ -125,7 +125,8 @@ func (p *Policy) SuspectMember(m *Member, now time.Time) {
 
 func (p *Policy) setPenalty(m *Member, penalty int, now time.Time) {
 	previous := m.penalty
-	if m.penalty = min(penalty, failedPenalty); penalty >= previous {
+	m.penalty = min(penalty, failedPenalty)
+	if penalty >= previous {
 		m.penaltyTime = now
 	}
 	if m.penalty != previous {
@@ -143,7 +144,8 @@ func (p *Policy) scheduleTrial(m *Member, now time.Time) {
 }
 
 func (p *Policy) finishTrial(m *Member, hasPassed bool, now time.Time) {
-	if m.isOnTrial = false; hasPassed {
+	m.isOnTrial = false
+	if hasPassed {
 		p.setPenalty(m, m.penalty-1, now)
 	} else {
 		p.setPenalty(m, m.penalty+suspectPenalty, now)

@@ -155,7 +155,8 @@ func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 	var advance func()
 	advance = func() {
 		step := p.Advance(&c, p.now)
-		if isFinished = step.Verdict != VerdictPending || p.now.Sub(c.startTime) >= timeout; isFinished {
+		isFinished = step.Verdict != VerdictPending || p.now.Sub(c.startTime) >= timeout
+		if isFinished {
 			p.recordCall(&c)
 			p.schedule(p.GetGracePeriod(&c), func() { p.FinishCall(&c, p.now) })
 			return
@@ -167,7 +168,8 @@ func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 		if step.Target != nil {
 			outcome, latency := p.drawOutcome(&c, step, commitLatency)
 			p.schedule(latency, func() {
-				if p.RecordOutcome(&c, step.CopyIndex, outcome, p.now); !isFinished {
+				p.RecordOutcome(&c, step.CopyIndex, outcome, p.now)
+				if !isFinished {
 					advance()
 				}
 			})
@@ -213,7 +215,8 @@ func (w *model) recordCall(c *Call) {
 }
 
 func computeP99(latencies []time.Duration) time.Duration {
-	if slices.Sort(latencies); len(latencies) == 0 {
+	slices.Sort(latencies)
+	if len(latencies) == 0 {
 		return 0
 	}
 	return latencies[len(latencies)*99/100]

@@ -15,7 +15,8 @@ func TestStarvedClientKeepsItsMembersAndStillLeavesAFrozenOne(t *testing.T) {
 	}
 	p.RecordPing(members[1], now)
 	for ; !members[0].hasFailed(); p.Maintain(now) {
-		if now = p.GetWakeTime(); now.IsZero() || now.Sub(startTime) > 6*time.Second {
+		now = p.GetWakeTime()
+		if now.IsZero() || now.Sub(startTime) > 6*time.Second {
 			t.Fatal("the member that has not answered is still used")
 		}
 	}

@@ -48,7 +48,8 @@ func (p *Policy) RemoveMember(m *Member, cause error, now time.Time) {
 	}
 	isRemoved := func(other *Member) bool { return other == m }
 	p.members, p.arrivals = slices.DeleteFunc(p.members, isRemoved), slices.DeleteFunc(p.arrivals, isRemoved)
-	if m.isRetired, m.Err, m.Endpoint.isConnected = true, cause, false; cause != nil {
+	m.isRetired, m.Err, m.Endpoint.isConnected = true, cause, false
+	if cause != nil {
 		p.recordFailure(m.Endpoint, now.Sub(m.connectTime) < stableDuration, now)
 	}
 	p.wakeAt(now)
@@ -112,7 +113,8 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		candidate = p.selectEndpoint(holdDown, worst.Endpoint, now)
 	}
 	d := &p.dialing
-	if d.hasStarted = d.hasStarted || candidate == nil || len(p.members) >= targetMembers; candidate == nil {
+	d.hasStarted = d.hasStarted || candidate == nil || len(p.members) >= targetMembers
+	if candidate == nil {
 		d.dueTime = time.Time{}
 		return
 	}
@@ -125,7 +127,8 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 }
 
 func (p *Policy) countCallBeforeDial(now time.Time) {
-	if p.dialing.callCount++; p.dialing.callCount == callsPerDial && !p.dialing.dueTime.IsZero() {
+	p.dialing.callCount++
+	if p.dialing.callCount == callsPerDial && !p.dialing.dueTime.IsZero() {
 		p.wakeAt(now)
 	}
 }
@@ -137,7 +140,8 @@ func (p *Policy) canDial(parallelCount int, now time.Time) bool {
 		if e.dialTime.IsZero() {
 			continue
 		}
-		if totalCount++; !p.isDue(e.dialTime.Add(dialStagger+p.ownDelay.getMargin()), now) {
+		totalCount++
+		if !p.isDue(e.dialTime.Add(dialStagger+p.ownDelay.getMargin()), now) {
 			recentCount++
 		}
 	}

@@ -82,7 +82,8 @@ func TestProxyPrefersTheMemberOnItsMachine(t *testing.T) {
 func TestProxyPrefersNoneOfSeveralLocalMembers(t *testing.T) {
 	p := New([]string{"0", "1", "remote"}, 1, startTime)
 	p.PreferLocalMember(func(url string) bool { return url != "remote" })
-	if p.Maintain(startTime); slices.ContainsFunc(p.endpoints, (*Endpoint).IsPreferred) {
+	p.Maintain(startTime)
+	if slices.ContainsFunc(p.endpoints, (*Endpoint).IsPreferred) {
 		t.Error("an endpoint is preferred")
 	}
 }
@@ -97,7 +98,8 @@ func TestProxyDialsOnceBothMembersAreSuspect(t *testing.T) {
 		if passesTrial {
 			p.finishTrial(p.members[0], true, startTime.Add(trialInterval))
 		}
-		if dialCount += len(p.Maintain(startTime.Add(outageDialSpread)).Dials); (dialCount == 0) != passesTrial {
+		dialCount += len(p.Maintain(startTime.Add(outageDialSpread)).Dials)
+		if (dialCount == 0) != passesTrial {
 			t.Errorf("%d dials with passesTrial=%t", dialCount, passesTrial)
 		}
 	}

@@ -72,7 +72,8 @@ func TestSidecarsMaskAFaultAndReturnAfterIt(t *testing.T) {
 			w.runFor(30 * time.Second)
 			w.setFault(0, fault)
 			w.runFor(time.Minute)
-			if w.assertLatencies(t); slices.Max(w.dialCounts) > sidecarCount/12 {
+			w.assertLatencies(t)
+			if slices.Max(w.dialCounts) > sidecarCount/12 {
 				t.Error("too many dials in one second")
 			}
 			w.setFault(0, modelFault{})
@@ -108,7 +109,8 @@ func TestOverloadAddsLittleWork(t *testing.T) {
 		}
 		for range 2 {
 			w.runFor(time.Minute)
-			if t.Log(w, w.refusedCount); 50*(w.copyCount-w.refusedCount) > w.callCount || slices.Max(w.dialCounts) > 2 || 20*w.trialCount > w.callCount {
+			t.Log(w, w.refusedCount)
+			if 50*(w.copyCount-w.refusedCount) > w.callCount || slices.Max(w.dialCounts) > 2 || 20*w.trialCount > w.callCount {
 				t.Errorf("%d proxies add too many copies, dials or trials", proxyCount)
 			}
 		}

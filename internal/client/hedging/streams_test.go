@@ -12,7 +12,8 @@ func measureStreamMove(isSuspect bool, moveDuration time.Duration) time.Duration
 	p, now := w.proxies[0], w.now
 	hung, other := p.ListMembers()[0], p.ListMembers()[1]
 	p.StartPings(0, now)
-	if p.RecordPing(other, now); isSuspect {
+	p.RecordPing(other, now)
+	if isSuspect {
 		p.SuspectMember(hung, now)
 	}
 	for p.Maintain(now); !p.CheckStreamSilence(hung, moveDuration, now) && !p.ShouldMoveStreams(hung); p.Maintain(now) {

@@ -120,7 +120,8 @@ func (r *rangeCursor) sendChunk(chunk []byte) (err error) {
 			lastKeyValue, keyCount = field.Bytes, keyCount+1
 		}
 	}
-	if r.sentCount += keyCount; keyCount > 0 {
+	r.sentCount += keyCount
+	if keyCount > 0 {
 		r.request.Key = append(append(r.request.Key[:0], wire.FindField(lastKeyValue, keyField).Bytes...), 0)
 	}
 	if r.request.Limit > 0 {
@@ -137,7 +138,8 @@ func (r *rangeCursor) sendLastChunk(chunk []byte) (err error) {
 		if err := proto.Unmarshal(chunk, &last); err != nil {
 			return err
 		}
-		if last.RangeResponse.Count += r.previousCount; r.isPinned {
+		last.RangeResponse.Count += r.previousCount
+		if r.isPinned {
 			last.RangeResponse.Header.Revision = r.request.Revision
 		}
 		if chunk, err = proto.Marshal(&last); err != nil {

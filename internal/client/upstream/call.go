@@ -171,7 +171,8 @@ func convertContextError(ctx context.Context) error {
 func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 	c, startTime := x.cluster, time.Now()
 	needsTimeout := c.needsDefaultTimeout(ctx)
-	if c.mutex.Lock(); x.subject != nil {
+	c.mutex.Lock()
+	if x.subject != nil {
 		x.state = c.policy.NewTrial(x.subject, startTime)
 	} else {
 		x.state = c.policy.NewCall(x.kind, startTime)
@@ -203,7 +204,8 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 			if err := x.collectOutcomes(); err != nil {
 				return hedging.VerdictPending, err
 			}
-			if x.retireAfterDenial(ctx); x.isRetired {
+			x.retireAfterDenial(ctx)
+			if x.isRetired {
 				return hedging.VerdictRefused, x.err
 			}
 		}
@@ -285,7 +287,8 @@ func (x *execution) endCopy(index int, err error) hedging.Outcome {
 		err = errResponseCount
 		fallthrough
 	default:
-		if outcome, x.err = ClassifyError(x.kind, err), err; outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
+		outcome, x.err = ClassifyError(x.kind, err), err
+		if outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
 			x.err = rpctypes.ErrGRPCTimeout
 		} else if outcome == hedging.OutcomeFenced && x.fenced != nil {
 			x.fenced.RecordRefusal()

@@ -70,7 +70,8 @@ func New(config Config) (*Cluster, error) {
 	c := &Cluster{config: config, requiresTLS: requiresTLS}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.update(func(now time.Time) {
-		if c.policy = hedging.New(urls, rand.Uint64(), now); config.IsLocal != nil {
+		c.policy = hedging.New(urls, rand.Uint64(), now)
+		if config.IsLocal != nil {
 			c.policy.PreferLocalMember(config.IsLocal)
 		}
 		c.policy.PreferZone(config.Zone)
@@ -99,7 +100,8 @@ func (c *Cluster) unlock() {
 func (c *Cluster) maintain() {
 	c.mutex.Lock()
 	defer c.unlock()
-	if c.maintenanceTime = (time.Time{}); c.ctx.Err() != nil {
+	c.maintenanceTime = (time.Time{})
+	if c.ctx.Err() != nil {
 		return
 	}
 	c.followEndpoints()
@@ -133,7 +135,8 @@ func (c *Cluster) maintain() {
 
 // recordError requires the mutex.
 func (c *Cluster) recordError(e *hedging.Endpoint, err error) {
-	if c.lastErr = fmt.Errorf("%s: %w", e.URL, err); time.Since(c.warningTime) >= warningInterval && c.ctx.Err() == nil {
+	c.lastErr = fmt.Errorf("%s: %w", e.URL, err)
+	if time.Since(c.warningTime) >= warningInterval && c.ctx.Err() == nil {
 		c.warningTime = time.Now()
 		go c.config.Logger.Warn("not using an endpoint", "endpoint", e.URL, "error", err)
 	}

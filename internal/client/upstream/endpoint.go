@@ -17,7 +17,8 @@ type endpoint struct {
 func parseEndpoint(text string, defaultsToTLS bool) (endpoint, error) {
 	scheme, address, hasScheme := strings.Cut(text, "://")
 	if !hasScheme {
-		if scheme, address = "http", text; defaultsToTLS {
+		scheme, address = "http", text
+		if defaultsToTLS {
 			scheme = "https"
 		}
 	}

@@ -22,7 +22,8 @@ func TestLeaderSearchTimesOutOnceInEachOutage(t *testing.T) {
 	for outage := range 2 {
 		for elapsed := time.Duration(0); elapsed < 3*leaderSearchTimeout; elapsed += leaderSearchRetryDelay {
 			now = now.Add(leaderSearchRetryDelay)
-			if search.recordError(now, time.Second); search.isActive(now) != (elapsed < leaderSearchTimeout) {
+			search.recordError(now, time.Second)
+			if search.isActive(now) != (elapsed < leaderSearchTimeout) {
 				t.Fatalf("outage=%d elapsed=%v: isActive=%v", outage, elapsed, search.isActive(now))
 			}
 		}

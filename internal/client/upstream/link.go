@@ -80,7 +80,8 @@ func (c *Cluster) connect(e *hedging.Endpoint) {
 			connection.Close(err)
 		}
 		c.policy.RecordDialFailure(e, now)
-		if c.recordError(e, err); len(c.policy.ListMembers()) == 1 {
+		c.recordError(e, err)
+		if len(c.policy.ListMembers()) == 1 {
 			// The endpoint's member may have been replaced.
 			go c.readMembership("")
 		}

@@ -179,7 +179,8 @@ func (c *Cluster) readMembership(token string) {
 			source, _ := parseEndpoint(m.Endpoint.URL, false)
 			c.policy.SetMembership(c.convertMembers(&list, source.isLocal()), now)
 		}
-		if c.needsToken = isAuthError(err) && token == ""; c.needsToken {
+		c.needsToken = isAuthError(err) && token == ""
+		if c.needsToken {
 			c.offerToken(c.findStreamToken())
 		}
 	})

@@ -167,7 +167,8 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	defer response.Release()
 	c.mutex.Lock()
 	close(s.opened)
-	if s.opened = nil; status.Code(err) == codes.Unimplemented {
+	s.opened = nil
+	if status.Code(err) == codes.Unimplemented {
 		s.unsupportedTime = time.Now()
 		return nil
 	} else if err != nil {

@@ -81,7 +81,8 @@ func (s *clientStream) SendMsg(message any) error {
 		// Other data satisfies expectResponse too, so RecvMsg repeats it until the answer arrives.
 		wait.Notify(s.received)
 	}
-	if s.link.expectResponse(); !s.stream.Send(data) {
+	s.link.expectResponse()
+	if !s.stream.Send(data) {
 		return io.EOF
 	}
 	for s.stream.IsSending() {

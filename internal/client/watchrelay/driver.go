@@ -87,7 +87,8 @@ func (d *Driver) Run(upstream Upstream) error {
 		}
 	})
 	defer d.Update(func() {
-		if d.current = nil; l.progressTimer != nil {
+		d.current = nil
+		if l.progressTimer != nil {
 			l.progressTimer.Stop()
 		}
 	})

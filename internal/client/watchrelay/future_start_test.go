@@ -22,7 +22,8 @@ func newRelayWithStartRevisions(t *testing.T, startRevisions ...int64) *steppedR
 func (r *steppedRelay) assertProgressCount(revision int64, expectedCount int) {
 	r.t.Helper()
 	r.responses = nil
-	if r.respond(revision, &pb.WatchResponse{WatchId: noWatchID}); len(r.responses) != expectedCount {
+	r.respond(revision, &pb.WatchResponse{WatchId: noWatchID})
+	if len(r.responses) != expectedCount {
 		r.t.Errorf("progress at revision %d gave %v, expected %d responses", revision, r.responses, expectedCount)
 	}
 }

@@ -20,7 +20,8 @@ func TestNoAnswerSeparatesFragments(t *testing.T) {
 		r.respond(6, newFragment(2, 6, false))
 		r.submit(request, false)
 		r.respond(6, newFragment(2, 6, true))
-		if r.submit(request, true); len(r.responses) != 3 || !r.responses[2].Canceled {
+		r.submit(request, true)
+		if len(r.responses) != 3 || !r.responses[2].Canceled {
 			t.Errorf("got %v, expected two fragments and then the answer", r.responses)
 		}
 	}
@@ -38,7 +39,8 @@ func TestOtherWatchesResumeAfterAFragmentedWatchEnds(t *testing.T) {
 		for _, response := range responses {
 			r.respond(9, response)
 		}
-		if requestCounts = append(requestCounts, len(r.TakeRequests())); !slices.Equal(requestCounts, []int{1, 2}) {
+		requestCounts = append(requestCounts, len(r.TakeRequests()))
+		if !slices.Equal(requestCounts, []int{1, 2}) {
 			t.Errorf("%s: requestCounts=%v, expected the fragmented watch and then the other two", name, requestCounts)
 		}
 	}

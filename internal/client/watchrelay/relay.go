@@ -170,7 +170,8 @@ func (r *Relay) Restart() {
 			r.unsent = append(r.unsent, w)
 		}
 	}
-	if r.unsent = append(r.unsent, r.creating...); r.fragmented != nil {
+	r.unsent = append(r.unsent, r.creating...)
+	if r.fragmented != nil {
 		r.unsent, r.deferred = []*watch{r.fragmented}, slices.DeleteFunc(r.unsent, func(w *watch) bool { return w == r.fragmented })
 	}
 	r.sendCreations()
@@ -279,7 +280,8 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 	if err := decodeMessage(data, &request); err != nil {
 		return false, err
 	}
-	if r.seenRevision, _ = ReadMinRevision(data); r.config.GetSeenRevision != nil {
+	r.seenRevision, _ = ReadMinRevision(data)
+	if r.config.GetSeenRevision != nil {
 		r.seenRevision = max(r.seenRevision, r.config.GetSeenRevision())
 	}
 	r.allowsEarlyProgress = AllowsEarlyProgress(data)
@@ -305,7 +307,8 @@ func (r *Relay) HandleRequest(data []byte) (bool, error) {
 
 func (r *Relay) createWatch(w *watch) (isHandled bool, err error) {
 	if budget := r.config.Budget; budget != nil {
-		if w.isReserved = budget.TryReserve(w.getByteCount()); !w.isReserved && len(r.creating) > 0 {
+		w.isReserved = budget.TryReserve(w.getByteCount())
+		if !w.isReserved && len(r.creating) > 0 {
 			return false, nil
 		} else if !w.isReserved {
 			return true, r.sendRejection(reasonTooManyWatches)
@@ -331,8 +334,10 @@ func (r *Relay) HandleResponse(data []byte) error {
 	if err := decodeMessage(head, response); err != nil || response.Header == nil {
 		return errUnexpectedResponse
 	}
-	if r.header = response.Header; len(events) == 0 {
-		if r.streamCount = uint32(wire.FindField(head, streamCountField).Varint); r.streamCount > 0 && r.config.SetIdleTimeout != nil {
+	r.header = response.Header
+	if len(events) == 0 {
+		r.streamCount = uint32(wire.FindField(head, streamCountField).Varint)
+		if r.streamCount > 0 && r.config.SetIdleTimeout != nil {
 			r.config.SetIdleTimeout(r.getProbeInterval())
 		}
 	}
@@ -362,10 +367,12 @@ func (r *Relay) handleWatchResponse(w *watch, response *pb.WatchResponse, events
 		delete(r.active, w.upstreamID)
 		r.removeWatch(w)
 	case len(events) > 0:
-		if events = w.filterEvents(events); len(events) == 0 {
+		events = w.filterEvents(events)
+		if len(events) == 0 {
 			return nil
 		}
-		if r.sentRevision, w.lastEventRevision = max(r.sentRevision, w.nextRevision), w.nextRevision; response.Fragment {
+		r.sentRevision, w.lastEventRevision = max(r.sentRevision, w.nextRevision), w.nextRevision
+		if response.Fragment {
 			r.fragmented = w
 		} else {
 			w.recordProgress(w.nextRevision)
@@ -386,11 +393,13 @@ func (r *Relay) handleCreation(response *pb.WatchResponse, isIdleCreation bool) 
 	}
 	w := takeFirst(&r.pending)
 	r.earlyCount, r.createdRevision = r.unansweredCount, response.Header.Revision
-	if r.createdID = w.upstreamID; !response.Canceled {
+	r.createdID = w.upstreamID
+	if !response.Canceled {
 		r.active[w.upstreamID] = w
 		r.recordStartRevision(w)
 	}
-	if r.sendCreations(); len(r.pending) == 0 {
+	r.sendCreations()
+	if len(r.pending) == 0 {
 		for range r.progressCount {
 			r.forwardProgressRequest()
 		}
@@ -434,8 +443,10 @@ func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse, isIdleCreat
 func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 	revision := response.Header.Revision
 	// etcd, which reports no stream count, lets a "created" response overtake progress that does not cover its watch.
-	if r.unansweredCount = max(r.unansweredCount-1, 0); r.streamCount == 0 && r.earlyCount > 0 && revision <= r.createdRevision {
-		if r.earlyCount--; r.progressCount > 0 {
+	r.unansweredCount = max(r.unansweredCount-1, 0)
+	if r.streamCount == 0 && r.earlyCount > 0 && revision <= r.createdRevision {
+		r.earlyCount--
+		if r.progressCount > 0 {
 			r.RequestProgress()
 		}
 		return nil

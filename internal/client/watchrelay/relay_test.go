@@ -68,7 +68,8 @@ func (f *fakeUpstream) replayEvents(header *pb.ResponseHeader, create *pb.WatchC
 }
 
 func (f *fakeUpstream) Receive() ([]byte, error) {
-	if f.responseLimit--; f.responseLimit < 0 {
+	f.responseLimit--
+	if f.responseLimit < 0 {
 		return nil, errStreamLost
 	}
 	select {

@@ -71,12 +71,14 @@ func TestWatchBeyondTheBudgetIsRejectedInOrder(t *testing.T) {
 	r.submit(createRequest, true)
 	r.submit(createRequest, false)
 	r.respond(5, &pb.WatchResponse{WatchId: 2, Created: true})
-	if r.submit(createRequest, true); len(r.responses) != 2 || r.responses[1].CancelReason != reasonTooManyWatches {
+	r.submit(createRequest, true)
+	if len(r.responses) != 2 || r.responses[1].CancelReason != reasonTooManyWatches {
 		t.Errorf("got %v, expected a creation and a rejection", r.responses)
 	}
 	r.submit(cancelRequest, true)
 	r.submit(createRequest, true)
-	if r.Close(); len(r.responses) != 3 || r.freeBytes != 2*watchOverheadBytes {
+	r.Close()
+	if len(r.responses) != 3 || r.freeBytes != 2*watchOverheadBytes {
 		t.Errorf("got %v and freeBytes=%d, expected a cancellation and the whole budget", r.responses[2:], r.freeBytes)
 	}
 }
@@ -167,7 +169,8 @@ func FuzzRelayReturnsItsBudget(f *testing.F) {
 		if r.HandleResponse(first) == nil && r.HandleResponse(second) == nil {
 			r.Restart()
 		}
-		if r.Close(); r.freeBytes != 2*watchOverheadBytes {
+		r.Close()
+		if r.freeBytes != 2*watchOverheadBytes {
 			t.Errorf("freeBytes=%d after Close, expected %d", r.freeBytes, 2*watchOverheadBytes)
 		}
 	})
@@ -201,7 +204,8 @@ func TestLostValueBeforeTheResumeRevisionCancelsNothing(t *testing.T) {
 	// The first copy starts at revision 5, which the client does not need, and the second at 6.
 	for index := range 2 {
 		r.respond(9, &pb.WatchResponse{WatchId: int64(index + 1), Created: true})
-		if r.respond(9, &pb.WatchResponse{WatchId: int64(index + 1), Canceled: true, CancelReason: "lost"}); len(r.responses) != index {
+		r.respond(9, &pb.WatchResponse{WatchId: int64(index + 1), Canceled: true, CancelReason: "lost"})
+		if len(r.responses) != index {
 			t.Fatalf("got %v after cancellation %d, expected %d responses", r.responses, index+1, index)
 		}
 	}

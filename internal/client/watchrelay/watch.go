@@ -101,7 +101,8 @@ func (w *watch) recordEvent(revision int64) bool {
 		return false
 	}
 	w.recordProgress(revision - 1)
-	if w.receivedCount++; w.receivedCount <= w.deliveredCount {
+	w.receivedCount++
+	if w.receivedCount <= w.deliveredCount {
 		return false
 	}
 	w.deliveredCount++

@@ -62,7 +62,8 @@ func TestFormationYieldsOneClusterAndNoWipedFounder(t *testing.T) {
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
-			if members[index] = next; next.IsFormed && clusterID == 0 {
+			members[index] = next
+			if next.IsFormed && clusterID == 0 {
 				clusterID = next.ClusterID
 				for _, member := range members {
 					formedNonces = append(formedNonces, member.Nonce)

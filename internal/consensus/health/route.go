@@ -63,7 +63,8 @@ func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 			}
 		}
 	}
-	if target.relayID = selected; selected == 0 {
+	target.relayID = selected
+	if selected == 0 {
 		target.relayProbeCount = 0
 	} else {
 		target.relayProbeCount++

@@ -31,7 +31,8 @@ func TestRestartedImporterWithoutLeaderRejectsAbandonedSource(t *testing.T) {
 		t.Errorf("IsAbandoned(%+v) = false after a restart, expected true", abandoned)
 	}
 	core := importer.core
-	if core.enterTerm(core.term + minSkippedTerms); !core.IsAbandoned(abandoned) {
+	core.enterTerm(core.term + minSkippedTerms)
+	if !core.IsAbandoned(abandoned) {
 		t.Errorf("IsAbandoned(%+v) = false in a later term, expected true", abandoned)
 	}
 	// The second entry follows a later recovery, which gave up the known one.

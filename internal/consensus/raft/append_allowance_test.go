@@ -63,7 +63,8 @@ func TestRepeatedAllowancePausesCauseOneHandoff(t *testing.T) {
 	expectedTerm := leader.core.term + 1
 	for range 40 {
 		for _, node := range c.nodes {
-			if node.core.SetAppendAllowance(1 << 40); node.core.role == RoleLeader {
+			node.core.SetAppendAllowance(1 << 40)
+			if node.core.role == RoleLeader {
 				node.core.SetAppendAllowance(1)
 			}
 		}

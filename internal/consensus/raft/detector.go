@@ -133,7 +133,8 @@ func (d *failureDetector) observeProcess(clock time.Duration, incarnation uint64
 		return
 	}
 	d.observeGap(clock, d.connected.now-d.aliveTime)
-	if d.aliveTime = d.connected.now; isLeading {
+	d.aliveTime = d.connected.now
+	if isLeading {
 		d.leadingTime = d.connected.now
 	}
 }

@@ -92,7 +92,8 @@ func (c *Core) handleElectionTimeout() {
 		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
 	}
 	if c.election.isPolling {
-		if c.recoveryAction = c.findRecoveryAction(); c.evaluatePoll(true) {
+		c.recoveryAction = c.findRecoveryAction()
+		if c.evaluatePoll(true) {
 			return
 		}
 		c.endBlockingAcceptance()

@@ -129,7 +129,8 @@ func TestPauseOfAllMembersCausesNoChange(t *testing.T) {
 	term := leader.core.term
 	c.now += time.Minute
 	for _, node := range c.nodes {
-		if node.core.Tick(c.now); node.core.Status().Leader != leader.id {
+		node.core.Tick(c.now)
+		if node.core.Status().Leader != leader.id {
 			c.failf("member %d gave up the leader on the first tick after a pause", node.id)
 		}
 	}
@@ -150,7 +151,8 @@ func TestDegradedMemberDeclinesUnlessNobodyElseCanWin(t *testing.T) {
 		}
 		c.crash(leader)
 		c.heal()
-		if c.commitCommand(); c.getLeader() != expected {
+		c.commitCommand()
+		if c.getLeader() != expected {
 			c.failf("expected member %d to lead", expected.id)
 		}
 	}

@@ -95,7 +95,8 @@ func (c *Core) isReportDue() bool {
 func (c *Core) updateSource() {
 	f := &c.subscriber
 	hasLostSource := f.selector.current == nil
-	if c.changeSource(f.selector.selectSource(&c.timing)); hasLostSource {
+	c.changeSource(f.selector.selectSource(&c.timing))
+	if hasLostSource {
 		f.restartStream()
 	}
 }

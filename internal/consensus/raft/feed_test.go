@@ -42,7 +42,8 @@ func TestLeaderSendsLearnersOnlyRareHeartbeats(t *testing.T) {
 		c.failf("the leader exchanged %d messages with its learners in 1 s, expected at most %d", messageCount, limit)
 	}
 	for _, node := range c.nodes {
-		if c.waitUntilApplied(node); len(node.core.ListSubscribers()) > plannedSubscribers {
+		c.waitUntilApplied(node)
+		if len(node.core.ListSubscribers()) > plannedSubscribers {
 			c.failf("member %d feeds %d", node.id, node.core.ListSubscribers())
 		}
 	}
@@ -102,7 +103,8 @@ func TestDeadLearnerHoldsBackNoTrimming(t *testing.T) {
 		}
 	}
 	c.start(learner)
-	if c.waitUntilPromoted(learner); c.importCount != 1 {
+	c.waitUntilPromoted(learner)
+	if c.importCount != 1 {
 		c.failf("the learner imported %d times, expected once", c.importCount)
 	}
 }
@@ -115,7 +117,8 @@ func TestShortLogOfOneSourceCausesNoImport(t *testing.T) {
 	c.runWithLoad(100*time.Millisecond, 100)
 	source.core.log.trim(0)
 	c.start(learner)
-	if c.waitUntilPromoted(learner); c.importCount != 0 {
+	c.waitUntilPromoted(learner)
+	if c.importCount != 0 {
 		c.failf("the learner imported although the other follower has the entries")
 	}
 }
@@ -181,7 +184,8 @@ func TestLearnerWithoutLostWritesContinuesAfterRecovery(t *testing.T) {
 	c.runWithLoad(20*time.Millisecond, 100)
 	c.acceptColdCopy(restore, commitCount, c.getOtherNodes(learner)...)
 	c.start(learner)
-	if c.waitUntilPromoted(learner); !learner.core.IsCoveredByReadIndex(c.getLeader().core.term) {
+	c.waitUntilPromoted(learner)
+	if !learner.core.IsCoveredByReadIndex(c.getLeader().core.term) {
 		c.failf("the learner accepts no read index")
 	}
 }
@@ -207,7 +211,8 @@ func TestJoiningLearnersShareABoundedRate(t *testing.T) {
 	if limit := int(2 * duration * joinBytesPerSecond / time.Second); byteCounts[c.getOtherNodes(leader)[0].id] > limit {
 		c.failf("the members sent %v bytes in %v, expected at most %d", byteCounts, duration, limit)
 	}
-	if c.waitUntilPromoted(learners...); byteCounts[leader.id] > 64<<10 {
+	c.waitUntilPromoted(learners...)
+	if byteCounts[leader.id] > 64<<10 {
 		c.failf("the leader sent %d bytes, expected only the promotions", byteCounts[leader.id])
 	}
 }

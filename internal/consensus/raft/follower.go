@@ -229,7 +229,8 @@ func (c *Core) compareRecoveries(message *Message) {
 		return
 	}
 	c.importRecoveries = recoveries
-	if c.follower.leaderRecoveries = recoveries; c.follower.conflictIndex == 0 {
+	c.follower.leaderRecoveries = recoveries
+	if c.follower.conflictIndex == 0 {
 		c.comparedTerm = c.term
 	}
 }

@@ -26,7 +26,8 @@ func TestReplacedMachineCannotLoseAcknowledgedWrite(t *testing.T) {
 			c.crash(laggards...)
 			c.commitCommand()
 			c.crash(c.nodes...)
-			if c.assignAddress(old); isRestarted {
+			c.assignAddress(old)
+			if isRestarted {
 				c.crash(old)
 				c.start(old)
 			}
@@ -71,7 +72,8 @@ func TestReplacedMachineHelpsNoLeader(t *testing.T) {
 	c.runFor(time.Second)
 	c.crash(replacement, c.getOtherNodes(leader, old)[0])
 	commitCount := len(c.committed)
-	if c.runWithLoad(time.Second, 0); len(c.committed) != commitCount {
+	c.runWithLoad(time.Second, 0)
+	if len(c.committed) != commitCount {
 		c.failf("a foreign disk's acknowledgements counted")
 	}
 	// Its own log now names the replacement, so its vote must not count for itself either.
@@ -88,7 +90,8 @@ func TestDelayedForeignDiskMessageIsIgnored(t *testing.T) {
 		return false
 	})
 	_, replacement := c.promoteReplacement(leader)
-	if replacement.core.Step(c.now, delayed); replacement.core.Status().DiskStatus != DiskVerified {
+	replacement.core.Step(c.now, delayed)
+	if replacement.core.Status().DiskStatus != DiskVerified {
 		c.failf("a promoted disk became stale")
 	}
 }
@@ -198,7 +201,8 @@ func TestRepeatedRebootsWithoutLeaderKeepDiskUsable(t *testing.T) {
 	for index := range 4 * maxGenerations {
 		c.cutPower(c.nodes...)
 		c.start(rebooted)
-		if c.runFor(10 * time.Millisecond); index == 2*maxGenerations {
+		c.runFor(10 * time.Millisecond)
+		if index == 2*maxGenerations {
 			c.block(func(m *Message) bool { return m.Type == MessageAppend && m.To == rebooted.id })
 			rebooted.core.SetDegraded(true)
 			c.start(c.getOtherNodes(rebooted)...)
@@ -207,7 +211,8 @@ func TestRepeatedRebootsWithoutLeaderKeepDiskUsable(t *testing.T) {
 		}
 	}
 	c.start(c.getOtherNodes(rebooted)...)
-	if c.waitUntilPromoted(c.nodes...); len(rebooted.disk.hardState.Generations) != 1 {
+	c.waitUntilPromoted(c.nodes...)
+	if len(rebooted.disk.hardState.Generations) != 1 {
 		c.failf("the list has %d generations, expected 1", len(rebooted.disk.hardState.Generations))
 	}
 }
@@ -234,7 +239,8 @@ func TestLeaderMakesNoDiskStaleBeforeCommitInItsTerm(t *testing.T) {
 	c.runUntil("the replaced machine follows a leader", time.Second, func() bool {
 		return c.getLeader() != nil && old.core.term == c.getLeader().core.term && old.core.leaderID != 0
 	})
-	if c.runFor(time.Second); old.core.Status().DiskStatus == DiskStale {
+	c.runFor(time.Second)
+	if old.core.Status().DiskStatus == DiskStale {
 		c.failf("a leader without a commit made a disk stale")
 	}
 	c.heal()

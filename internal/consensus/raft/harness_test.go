@@ -349,7 +349,8 @@ func (c *testCluster) checkMessage(node *testNode, message *Message) {
 }
 
 func (c *testCluster) apply(node *testNode, entry *Entry) {
-	if node.appliedIndex++; entry.Index != node.appliedIndex {
+	node.appliedIndex++
+	if entry.Index != node.appliedIndex {
 		c.failf("member %d applied index %d, expected %d", node.id, entry.Index, node.appliedIndex)
 	}
 	if entry.Index > uint64(len(c.committed)) {
@@ -392,7 +393,8 @@ func (c *testCluster) checkReads(node *testNode) {
 		if read.term != node.core.term || read.round > round {
 			return read.term != node.core.term
 		}
-		if c.confirmedReadCount++; index < read.minIndex {
+		c.confirmedReadCount++
+		if index < read.minIndex {
 			c.failf("member %d confirmed a read at index %d, expected at least %d", node.id, index, read.minIndex)
 		}
 		return true
@@ -484,7 +486,8 @@ func (c *testCluster) step() {
 		for !node.isDiskHung && dueCount < len(node.writes) && node.writes[dueCount].dueTime <= c.now {
 			dueCount++
 		}
-		if c.completeWrites(node, dueCount); node.core.isStopped() {
+		c.completeWrites(node, dueCount)
+		if node.core.isStopped() {
 			c.crash(node)
 		}
 	}

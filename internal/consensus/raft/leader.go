@@ -178,7 +178,8 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 	replacementCount, successorCount := 0, 0
 	for _, peer := range c.peers {
 		if c.canReplaceLeader(peer) && c.hasFreeBuffer(peer) {
-			if replacementCount++; c.canSucceed(peer) {
+			replacementCount++
+			if c.canSucceed(peer) {
 				successorCount++
 			}
 		}

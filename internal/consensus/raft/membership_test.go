@@ -65,7 +65,8 @@ func TestAddedVoterCountsOnlyOnceItHasData(t *testing.T) {
 	for _, voterCount := range []int{1, 2, 3, 4} {
 		c, leader := newRunningCluster(t, voterCount, 1, Config{})
 		added := c.addMember(false)
-		if c.commitCommand(); voterCount > 1 {
+		c.commitCommand()
+		if voterCount > 1 {
 			c.wipe(leader)
 			c.start(leader)
 			c.acceptStaleSecondVoter(c.getOtherNodes(leader)[0])

@@ -217,7 +217,8 @@ const minSharedEntryBytes = 512
 func AppendMessageParts(parts [][]byte, prefix []byte, message *Message) [][]byte {
 	headers := appendMessageHeader(prefix, message)
 	for _, entry := range message.Entries {
-		if headers = appendEntryHeader(headers, entry); len(entry.Data) >= minSharedEntryBytes {
+		headers = appendEntryHeader(headers, entry)
+		if len(entry.Data) >= minSharedEntryBytes {
 			parts, headers = append(parts, headers, entry.Data), headers[len(headers):]
 		} else {
 			headers = append(headers, entry.Data...)
@@ -270,7 +271,8 @@ func DecodeMessage(data []byte) (Message, error) {
 		message.LeaderID, message.LeaderIncarnation = reader.Uint64(), reader.Uint64()
 	}
 	for _, field := range message.getVarintFields() {
-		if *field = reader.Uvarint(); *field > math.MaxInt64 {
+		*field = reader.Uvarint()
+		if *field > math.MaxInt64 {
 			reader.Fail("counter exceeds 63 bits")
 		}
 	}

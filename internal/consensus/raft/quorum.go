@@ -57,7 +57,8 @@ func (c *Core) getQuorumValue(ownValue uint64, getValue func(*peer) uint64) uint
 	c.ballots = ballots
 	var votes tally
 	for _, ballot := range ballots {
-		if votes[ballot.status]++; c.hasQuorum(votes) {
+		votes[ballot.status]++
+		if c.hasQuorum(votes) {
 			return ballot.value
 		}
 	}

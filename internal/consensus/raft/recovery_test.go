@@ -72,7 +72,8 @@ func TestAcceptedOldDisksElectLongestReachableLog(t *testing.T) {
 		c.expectRecovery(RecoveryAcceptOld, c.nodes...)
 		c.nodes[seed%3].core.AcceptUnverifiedDisks()
 		c.runFor(time.Duration(seed%2) * 15 * time.Second)
-		if c.waitUntilPromoted(c.nodes...); c.getLeader() != current {
+		c.waitUntilPromoted(c.nodes...)
+		if c.getLeader() != current {
 			c.failf("member %d does not lead", current.id)
 		}
 	}
@@ -106,7 +107,8 @@ func TestOperatorAcceptsReplacedMachineAndMemberWithLostWritesStops(t *testing.T
 			lastIndex := leader.disk.getLastIndex()
 			c.heal()
 			c.runUntil("the member stops", time.Second, func() bool { return errors.Is(leader.core.Status().Failure, ErrCommittedConflict) })
-			if c.commitCommand(); leader.disk.getLastIndex() != lastIndex {
+			c.commitCommand()
+			if leader.disk.getLastIndex() != lastIndex {
 				c.failf("the log of the member with the lost writes has changed")
 			}
 		}
@@ -234,7 +236,8 @@ func TestCommandHasNoEffectUnlessStatusNamesIt(t *testing.T) {
 		c.expectNoLeader()
 		c.expectRecovery(expected, c.nodes[:index+1]...)
 		c.nodes[0].core.AcceptUnverifiedDisks()
-		if c.expectNoLeader(); c.nodes[0].core.Status().DiskStatus != DiskUnverified {
+		c.expectNoLeader()
+		if c.nodes[0].core.Status().DiskStatus != DiskUnverified {
 			c.failf("the command changed the disk status")
 		}
 	}

@@ -26,7 +26,8 @@ func (c *Core) ReportPartialProgress(peer uint64) (maxEntryBytes int) {
 	if receivedIndex >= target.sentIndex {
 		return 0
 	}
-	if target.waitStartTime = c.clock; target.isVoter && target.receivedIndex <= c.log.commitIndex {
+	target.waitStartTime = c.clock
+	if target.isVoter && target.receivedIndex <= c.log.commitIndex {
 		c.leader.progressTime = c.clock
 	}
 	for _, entry := range c.log.getEntries(receivedIndex, min(target.sentIndex, receivedIndex+maxInspectedEntries)) {

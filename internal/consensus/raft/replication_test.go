@@ -97,10 +97,12 @@ func TestLateSyncDoesNotCoverOverwrittenEntries(t *testing.T) {
 		return core.TakeOutput().WriteID
 	}
 	firstWrite, secondWrite := appendInTerm(term), appendInTerm(term+1)
-	if core.ReportSynced(firstWrite); core.Status().DurableIndex != index {
+	core.ReportSynced(firstWrite)
+	if core.Status().DurableIndex != index {
 		t.Errorf("durable index=%d after the overwritten write, expected %d", core.Status().DurableIndex, index)
 	}
-	if core.ReportSynced(secondWrite); core.Status().DurableIndex != index+1 {
+	core.ReportSynced(secondWrite)
+	if core.Status().DurableIndex != index+1 {
 		t.Errorf("durable index=%d, expected %d", core.Status().DurableIndex, index+1)
 	}
 }
@@ -222,7 +224,8 @@ func TestConfirmationWaitsForCommitInOwnTerm(t *testing.T) {
 		node.isDiskHung = true
 	}
 	c.requestRead(c.getLeader())
-	if c.runFor(time.Second); c.confirmedReadCount != 0 {
+	c.runFor(time.Second)
+	if c.confirmedReadCount != 0 {
 		t.Fatal("a read was confirmed before any commit in the term")
 	}
 	for _, node := range c.nodes {

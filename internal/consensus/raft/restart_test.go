@@ -53,7 +53,8 @@ func TestLostDiskCannotLoseAcknowledgedWrite(t *testing.T) {
 
 			c.crash(holders...)
 			c.cutPower(victim)
-			if victim.disk = backup; isWiped {
+			victim.disk = backup
+			if isWiped {
 				c.wipe(victim)
 			}
 			c.heal()
@@ -76,7 +77,8 @@ func TestPromotionCommitsWithoutThePromotedMember(t *testing.T) {
 	c.wipe(wiped)
 	c.start(wiped)
 	commitCount := len(c.committed)
-	if c.runWithLoad(time.Second, 0); len(c.committed) != commitCount || wiped.core.Status().IsPromoted {
+	c.runWithLoad(time.Second, 0)
+	if len(c.committed) != commitCount || wiped.core.Status().IsPromoted {
 		c.failf("a stale member's acknowledgements counted")
 	}
 	other.isDiskHung = false
@@ -93,7 +95,8 @@ func TestDiskIsVerifiedOnlyOnceItsPromotionIsDurable(t *testing.T) {
 	})
 	wiped.isDiskHung = true
 	c.runUntil("the member is promoted", time.Second, func() bool { return wiped.core.Status().IsPromoted })
-	if c.runFor(time.Second); wiped.core.Status().DiskStatus != DiskStale {
+	c.runFor(time.Second)
+	if wiped.core.Status().DiskStatus != DiskStale {
 		c.failf("an empty disk became verified")
 	}
 	wiped.isDiskHung = false
@@ -109,7 +112,8 @@ func TestPromotionOfEarlierIncarnationDoesNotCount(t *testing.T) {
 	other.isDiskHung = true
 	c.wipe(wiped)
 	c.start(wiped)
-	if c.runFor(time.Second); wiped.appliedIndex != leader.appliedIndex || wiped.core.Status().IsPromoted {
+	c.runFor(time.Second)
+	if wiped.appliedIndex != leader.appliedIndex || wiped.core.Status().IsPromoted {
 		c.failf("expected the member to replay its earlier promotion and stay unpromoted")
 	}
 }
@@ -200,11 +204,13 @@ func TestBareMajorityOfUnverifiedDisksNeedsOperator(t *testing.T) {
 	c.heal()
 	c.cutPower(c.nodes...)
 	c.start(survivors[:2]...)
-	if c.expectNoLeader(); survivors[0].core.Status().Recovery.NeedsOperator() {
+	c.expectNoLeader()
+	if survivors[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("a minority asks for the operator's command")
 	}
 	c.start(survivors[2])
-	if c.expectNoLeader(); !survivors[0].core.Status().Recovery.NeedsOperator() {
+	c.expectNoLeader()
+	if !survivors[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("a bare majority does not ask for the operator's command")
 	}
 	// The command works on a member whose own log is too short to win.
@@ -222,7 +228,8 @@ func TestHungDiskDoesNotHideNeedForOperator(t *testing.T) {
 		hung, rebooted := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
 		hung.isDiskHung = true
 		c.commitCommand()
-		if c.cutPower(rebooted); !hasLeader {
+		c.cutPower(rebooted)
+		if !hasLeader {
 			c.crash(leader)
 			c.start(leader)
 		}
@@ -233,7 +240,8 @@ func TestHungDiskDoesNotHideNeedForOperator(t *testing.T) {
 		}
 		leader.core.AcceptUnverifiedDisks()
 		c.waitUntilPromoted(leader, rebooted)
-		if c.commitCommand(); leader.core.Status().Recovery.NeedsOperator() {
+		c.commitCommand()
+		if leader.core.Status().Recovery.NeedsOperator() {
 			c.failf("the request for the operator's command was not cleared")
 		}
 	}
@@ -249,7 +257,8 @@ func TestLeaderWithoutSequencedChannelsYieldsToRestartedFollowers(t *testing.T) 
 		c.failf("propose: %v", err)
 	}
 	c.waitUntilPromoted(followers...)
-	if c.commitCommand(); c.getLeader() == leader {
+	c.commitCommand()
+	if c.getLeader() == leader {
 		c.failf("member %d still leads", leader.id)
 	}
 }
@@ -362,7 +371,8 @@ func TestStuckLeadersInTurnDoNotHideNeedForOperator(t *testing.T) {
 		c.runFor(7 * time.Second)
 		// An operator must see the request whenever it looks, and the command must work at any time.
 		for range 1000 + c.random.IntN(1000) {
-			if c.step(); !rebooted.core.Status().Recovery.NeedsOperator() {
+			c.step()
+			if !rebooted.core.Status().Recovery.NeedsOperator() {
 				c.failf("member %d does not ask for the operator's command", rebooted.id)
 			}
 		}

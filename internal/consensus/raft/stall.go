@@ -33,7 +33,8 @@ func (c *Core) observeLeader(incarnation uint64) {
 		}
 		c.stall.lastTerm = observedTerm{term: c.term, leaderIncarnation: incarnation}
 		c.stall.leaderCount++
-		if c.election.campaignCount = 0; c.changeReason != ReasonHandoff {
+		c.election.campaignCount = 0
+		if c.changeReason != ReasonHandoff {
 			c.detector.observeElection(c.clock)
 		}
 	}

@@ -173,7 +173,8 @@ func TestAcceptanceEndsIfQuorumWithoutLongestLogDoesNotNeedIt(t *testing.T) {
 		c.start(longest, others[0], others[1])
 		c.expectNoLeader()
 		others[0].core.AcceptUnverifiedDisks()
-		if c.crash(longest); isHung {
+		c.crash(longest)
+		if isHung {
 			c.start(longest)
 			longest.isDiskHung = true
 		}

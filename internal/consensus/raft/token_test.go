@@ -56,7 +56,8 @@ func TestStopTakesNoTokenUnlessItIsNeededAndCanBeHeld(t *testing.T) {
 	for _, test := range []struct{ voterCount, stoppedCount int }{{1, 1}, {2, 1}, {3, 1}, {3, 3}, {5, 2}, {5, 5}} {
 		c, _ := newRunningCluster(t, test.voterCount, 1, Config{})
 		stopped, start := c.nodes[:test.stoppedCount], c.now
-		if c.stopCleanly(stopped...); c.now-start > 20*time.Millisecond {
+		c.stopCleanly(stopped...)
+		if c.now-start > 20*time.Millisecond {
 			c.failf("%+v: the stop waited for a timeout", test)
 		}
 		c.start(stopped...)
@@ -72,7 +73,8 @@ func TestStopEndsIfHolderCannotSync(t *testing.T) {
 	c, running := newBareMajority(t, 3, 1)
 	running[1].isDiskHung = true
 	c.stopCleanly(running[0])
-	if c.start(running[0]); running[0].core.Status().DiskStatus != DiskVerified {
+	c.start(running[0])
+	if running[0].core.Status().DiskStatus != DiskVerified {
 		c.failf("the member lost its marker")
 	}
 }
@@ -90,7 +92,8 @@ func TestStoppingMemberAcknowledgesNothing(t *testing.T) {
 	c, running := newBareMajority(t, 3, 1)
 	commitCount := len(c.committed)
 	running[1].core.BeginStop()
-	if c.runWithLoad(100*time.Millisecond, 0); running[1].core == nil || len(c.committed) != commitCount {
+	c.runWithLoad(100*time.Millisecond, 0)
+	if running[1].core == nil || len(c.committed) != commitCount {
 		c.failf("expected a stop in progress and no commit")
 	}
 }
@@ -117,7 +120,8 @@ func TestTokenVerifiesOnlyOneCopy(t *testing.T) {
 		}
 		stopped.disk = backup.clone()
 		c.start(stopped)
-		if c.expectNoLeader(); stopped.core.Status().DiskStatus == DiskVerified {
+		c.expectNoLeader()
+		if stopped.core.Status().DiskStatus == DiskVerified {
 			c.failf("a second copy redeemed the token")
 		}
 		c.crash(holder)
@@ -132,13 +136,15 @@ func TestHolderThatMayBeOldCopyRedeemsNothing(t *testing.T) {
 	holder := c.getNode(stopped.disk.hardState.StopToken.Peer)
 	c.cutPower(holder)
 	c.start(holder, stopped)
-	if c.expectNoLeader(); stopped.core.Status().DiskStatus == DiskVerified {
+	c.expectNoLeader()
+	if stopped.core.Status().DiskStatus == DiskVerified {
 		c.failf("an unverified holder redeemed the token")
 	}
 	c.block(func(m *Message) bool { return m.To == stopped.id && m.Type != MessageRedeemResponse })
 	c.start(c.getOtherNodes(running...)...)
 	c.waitUntilPromoted(c.getOtherNodes(stopped)...)
-	if c.runFor(time.Second); stopped.core.Status().DiskStatus == DiskVerified {
+	c.runFor(time.Second)
+	if stopped.core.Status().DiskStatus == DiskVerified {
 		c.failf("the holder kept the token at its promotion")
 	}
 }

@@ -11,7 +11,8 @@ import (
 func (l *memoryLog) listRecoveries(maxIndex uint64) []RecoveryEntry {
 	recoveries := slices.Clip(l.trimmedRecoveries)
 	for index := l.baseIndex; len(recoveries) < maxEarlierRecoveries; {
-		if index = max(index, l.findLastPossibleMatch(maxIndex, l.getTerm(index)+minSkippedTerms-1)) + 1; index > maxIndex {
+		index = max(index, l.findLastPossibleMatch(maxIndex, l.getTerm(index)+minSkippedTerms-1)) + 1
+		if index > maxIndex {
 			break
 		}
 		if entry := (RecoveryEntry{index, l.getTerm(index), l.getTerm(index - 1)}); MaySpanRecovery(entry.PreviousTerm, entry.Term) {

@@ -103,10 +103,12 @@ func TestLongerLogWithOtherCredentialsIsReported(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.current.core.SetAccessDigest(1)
 	s.start(s.restored)
-	if s.runFor(time.Second); s.restored.core.FindNewerCredentials() != s.current.id {
+	s.runFor(time.Second)
+	if s.restored.core.FindNewerCredentials() != s.current.id {
 		s.failf("member %d does not know that member %d has newer credentials", s.restored.id, s.current.id)
 	}
-	if s.restored.core.SetAccessDigest(1); s.restored.core.FindNewerCredentials() != 0 {
+	s.restored.core.SetAccessDigest(1)
+	if s.restored.core.FindNewerCredentials() != 0 {
 		s.failf("equal credentials are reported as newer")
 	}
 }

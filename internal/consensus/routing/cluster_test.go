@@ -218,7 +218,8 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 	isQuorum := func(maxSilence time.Duration) bool {
 		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Silence < maxSilence && !peer.IsLearner })+2 > c.voterCount
 	}
-	if s.QuorumSilence += health.DefaultProbeInterval; isQuorum(2 * health.DefaultProbeInterval) {
+	s.QuorumSilence += health.DefaultProbeInterval
+	if isQuorum(2 * health.DefaultProbeInterval) {
 		s.QuorumSilence = 0
 	}
 	s.HasQuorum, s.Lag, s.CommittedBytes, s.IsDiskBehindQuorum = isQuorum(time.Hour), m.fault.lag, c.committedBytes, !m.fault.isDiskCurrent
@@ -227,7 +228,8 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 	if s.PauseHasLargeCopy {
 		s.Lateness = 0 // A member reports none for a tick that becomes due during a Step.
 	}
-	if s.Successors = s.Successors[:0]; m.id == c.leaderID {
+	s.Successors = s.Successors[:0]
+	if m.id == c.leaderID {
 		s.Successors = m.monitor.RankSuccessors(c.now, s.Successors)
 	}
 	m.output, m.tickAt = m.policy.Update(s), c.now+health.DefaultProbeInterval

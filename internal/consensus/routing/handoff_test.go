@@ -128,7 +128,8 @@ func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
 	}
 	for i, f := range faults {
 		runWithLeaderFault(f)
-		if c.expectHandoffs(i + 1); c.getHoldDown(i) != DefaultHoldDown {
+		c.expectHandoffs(i + 1)
+		if c.getHoldDown(i) != DefaultHoldDown {
 			t.Errorf("handoff %d: holdDown=%v, expected %v", i, c.getHoldDown(i), DefaultHoldDown)
 		}
 	}

@@ -154,7 +154,8 @@ func TestChosenLeaderStaysAtAnyDistance(t *testing.T) {
 			c := newZonedCluster(t, fault{}, delayAllTraffic(150*millisecond))
 			choose(c)
 			c.run(30 * time.Second)
-			if c.expectNoAlarm(0); c.leaderID != 2 {
+			c.expectNoAlarm(0)
+			if c.leaderID != 2 {
 				t.Errorf("the leader is %d after the handoffs %v, expected 2", c.leaderID, c.handoffs)
 			}
 		})
@@ -242,7 +243,8 @@ func TestCordonedZoneGivesUpLeadershipAndClients(t *testing.T) {
 		t.Errorf("decision=%+v, expected a drain within 20 s", decision)
 	}
 	c.placements.Members[0].IsCordoned = false
-	if c.run(100 * millisecond); c.getDecision(1).IsDrained || !c.getDecision(2).IsDrained {
+	c.run(100 * millisecond)
+	if c.getDecision(1).IsDrained || !c.getDecision(2).IsDrained {
 		t.Errorf("decisions are %+v and %+v, expected only member 2 to be drained", c.getDecision(1), c.getDecision(2))
 	}
 }
@@ -252,7 +254,8 @@ func TestCordonLeavesTheDrainBudgetToAFaultyMember(t *testing.T) {
 	c.placements.Members[2].IsCordoned, c.placements.Members[3].IsCordoned = true, true
 	c.run(time.Second)
 	c.setFault(5, throttling)
-	if c.run(5 * time.Second); !c.getDecision(5).IsDrained {
+	c.run(5 * time.Second)
+	if !c.getDecision(5).IsDrained {
 		t.Errorf("decision=%+v, expected a drain", c.getDecision(5))
 	}
 	c.setFault(5, fault{})

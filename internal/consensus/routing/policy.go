@@ -136,7 +136,8 @@ func (p *Policy) Reset() {
 // Update must be called once per probe interval.
 func (p *Policy) Update(s *Signals) Output {
 	elapsed := max(s.Now-p.updatedAt-s.Pause, time.Millisecond)
-	if p.updatedAt = s.Now; s.isLeader() || p.leaderUntil > s.Now-s.Pause && s.Pause >= slowDelay {
+	p.updatedAt = s.Now
+	if s.isLeader() || p.leaderUntil > s.Now-s.Pause && s.Pause >= slowDelay {
 		p.leaderUntil = s.Now + recoveryDelay
 	}
 	if !s.isLeader() {
@@ -146,7 +147,8 @@ func (p *Policy) Update(s *Signals) Output {
 	p.slow.update(s, elapsed, s.Now < p.leaderUntil, p.isChosenLeader(s))
 	p.updateSymptoms(s)
 	var cause string
-	if p.mode, cause = p.selectMode(s); p.mode != ModeUnavailable {
+	p.mode, cause = p.selectMode(s)
+	if p.mode != ModeUnavailable {
 		p.availableAt = s.Now
 	}
 	own := condition{
@@ -163,7 +165,8 @@ func (p *Policy) Update(s *Signals) Output {
 		p.slow.clientTime = 0
 	}
 	budget := computeBudget(s, own)
-	if p.updateDrain(s, elapsed, budget); p.isDrained && p.mode == ModeServe {
+	p.updateDrain(s, elapsed, budget)
+	if p.isDrained && p.mode == ModeServe {
 		p.mode, cause = ModeRedirectCalls, CauseDrained
 	}
 
@@ -282,7 +285,8 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 	if budget.mayStayDrained || !s.HasQuorum {
 		p.drainPermittedUntil = s.Now + recoveryDelay
 	}
-	if p.severeTime = scaleDuration(p.severeTime, getDecay(elapsed, severeTimePeriod)); s.Pause >= severeDelay {
+	p.severeTime = scaleDuration(p.severeTime, getDecay(elapsed, severeTimePeriod))
+	if s.Pause >= severeDelay {
 		p.severeTime += s.Pause
 	} else if s.Clients.RoundTrip >= severeDelay || s.Clients.SlowShare >= minSlowShare {
 		p.severeTime += elapsed
@@ -306,10 +310,12 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 		if s.Now-p.drainChangedAt > p.drainDuration {
 			p.drainDuration = 0
 		}
-		if p.isDrainedForPauses = p.slow.getCode() == health.CodeCPUStarved; !p.isDrainedForPauses { // A link that is too slow looks healthy without clients.
+		p.isDrainedForPauses = p.slow.getCode() == health.CodeCPUStarved
+		if !p.isDrainedForPauses { // A link that is too slow looks healthy without clients.
 			minimum *= 2
 		}
-		if p.goAwayRate = gradualGoAwayRate; p.severeTime >= urgentSevereTime {
+		p.goAwayRate = gradualGoAwayRate
+		if p.severeTime >= urgentSevereTime {
 			p.goAwayRate = urgentGoAwayRate
 		}
 		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)

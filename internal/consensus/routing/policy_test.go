@@ -64,7 +64,8 @@ func TestSlowMemberDrainsOnceAndReturnsAfterItsRecovery(t *testing.T) {
 				start, isHandoffExpected := c.now, id == 1 && slow.slowClientShare == 0
 				c.setFault(id, slow)
 				// A member that runs for one tick between pauses needs three of them.
-				if c.run(max(timeout, slow.stopDuration+100*millisecond)); slow.stopPeriod == 500*millisecond {
+				c.run(max(timeout, slow.stopDuration+100*millisecond))
+				if slow.stopPeriod == 500*millisecond {
 					c.run(2 * slow.stopPeriod)
 				}
 				if decision := c.getDecision(id); !decision.IsDrained || decision.MoveRate == 0 || decision.Mode == ModeServe || (c.leaderID != 1) != isHandoffExpected {
@@ -95,7 +96,8 @@ func TestMildlySlowLeaderHandsOffAndKeepsItsClients(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 5, 0)
 			c.setFault(1, slow)
-			if c.run(500 * millisecond); slow.stopPeriod != 0 {
+			c.run(500 * millisecond)
+			if slow.stopPeriod != 0 {
 				c.run(2500 * millisecond)
 			}
 			c.expectHandoffs(1)
@@ -163,7 +165,8 @@ func TestFaultRemainsOneWhenTheLoadRises(t *testing.T) {
 	c.setFault(2, delayAllTraffic(70*millisecond))
 	c.run(time.Second)
 	c.byteRate *= 3
-	if c.run(80 * time.Second); !c.getDecision(2).IsDrained {
+	c.run(80 * time.Second)
+	if !c.getDecision(2).IsDrained {
 		t.Error("the member readmitted its clients during the fault")
 	}
 	c.expectDrains(0, 1)
@@ -184,7 +187,8 @@ func TestMemberKeepsClientsThatAreFarFromItsPeers(t *testing.T) {
 	c := newCluster(t, 1, 3, 0, far, far)
 	c.setFault(3, fault{sendDelay: 150 * millisecond})
 	c.run(5 * time.Second)
-	if c.expectNoMove(); c.getDecision(3).Mode != ModeServe {
+	c.expectNoMove()
+	if c.getDecision(3).Mode != ModeServe {
 		t.Errorf("decision=%+v, expected it to serve", c.getDecision(3))
 	}
 }
@@ -243,7 +247,8 @@ func TestFluctuatingFaultDrainsOnce(t *testing.T) {
 			c.setFault(1, slow)
 		}
 		c.expectDrains(1)
-		if c.expectHandoffs(1); !c.getDecision(1).IsDrained {
+		c.expectHandoffs(1)
+		if !c.getDecision(1).IsDrained {
 			t.Errorf("the member readmitted its clients during the fault %+v", slow)
 		}
 	}
@@ -252,7 +257,8 @@ func TestFluctuatingFaultDrainsOnce(t *testing.T) {
 func TestFaultThatNeedsClientsIsRetestedWithBackoff(t *testing.T) {
 	c := newCluster(t, 1, 3, 0)
 	for c.now < 200*time.Second {
-		if c.setFault(2, clientLoss); c.getDecision(2).IsDrained {
+		c.setFault(2, clientLoss)
+		if c.getDecision(2).IsDrained {
 			c.setFault(2, fault{})
 		}
 		c.run(50 * millisecond)
@@ -310,7 +316,8 @@ func TestResetEndsADrainAndMovesNoStream(t *testing.T) {
 	c.setFault(2, fault{})
 	c.members[1].policy.Reset()
 	c.run(time.Second)
-	if c.expectDrains(0, 1); c.getDecision(2).IsDrained {
+	c.expectDrains(0, 1)
+	if c.getDecision(2).IsDrained {
 		t.Error("the member is still drained after Reset")
 	}
 }

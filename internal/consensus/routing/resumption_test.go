@@ -11,7 +11,8 @@ func TestMemberHasResumedOnlyAfterItsPausesHaveEnded(t *testing.T) {
 			c := newCluster(t, 1, 5, 0)
 			c.setFault(2, slow)
 			for range 1000 {
-				if c.run(10 * millisecond); c.getDecision(2).HasResumed {
+				c.run(10 * millisecond)
+				if c.getDecision(2).HasResumed {
 					t.Fatalf("HasResumed is set during the fault, at %v", c.now)
 				}
 			}

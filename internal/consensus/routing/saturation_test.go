@@ -98,7 +98,8 @@ func TestOnlyASevereFaultDrainsAtTheUrgentRate(t *testing.T) {
 		for _, slow := range faults {
 			c := newCluster(t, 1, 5, 0)
 			c.setFault(1, slow)
-			if c.run(3 * time.Second); c.getDecision(1).GoAwayRate != expected {
+			c.run(3 * time.Second)
+			if c.getDecision(1).GoAwayRate != expected {
 				t.Errorf("fault=%+v: decision=%+v, expected GoAwayRate=%v", slow, c.getDecision(1), expected)
 			}
 		}
@@ -130,7 +131,8 @@ func TestDrainedLeaderHandsOffDuringTheHoldDown(t *testing.T) {
 func TestOccasionalLongPausesDrainGraduallyAndOnlyOneMember(t *testing.T) {
 	c, steal := newCluster(t, 1, 5, 0), stopPeriodically(70*millisecond, 700*millisecond)
 	c.setFault(2, steal)
-	if c.run(20 * time.Second); c.getDecision(2).GoAwayRate != gradualGoAwayRate {
+	c.run(20 * time.Second)
+	if c.getDecision(2).GoAwayRate != gradualGoAwayRate {
 		t.Errorf("decision=%+v, expected a gradual drain", c.getDecision(2))
 	}
 	c.setFault(3, steal)

@@ -180,7 +180,8 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	for i := range additions {
 		t.sums[i], addition = scaleDuration(t.sums[i], decay)+additions[i], max(addition, additions[i])
 	}
-	if t.total = min(scaleDuration(t.total, decay)+addition, slowTimePeriod); addition > 0 {
+	t.total = min(scaleDuration(t.total, decay)+addition, slowTimePeriod)
+	if addition > 0 {
 		t.symptomUntil = s.Now + recoveryDelay
 	}
 
@@ -191,7 +192,8 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	if hasLed { // The fault has already delayed the calls to every member.
 		addition *= 2
 	}
-	if t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime); addition > 0 {
+	t.clientTime = min(scaleDuration(t.clientTime, getDecay(elapsed, clientTimePeriod))+addition, 2*drainClientTime)
+	if addition > 0 {
 		t.clientSymptomUntil = s.Now + recoveryDelay
 	}
 

@@ -74,7 +74,8 @@ func (t *throughput) update(elapsed time.Duration, committedBytes uint64, hasQue
 		t.unqueuedRate = rate + (t.unqueuedRate-rate)*getDecay(elapsed, recentRatePeriod)
 	}
 	isLoad, decay := t.recentRate > t.unqueuedRate+minSurgeByteRate, getDecay(elapsed, slowTimePeriod)
-	if t.saturatedShare *= decay; isLoad && hasQueue {
+	t.saturatedShare *= decay
+	if isLoad && hasQueue {
 		t.saturatedShare, t.saturatedRate = t.saturatedShare+1-decay, rate+(t.saturatedRate-rate)*decay
 	}
 	return isLoad

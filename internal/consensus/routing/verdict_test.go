@@ -212,7 +212,8 @@ func TestPausesAndRestartsDegradeNoOtherMember(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	for _, pause := range []time.Duration{150 * time.Millisecond, 350 * time.Millisecond, time.Second, 600 * time.Millisecond} {
 		c.members[0].resumeAt = c.now + pause
-		if c.run(3 * time.Second); pause < 200*time.Millisecond { // A longer pause makes its own member slow.
+		c.run(3 * time.Second)
+		if pause < 200*time.Millisecond { // A longer pause makes its own member slow.
 			c.expectNoAlarm(0)
 		}
 		c.setFault(2, fault{isDead: true})

@@ -60,7 +60,8 @@ func TestGuessesThrottleOnlyTheirUserAndSource(t *testing.T) {
 				t.Errorf("%s: isAccepted=%t with priority %d", name, isAccepted, login.Priority)
 			}
 		}
-		if time.Sleep(guessWindow); !passwords.AcceptRemembered(&right) {
+		time.Sleep(guessWindow)
+		if !passwords.AcceptRemembered(&right) {
 			t.Error("the caller is still throttled in the next window")
 		}
 	})

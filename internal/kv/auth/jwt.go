@@ -63,7 +63,8 @@ func newJWTSigner(options string) (*jwtSigner, error) {
 		case "pub-key":
 			publicKeyFile, err = os.ReadFile(value)
 		case "ttl":
-			if signer.ttl, err = time.ParseDuration(value); err == nil && signer.ttl <= 0 {
+			signer.ttl, err = time.ParseDuration(value)
+			if err == nil && signer.ttl <= 0 {
 				err = errors.New("expected a positive duration")
 			}
 		default:

@@ -49,7 +49,8 @@ func TestProofVerifiesOnlyTheCurrentPasswordOfItsUser(t *testing.T) {
 			}
 		}
 		applyChanges(t, store, Change{Kind: ChangePassword, User: "agent", Secret: []byte("new hash")})
-		if state = store.Load(); isProven(token, "agent", "right") || isProven(issue("agent", proof), "agent", "right") || issuer.IsProven(state, state.GetUser("agent"), "right") {
+		state = store.Load()
+		if isProven(token, "agent", "right") || isProven(issue("agent", proof), "agent", "right") || issuer.IsProven(state, state.GetUser("agent"), "right") {
 			t.Errorf("%s: accepted the previous password", options)
 		}
 	}

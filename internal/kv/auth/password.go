@@ -146,7 +146,8 @@ func (p *Passwords) closeGroup(key groupKey) {
 func (p *Passwords) leaveGroup(key groupKey, group *loginGroup) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if group.callerCount--; group.callerCount == 0 && p.groups[key] == group {
+	group.callerCount--
+	if group.callerCount == 0 && p.groups[key] == group {
 		delete(p.groups, key)
 	}
 }

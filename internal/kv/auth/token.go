@@ -187,7 +187,8 @@ func (t *Tokens) findCached(token string, now time.Time) (verified *verifiedToke
 	if t.current == nil || len(t.current) >= maxCachedTokens || now.Sub(t.rotationTime) > t.ttl {
 		t.current, t.previous, t.rotationTime = map[string]*verifiedToken{}, t.current, now
 	}
-	if verified, isCurrent = t.current[token]; !isCurrent {
+	verified, isCurrent = t.current[token]
+	if !isCurrent {
 		verified = t.previous[token]
 	}
 	return verified, isCurrent

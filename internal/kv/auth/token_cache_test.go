@@ -32,7 +32,8 @@ func TestCachedTokenDoesNotRetainItsMetadata(t *testing.T) {
 		metadata := token + strings.Repeat("x", 60_000)
 		reference := weak.Make(unsafe.StringData(metadata))
 		requireValue(tokens.Verify(state, metadata[:len(token)], startTime.Add(age)))
-		if runtime.GC(); reference.Value() != nil {
+		runtime.GC()
+		if reference.Value() != nil {
 			t.Errorf("age=%v: the metadata is still reachable", age)
 		}
 	}

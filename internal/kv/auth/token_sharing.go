@@ -161,7 +161,8 @@ func (t *Tokens) importExtension(token string, expiry, now time.Time) {
 	}
 	// The member that granted the extension reads it back after a restart.
 	isNew := expiry.Sub(known.sharedExpiry) > minRelistedGain
-	if known.takeSharedExpiry(expiry); isNew {
+	known.takeSharedExpiry(expiry)
+	if isNew {
 		t.extensions.publish(known)
 	}
 	t.current[known.token] = known

@@ -39,7 +39,8 @@ func TestTokenExpiresOnEveryMemberOneTTLAfterItsLastUse(t *testing.T) {
 				t.Fatalf("seed %d: member %d refused the token after %v", seed, index, elapsed)
 			}
 		}
-		if advanceClock(ttl + 2*exchangeInterval); isAccepted(members[0], state, token, elapsed) || isAccepted(members[1], state, token, elapsed) {
+		advanceClock(ttl + 2*exchangeInterval)
+		if isAccepted(members[0], state, token, elapsed) || isAccepted(members[1], state, token, elapsed) {
 			t.Fatalf("seed %d: the token outlived its TTL", seed)
 		}
 	}

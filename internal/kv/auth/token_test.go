@@ -78,7 +78,8 @@ func TestTokensAreValidOnOtherMembersUntilInvalidated(t *testing.T) {
 			{{Kind: DeleteUser, User: "agent"}, {Kind: AddUser, User: "agent"}},
 		} {
 			store.Replace(valid)
-			if applyChanges(t, store, changes...); isAccepted(verifier, store.Load(), token, time.Minute) {
+			applyChanges(t, store, changes...)
+			if isAccepted(verifier, store.Load(), token, time.Minute) {
 				t.Errorf("%s: accepted a token after %+v", options, changes)
 			}
 		}
@@ -111,11 +112,13 @@ func TestSimpleTokenIsExtendedByUseAndEndsWithItsKey(t *testing.T) {
 	token := issueToken(tokens, store.Load())
 	var elapsed time.Duration
 	for range 10 {
-		if elapsed += 50 * time.Second; !isAccepted(tokens, store.Load(), token, elapsed) {
+		elapsed += 50 * time.Second
+		if !isAccepted(tokens, store.Load(), token, elapsed) {
 			t.Fatalf("a token that is used every 50 s was rejected after %v", elapsed)
 		}
 	}
-	if applyChanges(t, store, Change{Kind: Disable}, Change{Kind: Enable}, Change{Kind: SetTokenKey, Secret: GenerateKey()}); isAccepted(tokens, store.Load(), token, elapsed) {
+	applyChanges(t, store, Change{Kind: Disable}, Change{Kind: Enable}, Change{Kind: SetTokenKey, Secret: GenerateKey()})
+	if isAccepted(tokens, store.Load(), token, elapsed) {
 		t.Fatal("a token was accepted after auth was disabled and enabled")
 	}
 }

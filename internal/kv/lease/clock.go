@@ -50,7 +50,8 @@ func (c *Clock) Advance(elapsed, running, silence time.Duration) {
 	}
 	answered := max(0, c.unconfirmed-silence)
 	c.roundAge, c.surplus = c.roundAge+elapsed, min(c.surplus+answered, maxSurplus)
-	if c.roundRunningTime += running; elapsed > 0 && silence <= c.silence && c.roundAge >= c.MaxSilence {
+	c.roundRunningTime += running
+	if elapsed > 0 && silence <= c.silence && c.roundAge >= c.MaxSilence {
 		roundTime := min(c.MinRoundTime, c.roundRunningTime)
 		c.confirmed += max(0, roundTime-c.surplus)
 		c.roundAge, c.roundRunningTime, c.surplus = 0, 0, max(0, c.surplus-roundTime)

@@ -146,7 +146,8 @@ func (k *Keeper) Remove(id int64) {
 // carrierID is the member that received the renewal from the client.
 func (k *Keeper) Renew(now time.Duration, id int64, carrierID uint64) (ttl int64, status Status) {
 	renewed := k.timers[id]
-	if status = k.getStatus(renewed); status != StatusLive {
+	status = k.getStatus(renewed)
+	if status != StatusLive {
 		return 0, status
 	}
 	if queue := renewed.queue; queue.ttl == 0 || renewed.carrier == nil || renewed.carrier.id != carrierID {

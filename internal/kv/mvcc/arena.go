@@ -186,10 +186,12 @@ func (a *arena) free(b block) {
 		a.usedSlotBytes -= int64(s.slotBytes)
 		littleEndian.PutUint32(s.data[b.offset:], s.freeHead)
 		s.freeHead = b.offset + 1
-		if s.usedSlots--; s.usedSlots > 0 {
+		s.usedSlots--
+		if s.usedSlots > 0 {
 			return
 		}
-		if a.slabCount--; !s.isEvacuating {
+		a.slabCount--
+		if !s.isEvacuating {
 			a.removePartial(s)
 		}
 	} else {

@@ -90,7 +90,8 @@ func (x *index) stepToward(version *versionRecord, revision int64) *versionRecor
 // that starts at version, or nil.
 func (x *index) seekRevision(version *versionRecord, revision int64) *versionRecord {
 	for ; version != nil; version = x.stepToward(version, revision) {
-		if version.verifyChecksum(); version.modRevision <= revision {
+		version.verifyChecksum()
+		if version.modRevision <= revision {
 			break
 		}
 	}

@@ -77,7 +77,8 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 		remainingChanges: cmp.Or(query.MaxChanges, defaultMaxChanges),
 		remainingBytes:   cmp.Or(query.MaxBytes, defaultMaxChangeBytes),
 	}
-	if reader.maxBytes = reader.remainingBytes; reader.splitsRevisions {
+	reader.maxBytes = reader.remainingBytes
+	if reader.splitsRevisions {
 		reader.nextSequence = *query.Sequence
 	}
 	if reader.ChangeBuffer == nil {
@@ -96,7 +97,8 @@ func (s *Store) ReadChanges(query ChangeQuery) (events []*mvccpb.Event, nextRevi
 		reader.unlock()
 		events, err = reader.makeEvents(query.WaitsForDisk, query.OnLostValue)
 	}
-	if reader.usedBytes = reader.buffer.totalBytes; err != nil {
+	reader.usedBytes = reader.buffer.totalBytes
+	if err != nil {
 		return nil, query.FromRevision, err
 	}
 	if reader.splitsRevisions {
@@ -203,7 +205,8 @@ func (r *changeReader) listChanges(newestVersions []*versionRecord) (changes []c
 	firstRevision := r.gaps.RoundUp(r.nextRevision)
 	for _, version := range newestVersions {
 		for ; ; version = r.getPrevious(version) {
-			if version = r.seekRevision(version, r.lastRevision); version == nil || version.modRevision < r.nextRevision {
+			version = r.seekRevision(version, r.lastRevision)
+			if version == nil || version.modRevision < r.nextRevision {
 				break
 			}
 			changes = append(changes, version.getChangeID())

@@ -35,7 +35,8 @@ func (t *transaction) evaluateValuesOnce(compare *comparison) (holds bool, keyCo
 		results.Encoded = results.Encoded[length:]
 		return result&1 != 0, int(result >> 1), nil
 	}
-	if holds, keyCount, err = t.evaluateValues(compare); results != nil {
+	holds, keyCount, err = t.evaluateValues(compare)
+	if results != nil {
 		results.Encoded = binary.AppendUvarint(results.Encoded, uint64(keyCount)<<1|uint64(getFlag(holds, 1)))
 	}
 	return holds, keyCount, err

@@ -14,7 +14,8 @@ func compactAwayValue(t *testing.T, store testStore) {
 	store.mustApply(t, makePut("key", "second"))
 	store.mustApply(t, makePut("key", "third"))
 	requireNoError(t, store.Compact(store.Revision()))
-	if store.trim(); store.isDiscarded(changeID{revision: 2}) {
+	store.trim()
+	if store.isDiscarded(changeID{revision: 2}) {
 		clear(store.log.data)
 	}
 }
@@ -46,7 +47,8 @@ func TestCompactionKeepsThePreviousValuesOfAResult(t *testing.T) {
 	compactAwayValue(t, store)
 	_, err = result.Response()
 	requireNoError(t, err)
-	if store.trim(); !store.isDiscarded(changeID{revision: 2}) {
+	store.trim()
+	if !store.isDiscarded(changeID{revision: 2}) {
 		t.Error("the value is still pinned after Response")
 	}
 }
@@ -63,7 +65,8 @@ func TestAbandonedResultPinsNoHistoryForLong(t *testing.T) {
 			requireNoError(t, err)
 			compactAwayValue(t, store)
 			abandon(result)
-			if store.trim(); !store.isDiscarded(changeID{revision: 2}) {
+			store.trim()
+			if !store.isDiscarded(changeID{revision: 2}) {
 				t.Errorf("the value is still pinned after %s", name)
 			}
 			result.Release()

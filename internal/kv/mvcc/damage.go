@@ -159,7 +159,8 @@ func (s *Store) fetchTransferValues(items []item) error {
 
 // fillPlaceholder overwrites stored with a value of codecPlaceholder.
 func fillPlaceholder(stored []byte, digest uint32) {
-	if clear(stored); len(stored) > storedHeaderBytes {
+	clear(stored)
+	if len(stored) > storedHeaderBytes {
 		stored[checksumBytes] = codecPlaceholder
 		littleEndian.PutUint32(stored, crc32.Update(digest, castagnoli, stored[checksumBytes:]))
 	}

@@ -146,7 +146,8 @@ func TestStoresRepairEachOther(t *testing.T) {
 		store.requireValue(t, "b", "value-b")
 	}
 	for _, store := range []testStore{first, second} {
-		if store.repair(t); store.Stats().DamagedValues != 0 || store.Stats().RepairedValues != 1 {
+		store.repair(t)
+		if store.Stats().DamagedValues != 0 || store.Stats().RepairedValues != 1 {
 			t.Errorf("stats = %+v, expected one repaired value", store.Stats())
 		}
 		restarted := store.restart(t)
@@ -179,7 +180,8 @@ func TestValueIsLostOnlyIfEveryPeerHasDamage(t *testing.T) {
 	store.mustApply(t, makePut("a", "newer"))
 	requireRemedy("etcdctl compaction 5")
 	requireNoError(t, store.Compact(5))
-	if store.trim(); store.HasUnloadedValues() || store.Stats().UnavailableValues != 0 || store.ListUnavailableValues() != nil {
+	store.trim()
+	if store.HasUnloadedValues() || store.Stats().UnavailableValues != 0 || store.ListUnavailableValues() != nil {
 		t.Errorf("stats = %+v after the compaction, expected no damaged value", store.Stats())
 	}
 }
@@ -202,7 +204,8 @@ func TestPeerValueOfAnotherCompressorIsAdopted(t *testing.T) {
 	raw := append([]byte{0, 0, 0, 0, codecRaw}, value...)
 	littleEndian.PutUint32(raw, crc32.Update(digest, castagnoli, raw[checksumBytes:]))
 	it := item{record: versionRecord{length: uint32(len(expected)), digest: digest}}
-	if it.adoptValue(raw); !bytes.Equal(it.stored, expected) {
+	it.adoptValue(raw)
+	if !bytes.Equal(it.stored, expected) {
 		t.Errorf("stored = %x, expected %x", it.stored, expected)
 	}
 }
@@ -273,14 +276,16 @@ func TestValueDamagedInItsEntryIsComparedButNotServed(t *testing.T) {
 	encoded := bytes.Replace(intact.log.data, []byte("count=1"), []byte("count=3"), 1)
 	address, _ := store.log.write(encoded)
 	_, err := store.ApplyTxn(encoded, address, ApplyOptions{})
-	if requireNoError(t, err); store.Hash() != intact.Hash() {
+	requireNoError(t, err)
+	if store.Hash() != intact.Hash() {
 		t.Errorf("hash = %x, expected %x", store.Hash(), intact.Hash())
 	}
 	store.mustApply(t, makeIgnoreValuePut("a"))
 	_, err = store.getValue("a")
 	requireValueError(t, err, "a", true)
 	compare := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "count=3"))
-	if requireNoError(t, store.PrepareTxn(compare, DigestUnused)); !store.applyCompare(t, compare, DigestUnused) {
+	requireNoError(t, store.PrepareTxn(compare, DigestUnused))
+	if !store.applyCompare(t, compare, DigestUnused) {
 		t.Error("the compare fails, but it holds in release 0.2.0")
 	}
 }
@@ -391,7 +396,8 @@ func TestCompareOfLostValueIsDecidedAfterPeerBecomesUnreachable(t *testing.T) {
 	store.SetPeers(NoPeers{})
 	requireNoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
 	store.SetPeers(testPeers{nil})
-	if store.repair(t); !store.applyCompare(t, encoded, DigestAssumesEquality) {
+	store.repair(t)
+	if !store.applyCompare(t, encoded, DigestAssumesEquality) {
 		t.Error("the compare fails")
 	}
 }

@@ -34,14 +34,16 @@ func (x *session) collectExtremum(query *rangeQuery, revision int64) (items []it
 		if version == nil {
 			return true
 		}
-		if count++; !query.matches(version) {
+		count++
+		if !query.matches(version) {
 			return true
 		}
 		rank := query.getSortNumber(version)
 		if query.sortOrder == pb.RangeRequest_DESCEND {
 			rank = -rank
 		}
-		if matchCount++; matchCount == 1 || rank < firstRank {
+		matchCount++
+		if matchCount == 1 || rank < firstRank {
 			firstKeyID, firstRank, isTied = keyID, rank, false
 		} else if rank == firstRank {
 			isTied = true

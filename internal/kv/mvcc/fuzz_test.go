@@ -64,7 +64,8 @@ func FuzzStoredValue(f *testing.F) {
 			t.Fatalf("decoded %q, %v", decoded, err)
 		}
 		if len(stored) > 0 {
-			if stored[int(corruptIndex)%len(stored)] ^= 1; isStoredValueValid(stored, digest) {
+			stored[int(corruptIndex)%len(stored)] ^= 1
+			if isStoredValueValid(stored, digest) {
 				t.Fatal("a flipped bit went undetected")
 			}
 		}

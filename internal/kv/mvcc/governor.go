@@ -56,7 +56,8 @@ var ErrTxnTooExpensive = status.Error(codes.InvalidArgument,
 
 // countComparedKeys adds live keys for which a compare holds, so the sum is the same on all members.
 func (t *transaction) countComparedKeys(keyCount int) error {
-	if t.comparedKeyCount += keyCount; t.options.MaxComparedKeys > 0 && t.comparedKeyCount > t.options.MaxComparedKeys {
+	t.comparedKeyCount += keyCount
+	if t.options.MaxComparedKeys > 0 && t.comparedKeyCount > t.options.MaxComparedKeys {
 		return ErrTxnTooExpensive
 	}
 	return nil

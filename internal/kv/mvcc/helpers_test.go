@@ -29,7 +29,8 @@ func (l *memoryLog) write(record []byte) (uint64, error) {
 func (l *memoryLog) ReadValue(address uint64, destination []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.readCount++; address > uint64(len(l.data)) || copy(destination, l.data[address:]) < len(destination) {
+	l.readCount++
+	if address > uint64(len(l.data)) || copy(destination, l.data[address:]) < len(destination) {
 		return errors.New("address is out of range")
 	}
 	return nil
@@ -80,7 +81,8 @@ func writeCheckpoint(view *View) [][]byte {
 func listChunks(writer *CheckpointWriter) (chunks [][]byte) {
 	for {
 		chunk, isLast := writer.AppendChunk(nil)
-		if chunks = append(chunks, chunk); isLast {
+		chunks = append(chunks, chunk)
+		if isLast {
 			return chunks
 		}
 	}

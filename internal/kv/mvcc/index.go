@@ -198,7 +198,8 @@ func (x *index) findKey(key []byte) uint32 {
 func (x *index) findChange(change changeID) *versionRecord {
 	for id := x.timeline.getFirst(change.getHash()); id != 0; {
 		version := x.versions.get(id)
-		if version.verifyChecksum(); version.getChangeID() == change {
+		version.verifyChecksum()
+		if version.getChangeID() == change {
 			return version
 		}
 		id = version.timelineNext.getID()

@@ -36,7 +36,8 @@ func (v *View) visitChain(chain *longChain, visit func(Version) error) error {
 				err = ErrViewRevoked
 			}
 		}
-		if x.end(); err == nil {
+		x.end()
+		if err == nil {
 			err = v.store.visitItems(items, visit)
 		}
 		if err != nil {

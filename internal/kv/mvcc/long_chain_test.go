@@ -25,15 +25,18 @@ func TestScanOfVersionsHoldsLittleMemory(t *testing.T) {
 		initialBytes, counts, previousKey := readHeapBytes(), map[string]int64{}, ""
 		requireNoError(t, view.ScanVersions(true, func(version Version) error {
 			current := string(version.Key)
-			if counts[current]++; version.Version != counts[current] || current < previousKey || string(version.Value) != value {
+			counts[current]++
+			if version.Version != counts[current] || current < previousKey || string(version.Value) != value {
 				t.Fatalf("version %d is visit %d of its key, or has a wrong key or value", version.Version, counts[current])
 			}
-			if previousKey = current; version.Version == 1 && readHeapBytes()-initialBytes > maxBytes {
+			previousKey = current
+			if version.Version == 1 && readHeapBytes()-initialBytes > maxBytes {
 				t.Errorf("a scan of %d versions holds over %d bytes", versionCount, maxBytes)
 			}
 			return nil
 		}))
-		if view.Close(); len(counts) != 4 || counts[key] != versionCount || counts[key+"2"] != versionCount {
+		view.Close()
+		if len(counts) != 4 || counts[key] != versionCount || counts[key+"2"] != versionCount {
 			t.Errorf("the scan visited %d keys and %d versions of one, expected 4 and %d", len(counts), counts[key], versionCount)
 		}
 	}

@@ -23,7 +23,8 @@ func (x *session) scanTable(nextID *uint32, visit func(id uint32, version *versi
 		if version := x.versions.get(*nextID); version.keyID != 0 && !visit(*nextID, version) {
 			return false
 		}
-		if *nextID++; *nextID%recordsPerWork == 0 && x.addWork() {
+		*nextID++
+		if *nextID%recordsPerWork == 0 && x.addWork() {
 			return false
 		}
 	}
@@ -179,7 +180,8 @@ func (s *Store) LoadValuesStep() (bool, error) {
 		for s.getExcessBytes() > 0 && s.recentValues.Len() > 0 {
 			s.evictOldestRecentValue()
 		}
-		if loader.pending = loader.pending[count:]; len(loader.pending) == 0 || s.getExcessBytes() > 0 {
+		loader.pending = loader.pending[count:]
+		if len(loader.pending) == 0 || s.getExcessBytes() > 0 {
 			s.needsReload = s.needsReload || s.getExcessBytes() > 0
 			s.setLoader(nil)
 		}
@@ -294,7 +296,8 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		isDone = len(items) == 0 && next.nextRevision > s.Revision() && s.pendingChanges == 0
 	}
 	x.end()
-	if next.items = items; len(items) == 0 {
+	next.items = items
+	if len(items) == 0 {
 		*r = next
 		return isDone, nil
 	}

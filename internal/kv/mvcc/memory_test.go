@@ -50,7 +50,8 @@ func TestFreedMemoryServesOtherSizes(t *testing.T) {
 				var deletes []*pb.RequestOp
 				for index := range jobBytes / length {
 					key, value := makeKeyValue(job, index, length)
-					if store.mustApply(t, makePut(key, value)); index%survivorStride == 0 {
+					store.mustApply(t, makePut(key, value))
+					if index%survivorStride == 0 {
 						survivors[key] = value
 					} else {
 						deletes = append(deletes, makeDelete(key, ""))

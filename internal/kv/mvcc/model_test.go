@@ -68,7 +68,8 @@ func (m *model) readRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
 		return [...]int{bytes.Compare(a.Key, b.Key), cmp.Compare(a.Version, b.Version), cmp.Compare(a.CreateRevision, b.CreateRevision),
 			cmp.Compare(a.ModRevision, b.ModRevision), bytes.Compare(a.Value, b.Value)}[request.SortTarget]
 	})
-	if response.More = request.Limit > 0 && int64(len(keyValues)) > request.Limit; response.More {
+	response.More = request.Limit > 0 && int64(len(keyValues)) > request.Limit
+	if response.More {
 		keyValues = keyValues[:request.Limit]
 	}
 	for _, keyValue := range keyValues {
@@ -173,7 +174,8 @@ func (m *model) executeTxn(request *pb.TxnRequest, baseRevision int64) *pb.TxnRe
 			if put.IgnoreLease {
 				next.Lease = previous.GetLease()
 			}
-			if m.addChange(next); !put.PrevKv {
+			m.addChange(next)
+			if !put.PrevKv {
 				previous = nil
 			}
 			result.Response = &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: &pb.ResponseHeader{Revision: m.getRevision()}, PrevKv: previous}}

@@ -62,7 +62,8 @@ func (s *Store) fetchFromPeers(damaged []*item) {
 	}
 	remaining, peerCount, isComplete := s.askPeers(damaged)
 	for _, value := range remaining {
-		if value.record.condition = conditionUnavailable; isComplete && value.damagedPeerCount == peerCount {
+		value.record.condition = conditionUnavailable
+		if isComplete && value.damagedPeerCount == peerCount {
 			value.record.condition = conditionLost
 		}
 	}
@@ -140,7 +141,8 @@ func (it *item) adoptValue(stored []byte) {
 		// Each member compresses the values of a restored backup itself, and compressors differ.
 		value, err := (&item{stored: stored}).decodeValue(&byteBuffer{})
 		var digest uint32
-		if stored, digest = appendStoredValue(nil, value); err != nil || digest != it.record.digest || len(stored) != int(it.record.length) {
+		stored, digest = appendStoredValue(nil, value)
+		if err != nil || digest != it.record.digest || len(stored) != int(it.record.length) {
 			return
 		}
 	}

@@ -92,7 +92,8 @@ func appendValueCompares(compares []comparison, reader *wire.Reader, depth int) 
 	for range 2 {
 		for range reader.Count() {
 			var step operation
-			if step.read(reader); step.kind == kindTxn && depth < maxTxnDepth {
+			step.read(reader)
+			if step.kind == kindTxn && depth < maxTxnDepth {
 				compares = appendValueCompares(compares, reader, depth+1)
 			}
 		}

@@ -322,13 +322,15 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 		if version == nil {
 			return true
 		}
-		if hasMore = chunkBytes >= s.config.StepBytes || isAtLimit(); hasMore {
+		hasMore = chunkBytes >= s.config.StepBytes || isAtLimit()
+		if hasMore {
 			query.keys.Key = bytes.Clone(key)
 			return false
 		}
 		items = append(items, x.copyResponseItem(version, !query.isKeysOnly))
 		stream.sentCount++
-		if chunkBytes += len(key) + versionOverheadBytes; !query.isKeysOnly {
+		chunkBytes += len(key) + versionOverheadBytes
+		if !query.isKeysOnly {
 			chunkBytes += items[len(items)-1].estimateValueBytes()
 		}
 		return true

@@ -29,7 +29,8 @@ func (r *Result) evaluateRepeated() {
 	if err == nil {
 		r.pinValues(&t.session)
 	}
-	if r.repeated = nil; err != nil {
+	r.repeated = nil
+	if err != nil {
 		r.err = ErrHistoryUnavailable
 	}
 }
@@ -41,7 +42,8 @@ func (x *session) pinState(revision int64) error {
 		if x.isPinned {
 			x.retention.removePin(x.baseCompactRevision)
 		}
-		if x.baseCompactRevision, x.isPinned = revision, true; !isComplete {
+		x.baseCompactRevision, x.isPinned = revision, true
+		if !isComplete {
 			return ErrHistoryUnavailable
 		}
 	}
@@ -49,7 +51,8 @@ func (x *session) pinState(revision int64) error {
 }
 
 func (t *transaction) repeat(result *Result) error {
-	if t.baseRevision = result.revision; result.hasChanges {
+	t.baseRevision = result.revision
+	if result.hasChanges {
 		t.baseRevision--
 	}
 	if err := t.pinState(t.baseRevision); err != nil {

@@ -81,7 +81,8 @@ func (r *Result) Response() (*pb.TxnResponse, error) { return r.ResponseInto(nil
 
 // ResponseInto is Response in the memory of scratch.
 func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
-	if r.evaluateRepeated(); r.copies != nil {
+	r.evaluateRepeated()
+	if r.copies != nil {
 		r.copies.release()
 	}
 	defer r.Release()

@@ -45,7 +45,8 @@ func (r *retention) addPin(revision int64) (isComplete bool) {
 func (r *retention) removePin(revision int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.pins[revision]--; r.pins[revision] == 0 {
+	r.pins[revision]--
+	if r.pins[revision] == 0 {
 		delete(r.pins, revision)
 	}
 }

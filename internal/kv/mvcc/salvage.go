@@ -126,7 +126,8 @@ func (s *Store) DiscardDamagedValues(ctx context.Context, report func(DamagedVal
 				return len(items) < s.config.BatchKeys && storedBytes < s.config.StepBytes
 			})
 		}
-		if x.end(); err != nil {
+		x.end()
+		if err != nil {
 			return err
 		}
 		_, batchErr := s.makeKeyValues(slices.Clone(items), true)

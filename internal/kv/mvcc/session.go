@@ -197,7 +197,8 @@ func (x *session) scanKeys(keys keyrange.Range, revision int64, visit func(keyID
 			if !visit(keyID, key) {
 				return false
 			}
-			if isPaused = x.addWork(); isPaused {
+			isPaused = x.addWork()
+			if isPaused {
 				resumeKey = appendSuccessor(resumeKey[:0], key)
 			}
 			return !isPaused
@@ -317,7 +318,8 @@ func (x *session) copyResponseItem(version *versionRecord, includeValue bool) it
 	if !includeValue || !result.needsFetch() {
 		return result
 	}
-	if x.hasUncopiedValues = true; x.mode != modeApply {
+	x.hasUncopiedValues = true
+	if x.mode != modeApply {
 		x.pin()
 	}
 	if version.isResident() && !canCopy {

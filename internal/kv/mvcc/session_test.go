@@ -22,7 +22,8 @@ func TestBackgroundWorkYieldsInProportionToTheApplier(t *testing.T) {
 			for !x.addWork() {
 			}
 			store.isApplyWaiting.Store(false)
-			if x.end(); x.work < test.minWork || x.work > test.maxWork {
+			x.end()
+			if x.work < test.minWork || x.work > test.maxWork {
 				t.Errorf("after %d puts, mode %d yields at work=%d, expected %d to %d", test.putCount, mode, x.work, test.minWork, test.maxWork)
 			}
 		}

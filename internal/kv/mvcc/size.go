@@ -232,7 +232,8 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	if err != nil {
 		return cost, err
 	}
-	if work += count * copyWork; needsSort {
+	work += count * copyWork
+	if needsSort {
 		work += count * sortWork
 	}
 	isTruncatedAfterSort := query.isSorted() && query.limit > 0
@@ -256,7 +257,8 @@ func (r *Result) MeasureResponse() (cost Cost) {
 	for i := range r.steps {
 		step := &r.steps[i]
 		for j := range step.items {
-			if cost.MemoryBytes += int64(len(step.items[j].key) + responseItemBytes); step.query == nil || step.query.needsValues() {
+			cost.MemoryBytes += int64(len(step.items[j].key) + responseItemBytes)
+			if step.query == nil || step.query.needsValues() {
 				cost.MemoryBytes += int64(step.items[j].estimateValueBytes())
 				cost.ReadBytes += int64(step.items[j].countReadBytes())
 			}

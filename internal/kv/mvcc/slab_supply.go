@@ -58,7 +58,8 @@ func (s *slabSupply) release() {
 }
 
 func mapHugeSlab() (data []byte, isMapped bool) {
-	if data, isMapped = mapMemory(slabBytes); isMapped {
+	data, isMapped = mapMemory(slabBytes)
+	if isMapped {
 		adviseHugePages(data)
 	}
 	return data, isMapped

@@ -29,7 +29,8 @@ func TestArenaKeepsBlocksApartAndReleasesSlabs(t *testing.T) {
 	}
 	for i := range 10000 {
 		data := bytes.Repeat([]byte{byte(i)}, 1+random.IntN(1<<random.IntN(19)))
-		if allocations = append(allocations, allocation{memory.store(data), data}); random.IntN(3) == 0 {
+		allocations = append(allocations, allocation{memory.store(data), data})
+		if random.IntN(3) == 0 {
 			freeRandom()
 		}
 	}
@@ -97,11 +98,13 @@ func TestTreeMatchesSortedArray(t *testing.T) {
 			case shouldBePresent:
 				tree.insert(uint32(id), liveCount, false)
 			default:
-				if liveCount = 0; isPresent[id] {
+				liveCount = 0
+				if isPresent[id] {
 					tree.remove(uint32(id))
 				}
 			}
-			if isPresent[id], liveCounts[id] = shouldBePresent, liveCount; step%500 == 0 {
+			isPresent[id], liveCounts[id] = shouldBePresent, liveCount
+			if step%500 == 0 {
 				check()
 			}
 		}

@@ -50,7 +50,8 @@ func (t *table[T]) allocatePage(memory *arena, pageIndex uint32) {
 func (t *table[T]) allocate(memory *arena) uint32 {
 	if !t.freeIDs.isEmpty() {
 		id := t.freeIDs.pop()
-		if t.usedCounts[id/pageRecords]++; t.usedCounts[id/pageRecords] == 1 {
+		t.usedCounts[id/pageRecords]++
+		if t.usedCounts[id/pageRecords] == 1 {
 			t.allocatePage(memory, id/pageRecords)
 		}
 		return id
@@ -66,7 +67,8 @@ func (t *table[T]) free(memory *arena, id uint32) {
 	*t.get(id) = zero
 	t.freeIDs.push(id)
 	pageIndex := id / pageRecords
-	if t.usedCounts[pageIndex]--; t.usedCounts[pageIndex] > 0 {
+	t.usedCounts[pageIndex]--
+	if t.usedCounts[pageIndex] > 0 {
 		return
 	}
 	if t.zeroPage == nil {
@@ -147,7 +149,8 @@ func prefetchBuckets(buckets []*recordLink) (sum uint32) {
 }
 
 func (h *hashIndex) insert(memory *arena, id uint32) {
-	if h.count++; h.isDeferred {
+	h.count++
+	if h.isDeferred {
 		return
 	}
 	if h.count > h.buckets.length {

@@ -35,7 +35,8 @@ func (s *Store) DiscardUnvisitedKeys() error {
 		return errors.New("mvcc: keys can be discarded only during an import")
 	}
 	t.current, t.history, t.staged = t.current.assign(t.cursor.key, nil, emptyRevision), t.history.assign(t.cursor.key, nil, emptyRevision), nil
-	if t.appliedIntervals = nil; t.isAtFirstKey() {
+	t.appliedIntervals = nil
+	if t.isAtFirstKey() {
 		t.cutoverRevision = 0
 	}
 	return x.removeUnlistedKeys(&transferHeader{startCursor: t.cursor, isLast: true}, nil)

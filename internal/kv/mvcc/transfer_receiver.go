@@ -71,7 +71,8 @@ func (s *Store) getImportState() transferState {
 	}
 	t.isImporting, t.current, t.highestRevision, t.cursor = true, newRangeMap(revision), revision, scanCursor{}
 	// The log has extended every chain that the last backfill completed.
-	if t.history = slices.Clone(t.history); t.history == nil {
+	t.history = slices.Clone(t.history)
+	if t.history == nil {
 		t.history = newRangeMap(t.cutoverRevision)
 	}
 	for i := range t.history {

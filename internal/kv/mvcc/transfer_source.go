@@ -198,7 +198,8 @@ func (b *chunkBuilder) collect() error {
 		b.kind = chunkChangedKeys
 	}
 	return b.scanKeys(makeOpenRange(b.startCursor.key), includeDeletedKeys, func(keyID uint32, key []byte) bool {
-		if b.remainingKeys--; b.remainingKeys < 0 || b.remainingBytes <= 0 {
+		b.remainingKeys--
+		if b.remainingKeys < 0 || b.remainingBytes <= 0 {
 			b.endCursor, b.isLast = scanCursor{key: bytes.Clone(key)}, false
 			return false
 		}
@@ -266,7 +267,8 @@ func (b *chunkBuilder) appendTo(destination []byte) (chunk []byte, changedBytes 
 			destination = keys.appendKey(destination, it.key)
 		}
 		hasVersion := it.record.modRevision != 0
-		if destination = wire.AppendBool(destination, hasVersion); hasVersion {
+		destination = wire.AppendBool(destination, hasVersion)
+		if hasVersion {
 			destination = append(appendVersion(destination, &it.record), it.stored...)
 			changedBytes += int64(len(destination) - start)
 		}

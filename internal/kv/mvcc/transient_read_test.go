@@ -18,7 +18,8 @@ type exhaustedLog struct {
 }
 
 func (l *exhaustedLog) ReadValue(address uint64, destination []byte) error {
-	if l.failureCount--; l.failureCount >= 0 {
+	l.failureCount--
+	if l.failureCount >= 0 {
 		return syscall.EMFILE
 	}
 	return l.memoryLog.ReadValue(address, destination)

@@ -67,7 +67,8 @@ func sumLiveCounts(entries []treeEntry) (sum int64) {
 // search returns the index of the first entry at or above key in a leaf, and of
 // the child that covers key in an inner node. It verifies node.
 func (t *keyTree) search(node *treeNode, key []byte) int {
-	if node.verifyChecksum(); len(key) == 0 {
+	node.verifyChecksum()
+	if len(key) == 0 {
 		return 0
 	}
 	low, high := 0, len(node.entries)

@@ -27,7 +27,8 @@ func (t *keyTree) listKeys(node *treeNode, start []byte, skipsDeletedKeys bool, 
 func (t *keyTree) markKey(keyID uint32) {
 	for node, index := t.locateKey(keyID); node != nil; node, index = node.getParent(), int(node.indexInParent) {
 		isPathMarked := node.marks != 0
-		if node.marks |= 1 << index; isPathMarked {
+		node.marks |= 1 << index
+		if isPathMarked {
 			return
 		}
 	}

@@ -252,7 +252,8 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 				return false
 			}
 			isDecided := false
-			if keyCount++; t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
+			keyCount++
+			if t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
 				holds, isDecided = t.compareWithoutValue(version, compare, t.options.DigestPolicy)
 			}
 			if !isDecided {
@@ -274,7 +275,8 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 		if t.mode == modeRead {
 			t.work = work // for the Governor
 		}
-		if err = cmp.Or(lockErr, err); err != nil || !holds || nextKey == nil {
+		err = cmp.Or(lockErr, err)
+		if err != nil || !holds || nextKey == nil {
 			return holds, keyCount, err
 		}
 		keys.Key = nextKey

@@ -214,11 +214,13 @@ func (s *Store) refreshItem(it *item) bool {
 	}
 	it.record.address, it.record.condition = version.address, version.condition
 	it.stored = slices.Clone(s.getResidentValue(version))
-	if it.dropWrongValue(); it.key == nil && it.stored == nil {
+	it.dropWrongValue()
+	if it.key == nil && it.stored == nil {
 		it.key = slices.Clone(s.getKey(version.keyID))
 	}
 	isWrongInMemory := it.stored == nil && version.isResident()
-	if s.mutex.RUnlock(); isWrongInMemory {
+	s.mutex.RUnlock()
+	if isWrongInMemory {
 		s.evictWrongValue(it.record.getChangeID())
 	}
 	return true

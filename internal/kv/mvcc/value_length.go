@@ -21,7 +21,8 @@ func (v *versionRecord) isValueLengthUnknown() bool { return v.needsLoad() && v.
 
 // setValueLength records the length of the value in stored. v must own no block.
 func (v *versionRecord) setValueLength(stored []byte) {
-	if v.resident = (block{}); len(stored) > storedHeaderBytes {
+	v.resident = (block{})
+	if len(stored) > storedHeaderBytes {
 		v.resident.offset = uint32(getDecodedLength(stored))
 	}
 }

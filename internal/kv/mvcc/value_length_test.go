@@ -22,7 +22,8 @@ func forEachUnloadedStore(t *testing.T, check func(t *testing.T, store, referenc
 		var puts []*pb.RequestOp
 		for i := range compressibleKeyCount {
 			put := makePut(fmt.Sprintf("key/%02d", i), strings.Repeat(fmt.Sprintf("%02d", i), compressibleValueBytes/2))
-			if puts = append(puts, put); i < compressibleKeyCount/2 || i == compressibleKeyCount-1 {
+			puts = append(puts, put)
+			if i < compressibleKeyCount/2 || i == compressibleKeyCount-1 {
 				store.mustApply(t, puts...)
 				puts = nil
 			}

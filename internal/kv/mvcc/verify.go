@@ -23,7 +23,8 @@ func (s *Store) evictWrongValue(change changeID) {
 		version.setValueLength(nil) // The damage may be in the length.
 		x.setCondition(version, conditionDamaged)
 		address := version.address
-		if x.unlock(); s.config.OnDamage != nil {
+		x.unlock()
+		if s.config.OnDamage != nil {
 			s.config.OnDamage(address, errDamagedInMemory)
 		}
 	}

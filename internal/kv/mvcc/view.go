@@ -58,7 +58,8 @@ func (v *View) beginSession(mode sessionMode) (session, error) {
 		return x, ErrImporting
 	}
 	// The view may be closed at any moment, so the session's own pin precedes the check.
-	if x.pin(); v.isClosed.Load() {
+	x.pin()
+	if v.isClosed.Load() {
 		return x, ErrViewRevoked
 	}
 	return x, x.checkStore()
@@ -103,7 +104,8 @@ func (x *session) scanVersions(cursor *scanCursor, revision, compactRevision int
 				if isCompacted && version.isTombstone() {
 					break
 				}
-				if isStopped = !visit(key, version); isStopped || x.addWork() {
+				isStopped = !visit(key, version)
+				if isStopped || x.addWork() {
 					*cursor = scanCursor{key: bytes.Clone(key), newer: version.getChangeID()}
 					return false
 				}
@@ -170,7 +172,8 @@ func (v *View) FindReadableHistoryStart() (int64, error) {
 				return size < x.config.StepBytes
 			})
 		}
-		if x.end(); err == nil {
+		x.end()
+		if err == nil {
 			err = v.store.fetchAvailableValues(items, &byteBuffer{})
 		}
 		if err != nil {
@@ -211,7 +214,8 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 			return err
 		}
 		// The last key's chain may continue in the next batch.
-		if items = chain.takeItems(items); len(items) == 0 && !isDone {
+		items = chain.takeItems(items)
+		if len(items) == 0 && !isDone {
 			continue
 		}
 		completeCount := len(items)
@@ -232,7 +236,8 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 			}
 			return err
 		}
-		if items = slices.Delete(items, 0, completeCount); len(items) >= v.store.config.BatchKeys {
+		items = slices.Delete(items, 0, completeCount)
+		if len(items) >= v.store.config.BatchKeys {
 			chain.key = items[0].key
 		}
 	}
@@ -257,7 +262,8 @@ func (s *Store) visitItems(items []item, visit func(Version) error) error {
 		}
 		// Only a stored value shows its size after decompression.
 		for i, size := 0, 0; i < count; i++ {
-			if size += items[i].estimateValueBytes(); size >= s.config.StepBytes || i+1 < count && items[i+1].needsFetch() {
+			size += items[i].estimateValueBytes()
+			if size >= s.config.StepBytes || i+1 < count && items[i+1].needsFetch() {
 				count = i + 1
 			}
 		}

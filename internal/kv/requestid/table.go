@@ -157,7 +157,8 @@ func AppendTable(destination []byte, t *Table) []byte {
 		for _, record := range row.state.records {
 			destination = binary.LittleEndian.AppendUint64(binary.AppendUvarint(destination, record.Sequence), record.Digest)
 			destination = append(wire.AppendBool(binary.AppendVarint(destination, record.Revision), record.HasChanges), record.ErrorCode)
-			if destination = binary.AppendVarint(destination, record.LeaseTTL); record.LeaseTTL != 0 {
+			destination = binary.AppendVarint(destination, record.LeaseTTL)
+			if record.LeaseTTL != 0 {
 				destination = binary.LittleEndian.AppendUint64(destination, uint64(record.LeaseID))
 			}
 		}

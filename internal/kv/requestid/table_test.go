@@ -55,7 +55,8 @@ func checkAdmission(t *testing.T, table *Table, expected *modelSession, id ID, d
 		expected.lastIndex = index
 		switch previous := &expected.records[id.Slot]; {
 		case id.Sequence > previous.Sequence:
-			if isCorrect = refusal == nil && !isRepeated; isCorrect {
+			isCorrect = refusal == nil && !isRepeated
+			if isCorrect {
 				record.Revision, record.ErrorCode, record.HasChanges, record.LeaseID, record.LeaseTTL = int64(index), byte(index), index%2 == 0, -int64(index%3), int64(index%3)
 				*previous = *record
 			}
@@ -86,7 +87,8 @@ func FuzzReadTable(f *testing.F) {
 		reader := wire.NewReader(data)
 		if decoded := ReadTable(reader); reader.Finish() == nil {
 			encoded := AppendTable(nil, &decoded)
-			if decoded = ReadTable(wire.NewReader(encoded)); !bytes.Equal(AppendTable(nil, &decoded), encoded) {
+			decoded = ReadTable(wire.NewReader(encoded))
+			if !bytes.Equal(AppendTable(nil, &decoded), encoded) {
 				t.Errorf("the encoding %x changes in a round trip", encoded)
 			}
 		}

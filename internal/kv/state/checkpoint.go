@@ -84,7 +84,8 @@ func (l *CheckpointLoader) LoadChunk(chunk []byte) (isLast bool, err error) {
 		}
 		return false, nil
 	}
-	if isLast, err = l.keys.LoadChunk(chunk); err != nil || !isLast {
+	isLast, err = l.keys.LoadChunk(chunk)
+	if err != nil || !isLast {
 		return false, err
 	}
 	l.machine.Install(l.capture)
@@ -102,7 +103,8 @@ func (l *CheckpointLoader) loadMetadata(chunk []byte) (err error) {
 		return reader.Err()
 	}
 	reader, l.metadata = wire.NewReader(l.metadata), nil
-	if l.transferProgress = bytes.Clone(reader.Bytes()); reader.Err() != nil {
+	l.transferProgress = bytes.Clone(reader.Bytes())
+	if reader.Err() != nil {
 		return reader.Err()
 	}
 	l.capture, err = DecodeCapture(reader.Raw(reader.Remaining()))

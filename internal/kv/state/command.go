@@ -182,7 +182,8 @@ type BatchHeader struct {
 // The checksum is the CRC32C of everything after it. Version 1 has none.
 func AppendBatch(destination []byte, header BatchHeader, commands []Command) []byte {
 	start := len(destination)
-	if destination = slices.Grow(destination, GetBatchSizeBound(commands)); header.HasChecksum {
+	destination = slices.Grow(destination, GetBatchSizeBound(commands))
+	if header.HasChecksum {
 		destination = append(destination, batchVersionWithChecksum, 0, 0, 0, 0)
 	} else {
 		destination = append(destination, batchVersionPlain)

@@ -35,7 +35,8 @@ func (c Command) splitKind() (kind byte, payload []byte) {
 // splitUser is splitKind with the user of the guard, if there is one.
 func (c Command) splitUser() (kind byte, user, payload []byte) {
 	reader := wire.NewReader(c)
-	if _, _, kind = readIdentity(reader); kind == kindGuarded {
+	_, _, kind = readIdentity(reader)
+	if kind == kindGuarded {
 		_, user, _ = readGuard(reader)
 		kind = reader.Byte()
 	}

@@ -24,7 +24,8 @@ func TestDamagedBatchIsNeitherAcceptedNorApplied(t *testing.T) {
 		}
 		data[bit/8] ^= 1 << (bit % 8)
 	}
-	if m.applyEntry(raft.EntryCommand, data); m.Leases().Len() != 2 {
+	m.applyEntry(raft.EntryCommand, data)
+	if m.Leases().Len() != 2 {
 		t.Fatalf("the intact batch granted %d leases, expected 2", m.Leases().Len())
 	}
 }

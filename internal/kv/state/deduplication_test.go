@@ -48,7 +48,8 @@ func TestBatchIsAppliedAtMostOnce(t *testing.T) {
 			"restore from checkpoint": func(t *rapid.T) {
 				clone := table.clone()
 				reader := wire.NewReader(clone.appendTo(nil))
-				if table = readSessionTable(reader); reader.Finish() != nil || len(table.sessions) > maxSessions {
+				table = readSessionTable(reader)
+				if reader.Finish() != nil || len(table.sessions) > maxSessions {
 					t.Fatalf("decoded %d sessions with error %v, expected at most %d", len(table.sessions), reader.Err(), maxSessions)
 				}
 			},

@@ -38,7 +38,8 @@ func TestPreviewAuthIncludesUnappliedChanges(t *testing.T) {
 	if m.Auth().GetUser(auth.Root) != nil {
 		t.Fatal("PreviewAuth changed the machine")
 	}
-	if m.applyFrom(1, listAuthSetupCommands()...); preview.Revision() != m.Auth().Revision() || preview.IsEnabled() != m.Auth().IsEnabled() {
+	m.applyFrom(1, listAuthSetupCommands()...)
+	if preview.Revision() != m.Auth().Revision() || preview.IsEnabled() != m.Auth().IsEnabled() {
 		t.Errorf("the preview has auth revision %d, expected %d", preview.Revision(), m.Auth().Revision())
 	}
 }

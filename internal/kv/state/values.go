@@ -41,7 +41,8 @@ func (m *Machine) getMaxComparedKeys() int {
 // loadValues makes resident the values that entry may compare, and first evicts those beyond the memory limit.
 func (m *Machine) loadValues(entry *raft.Entry) error {
 	m.store.EvictExcessValues()
-	if m.compares.beginEntry(entry); m.compares.current.IsReplayed || !m.store.HasUnloadedValues() {
+	m.compares.beginEntry(entry)
+	if m.compares.current.IsReplayed || !m.store.HasUnloadedValues() {
 		return nil
 	}
 	for command := range iterateCommands(entry) {

@@ -66,7 +66,8 @@ func drainStream(stream *Stream) {
 		if message.Head == nil {
 			return
 		}
-		if message.Head.Release(); message.Rest != nil {
+		message.Head.Release()
+		if message.Rest != nil {
 			_, _ = io.Copy(io.Discard, message.Rest)
 		}
 	}

@@ -148,7 +148,8 @@ func (m bucketMap) remove(buckets *bucketTable, id bucketID) bool {
 		}
 		link = &buckets.get(*link).nextCollision
 	}
-	if *link = buckets.get(id).nextCollision; head == 0 {
+	*link = buckets.get(id).nextCollision
+	if head == 0 {
 		delete(m, hash)
 	} else {
 		m[hash] = head

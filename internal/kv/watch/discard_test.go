@@ -162,7 +162,8 @@ func TestWatchesResumeExactlyAfterRandomBacklogsAreDiscarded(t *testing.T) {
 			}
 		}
 		eventCount := client.stream.queue.eventCount
-		if client.stream.FinishWithoutBacklog(); client.stream.queue.eventCount < eventCount {
+		client.stream.FinishWithoutBacklog()
+		if client.stream.queue.eventCount < eventCount {
 			discardCount++
 		}
 		for client.receiveResponse(t) {
@@ -170,7 +171,8 @@ func TestWatchesResumeExactlyAfterRandomBacklogsAreDiscarded(t *testing.T) {
 		client.checkResumption(t, requestsProgress)
 		client.stream.Close()
 		client.resumeWatches(t)
-		if checkEmpty(t, hub); t.Failed() {
+		checkEmpty(t, hub)
+		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}
 	}

@@ -19,7 +19,8 @@ func (q *fifo[Element]) push(element Element) {
 
 func (q *fifo[Element]) pop() (element Element) {
 	element, q.elements[q.head] = q.elements[q.head], element
-	if q.head++; q.head == len(q.elements) {
+	q.head++
+	if q.head == len(q.elements) {
 		q.elements, q.head = q.elements[:0], 0
 	}
 	return element

@@ -312,7 +312,8 @@ func (h *Hub) matchEvent(event *mvccpb.Event, eventIndex int32) (visitCount int)
 	for _, id := range h.storage.selector.getBuckets(eventIndex) {
 		for row := h.buckets.get(id).head; row != 0; visitCount++ {
 			w := h.getWatcher(row)
-			if row = w.next; w.accepts(event) {
+			row = w.next
+			if w.accepts(event) {
 				h.addMatch(w, eventIndex)
 			}
 		}

@@ -54,7 +54,8 @@ func (x *index) appendMatches(matches []bucketID, key []byte) []bucketID {
 func (h *Hub) insertLive(w *watcher, keys keyrange.Range) {
 	id := h.live.insert(keys)
 	b := h.buckets.get(id)
-	if b.referenceCount.Add(1); w.bucket != 0 {
+	b.referenceCount.Add(1)
+	if w.bucket != 0 {
 		h.buckets.release(w.bucket)
 	}
 	w.state, w.bucket, w.previous, w.next = stateLive, id, 0, b.head

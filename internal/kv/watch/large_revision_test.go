@@ -16,7 +16,8 @@ func writeLargeRevision(t *testing.T) (*fakeSource, *Stream) {
 	receiveAll(t, stream)
 	source.write(nil, strings.Split("abcdefghijkl", "")...)
 	source.write(testValue, "l")
-	if runSteps(t, stream.hub); stream.hub.Stats().Events != 1 {
+	runSteps(t, stream.hub)
+	if stream.hub.Stats().Events != 1 {
 		t.Errorf("stats=%+v, expected no queued event of the large revision", stream.hub.Stats())
 	}
 	return source, stream
@@ -85,7 +86,8 @@ func TestRevisionWithManyMatchesIsLarge(t *testing.T) {
 			source.write(nil, keys...)
 			source.write(nil, "after")
 		}
-		if runSteps(t, stream.hub); stream.queue.eventCount != 2*watchCount {
+		runSteps(t, stream.hub)
+		if stream.queue.eventCount != 2*watchCount {
 			t.Errorf("startRevision=%d: the queue refers to %d events, expected %d", startRevision, stream.queue.eventCount, 2*watchCount)
 		}
 		if count := countEvents(receiveAll(t, stream)); count != watchCount*(keyCount+2) {
@@ -123,7 +125,8 @@ func TestLargeRevisionsMatchLinearScan(t *testing.T) {
 		}
 		client.checkComplete(t)
 		client.stream.Close()
-		if checkEmpty(t, hub); t.Failed() {
+		checkEmpty(t, hub)
+		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}
 	}

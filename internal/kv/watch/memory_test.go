@@ -48,7 +48,8 @@ func TestOldestBacklogIsUnloadedFirst(t *testing.T) {
 	source.write(make([]byte, 400<<10), "old")
 	runSteps(t, old.hub)
 	source.write(make([]byte, 200<<10), "recent")
-	if runSteps(t, old.hub); old.queue.eventCount != 0 || recent.queue.eventCount != 1 {
+	runSteps(t, old.hub)
+	if old.queue.eventCount != 0 || recent.queue.eventCount != 1 {
 		t.Errorf("the old backlog holds %d events and the recent one %d, expected 0 and 1", old.queue.eventCount, recent.queue.eventCount)
 	}
 }

@@ -153,7 +153,8 @@ func (s *Stream) NextMessage(fillHeader func(*pb.ResponseHeader), isBlocked func
 			}
 		case s.reader.Len() == 0: // The watch's filter accepts no event of a large revision.
 			needsProgress := s.undoEmptyResponse()
-			if s.finishResponse(); needsProgress {
+			s.finishResponse()
+			if needsProgress {
 				progress := queuedResponse{kind: kindProgress, watchID: response.watchID, revision: response.revision}
 				return Message{Head: progress.encode(false, fillHeader)}, nil
 			}
@@ -214,7 +215,8 @@ func (r *EventReader) startMessage(allowsFragments bool) error {
 		}
 		return consumedCount
 	})
-	if r.endOffset, r.isFragment = end.offset, !isEnd; err == nil && r.isFragment && r.position.offset == 0 {
+	r.endOffset, r.isFragment = end.offset, !isEnd
+	if err == nil && r.isFragment && r.position.offset == 0 {
 		// After the first fragment, a lost value could no longer cancel just this watch.
 		_, err = r.stream.consumeEvents(&end, func(data []byte) int { return len(data) })
 	}
@@ -241,7 +243,8 @@ func (s *Stream) handleUnreadable(w *watcher, cause error) (isHandled bool) {
 		ending = queuedResponse{kind: kindCanceled, watchID: w.id, revision: responses[0].firstRevision - 1, reason: cause.Error()}
 	}
 	s.replaceResponse(&responses[0], ending)
-	if s.reader = nil; isLost && !s.isFinished && s.watchers.find(s.hub, w.id) == w {
+	s.reader = nil
+	if isLost && !s.isFinished && s.watchers.find(s.hub, w.id) == w {
 		s.removeWatcher(w, "")
 	}
 	s.endWatcher(w)

@@ -166,7 +166,8 @@ func (c *modelClient) checkResponse(response *pb.WatchResponse) error {
 			return fmt.Errorf("wrong answer to %v", request)
 		}
 		if isValid {
-			if w = created; w.nextRevision == 0 {
+			w = created
+			if w.nextRevision == 0 {
 				w.nextRevision = revision + 1
 			}
 			c.watches[response.WatchId] = w
@@ -320,7 +321,8 @@ func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string
 func TestRandomOperationsMatchLinearScan(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(400) {
-		if runModel(t, seed, false, counts); t.Failed() {
+		runModel(t, seed, false, counts)
+		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}
 	}
@@ -346,7 +348,8 @@ func TestConcurrentOperationsMatchLinearScan(t *testing.T) {
 		background.Go(func() {
 			for range writes {
 				writeRandom(random, source)
-				if hub.Dispatch(); random.IntN(200) == 0 {
+				hub.Dispatch()
+				if random.IntN(200) == 0 {
 					source.compact(source.Revision() - 20)
 				}
 			}
@@ -373,7 +376,8 @@ func TestConcurrentOperationsMatchLinearScan(t *testing.T) {
 			client.checkComplete(t)
 			client.stream.Close()
 		}
-		if checkEmpty(t, hub); t.Failed() {
+		checkEmpty(t, hub)
+		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}
 	}

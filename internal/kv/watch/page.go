@@ -71,7 +71,8 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 			}
 		}
 		if err == nil {
-			if c.enqueuePage(storage, &page); page.isNextLarge {
+			c.enqueuePage(storage, &page)
+			if page.isNextLarge {
 				err = c.enqueueLargeRevision(storage)
 			}
 		}
@@ -136,7 +137,8 @@ func (c *scan) enqueuePage(storage *stepStorage, page *historyPage) {
 		storage.buckets = c.index.appendMatches(storage.buckets[:0], page.events[eventIndex].Kv.Key)
 		for _, id := range storage.buckets {
 			g := c.groups[c.hub.buckets.get(id).groupIndex]
-			if g.eventIndexes = append(g.eventIndexes, eventIndex); len(g.eventIndexes) == 1 {
+			g.eventIndexes = append(g.eventIndexes, eventIndex)
+			if len(g.eventIndexes) == 1 {
 				matchedGroups = append(matchedGroups, g)
 			}
 			matchCount += len(g.readers)
@@ -201,7 +203,8 @@ func (r *reader) enqueueEvents(batch *eventBatch, page *historyPage, eventIndexe
 				s.enqueueEvent(w, batch.getEncoded(s.hub, int(i), &w.eventFilter))
 			}
 		}
-		if s.publishQueue(wakeGrouped); lostValue != nil {
+		s.publishQueue(wakeGrouped)
+		if lostValue != nil {
 			s.removeWatcher(w, lostValue.Error())
 			return false
 		}

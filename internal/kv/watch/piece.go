@@ -47,7 +47,8 @@ type pieceCache struct {
 // makeFirstPieceKey requires the mutex of the response's stream.
 func (h *Hub) makeFirstPieceKey(response *queuedResponse) pieceKey {
 	keys, filter := h.buckets.getRange(response.watcher.bucket), response.watcher.eventFilter
-	if filter.nextRevision = 0; !filter.startsAtCompaction || filter.startRevision != response.firstRevision {
+	filter.nextRevision = 0
+	if !filter.startsAtCompaction || filter.startRevision != response.firstRevision {
 		filter.startRevision, filter.startsAtCompaction = 0, false
 	}
 	return pieceKey{key: string(keys.Key), rangeEnd: string(keys.End), filter: filter, revision: response.firstRevision, lastRevision: response.revision}
@@ -69,7 +70,8 @@ func (c *pieceCache) add(key pieceKey, p *piece, maxGenerationBytes int) {
 		c.current = map[pieceKey]*piece{}
 	}
 	c.current[key] = p
-	if c.currentBytes += pieceOverheadBytes + len(key.key) + len(key.rangeEnd) + cap(p.data); c.currentBytes > maxGenerationBytes {
+	c.currentBytes += pieceOverheadBytes + len(key.key) + len(key.rangeEnd) + cap(p.data)
+	if c.currentBytes > maxGenerationBytes {
 		c.rotate()
 	}
 }
@@ -79,11 +81,13 @@ func (c *pieceCache) rotate() { c.current, c.previous, c.currentBytes = nil, c.c
 
 // getPiece may block on the disk or on a peer.
 func (h *Hub) getPiece(key pieceKey) (p *piece, err error) {
-	if p = h.pieces.find(key); p != nil {
+	p = h.pieces.find(key)
+	if p != nil {
 		return p, nil
 	}
 	h.pieces.reads.run(func() {
-		if p = h.pieces.find(key); p != nil {
+		p = h.pieces.find(key)
+		if p != nil {
 			return
 		}
 		if p, err = h.readPiece(key); err == nil {

@@ -55,7 +55,8 @@ func (t *prefixTable) remove(buckets *bucketTable, id bucketID) bool {
 		return false
 	}
 	i := t.findLength(int(buckets.get(id).keyLength))
-	if t.lengths[i].bucketCount--; t.lengths[i].bucketCount == 0 {
+	t.lengths[i].bucketCount--
+	if t.lengths[i].bucketCount == 0 {
 		t.lengths = slices.Delete(t.lengths, i, i+1)
 	}
 	return true

@@ -81,7 +81,8 @@ func (s *Stream) answerProgress() {
 	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished || p.hasQueuedSplitAnswer {
 		return // the end of the replay, or of that answer, calls it again
 	}
-	if s.isProgressWaiter = s.isProgressWaiter || s.hub.addProgressWaiter(s, p.minRevision); s.isProgressWaiter {
+	s.isProgressWaiter = s.isProgressWaiter || s.hub.addProgressWaiter(s, p.minRevision)
+	if s.isProgressWaiter {
 		return
 	}
 	revision := s.getLiveRevision()

@@ -79,7 +79,8 @@ func (r *queuedResponse) releaseEvents(h *Hub) {
 	for _, e := range events {
 		h.releaseEvent(e)
 	}
-	if clear(events); r.list != nil && cap(events) <= maxPooledCapacity {
+	clear(events)
+	if r.list != nil && cap(events) <= maxPooledCapacity {
 		r.list.events = events[:0]
 		eventLists.Put(r.list)
 	}
@@ -164,7 +165,8 @@ func (s *Stream) popResponse() queuedResponse {
 	q.headSequence++
 	s.hub.releaseRetained(response.retained)
 	if storage.getLength() == 0 {
-		if q.storage = nil; cap(storage.elements) <= maxPooledCapacity {
+		q.storage = nil
+		if cap(storage.elements) <= maxPooledCapacity {
 			queueStorages.Put(storage)
 		}
 	}

@@ -38,7 +38,8 @@ func encodePiecePosition(key pieceKey) []byte {
 func readPiecePosition(reader *wire.Reader, key *pieceKey) {
 	key.revision = readRevision(reader)
 	sequence := reader.Uvarint()
-	if key.sequence = uint32(sequence); key.revision < 1 || sequence > math.MaxUint32 {
+	key.sequence = uint32(sequence)
+	if key.revision < 1 || sequence > math.MaxUint32 {
 		reader.Fail(fmt.Sprintf("revision %d or sequence %d is out of range", key.revision, sequence))
 	}
 }

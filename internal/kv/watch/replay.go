@@ -82,7 +82,8 @@ func (s stepSemaphore) run(step func()) {
 		<-s.slot
 		s.onBlocked()
 	})
-	if step(); timer.Stop() {
+	step()
+	if timer.Stop() {
 		<-s.slot
 	}
 }
@@ -127,7 +128,8 @@ func (h *Hub) RunReplay(ctx context.Context) {
 // Replay takes one bounded step for lagging watchers, and reports whether there was one.
 // It may block on the disk or on FetchRemote. A later step repeats a read that failed.
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
-	if h.unloadQueues(); h.hasReleasedRevision.Swap(false) {
+	h.unloadQueues()
+	if h.hasReleasedRevision.Swap(false) {
 		h.ageRetainedRevisions(0)
 	}
 	for _, r := range h.evicted.takeParkedReaders(h.revision.Load()) {
@@ -138,7 +140,8 @@ func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	firstKind := stepKind(h.nextStepKind.Load())
 	for i := stepKind(0); i < stepKindCount && !didWork; i++ {
 		kind := (firstKind + i) % stepKindCount
-		if h.nextStepKind.Store(uint32(kind + 1)); kind == stepBatch {
+		h.nextStepKind.Store(uint32(kind + 1))
+		if kind == stepBatch {
 			didWork, err = h.runBatchStep(ctx, storage)
 		} else {
 			didWork, err = h.runScanStep(ctx, storage, kind)

@@ -151,18 +151,21 @@ func TestReplayRunsOneStepAtATimeUnlessItBlocks(t *testing.T) {
 		go hub.RunReplay(t.Context())
 		for expected := range int32(DefaultReplayWorkers) {
 			hub.NewStream(nil).Create(newRequest("idle", 2))
-			if synctest.Wait(); expected > 0 {
+			synctest.Wait()
+			if expected > 0 {
 				if source.blockedCount.Load() != expected {
 					t.Errorf("%d steps run before timeout %d", source.blockedCount.Load(), expected)
 				}
 				time.Sleep(blockedStepTimeout)
 			}
-			if synctest.Wait(); source.blockedCount.Load() != expected+1 {
+			synctest.Wait()
+			if source.blockedCount.Load() != expected+1 {
 				t.Errorf("%d steps run after %d timeouts, expected %d", source.blockedCount.Load(), expected, expected+1)
 			}
 		}
 		close(source.unblocked)
-		if synctest.Wait(); hub.Stats().LaggingWatchers != 0 {
+		synctest.Wait()
+		if hub.Stats().LaggingWatchers != 0 {
 			t.Errorf("%d watchers lag after the reads returned", hub.Stats().LaggingWatchers)
 		}
 	})

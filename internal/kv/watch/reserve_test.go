@@ -49,7 +49,8 @@ func TestTryCreateQueuesNoRejectionForMemory(t *testing.T) {
 	_, stream := newTestStream(Config{MaxWatcherBytes: watcherOverheadBytes + 1})
 	stream.hub.NewStream(nil).Create(newRequest("a", 2))
 	for _, isOpen := range []bool{false, true} {
-		if stream.hub.SetReserveOpen(isOpen); stream.TryCreate(newRequest("a", 2)) != isOpen {
+		stream.hub.SetReserveOpen(isOpen)
+		if stream.TryCreate(newRequest("a", 2)) != isOpen {
 			t.Fatalf("TryCreate returned %v with isOpen=%v", !isOpen, isOpen)
 		}
 	}

@@ -119,7 +119,8 @@ func TestOvertakenScanReturnsToSeeks(t *testing.T) {
 		}
 	}
 	isOvertaken, source.changeCount = false, 0
-	if receiveAll(t, stream); source.changeCount > 0 || hub.Stats().LaggingWatchers > 0 {
+	receiveAll(t, stream)
+	if source.changeCount > 0 || hub.Stats().LaggingWatchers > 0 {
 		t.Errorf("replay scanned %d changes of another key, and %d watchers lag", source.changeCount, hub.Stats().LaggingWatchers)
 	}
 }

@@ -60,7 +60,8 @@ func (c *scan) addReader(keys keyrange.Range, r reader) {
 	}
 	g := c.groups[b.groupIndex]
 	g.readers = append(g.readers, r)
-	if c.readerCount++; r.needsPrevious {
+	c.readerCount++
+	if r.needsPrevious {
 		b.previousCount++
 	}
 }
@@ -71,13 +72,15 @@ func (c *scan) filterGroup(g *group, firstIndex int, keep func(*reader) bool) {
 	b, kept := c.hub.buckets.get(g.bucket), g.readers[:firstIndex]
 	for i := firstIndex; i < len(g.readers); i++ {
 		r := &g.readers[i]
-		if r.nextRevision = max(r.nextRevision, c.cursor); keep(r) {
+		r.nextRevision = max(r.nextRevision, c.cursor)
+		if keep(r) {
 			kept = append(kept, *r)
 		} else if c.readerCount--; r.needsPrevious {
 			b.previousCount--
 		}
 	}
-	if g.readers = slices.Delete(g.readers, len(kept), len(g.readers)); len(kept) > 0 {
+	g.readers = slices.Delete(g.readers, len(kept), len(g.readers))
+	if len(kept) > 0 {
 		return
 	}
 	lastIndex := len(c.groups) - 1

@@ -62,7 +62,8 @@ func (t *scanSet) takeScan(kind stepKind) (c *scan, endRevision int64) {
 	index, _ := t.search(t.minCursors[kind])
 	index %= len(t.scans)
 	c, endRevision = t.scans[index], math.MaxInt64
-	if t.scans = slices.Delete(t.scans, index, index+1); index < len(t.scans) {
+	t.scans = slices.Delete(t.scans, index, index+1)
+	if index < len(t.scans) {
 		endRevision = t.scans[index].cursor
 	}
 	return c, endRevision
@@ -72,7 +73,8 @@ func (t *scanSet) takeScan(kind stepKind) (c *scan, endRevision int64) {
 func (t *scanSet) returnScan(c *scan, kind stepKind) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.minCursors[kind] = c.cursor; kind == stepRoundRobin && c.readerCount > 0 {
+	t.minCursors[kind] = c.cursor
+	if kind == stepRoundRobin && c.readerCount > 0 {
 		t.minCursors[kind]++
 	}
 	switch index, isFound := t.search(c.cursor); {

@@ -75,7 +75,8 @@ func TestResumedStreamsShareReadsOfAWideRange(t *testing.T) {
 						actual = append(actual, fmt.Sprintf("%d %s %s", event.Kv.ModRevision, event.Kv.Value, event.PrevKv.GetValue()))
 					}
 				}
-				if stream.Close(); !slices.Equal(actual, expected) {
+				stream.Close()
+				if !slices.Equal(actual, expected) {
 					t.Fatalf("watch %v received %q, expected %q", requests[i], actual, expected)
 				}
 			}
@@ -155,7 +156,8 @@ func TestReusedRowGetsNoEventOfItsFormerWatch(t *testing.T) {
 	}
 	stream.Cancel(0)
 	drainStream(stream)
-	if stream.Create(newRequest("public", 2)); stream.watchers.find(stream.hub, 1).row != row {
+	stream.Create(newRequest("public", 2))
+	if stream.watchers.find(stream.hub, 1).row != row {
 		t.Fatalf("row %d was not reused", row)
 	}
 	stream.hub.nextStepKind.Store(uint32(stepSweep))

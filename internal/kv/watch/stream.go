@@ -264,7 +264,8 @@ func (s *Stream) Close() {
 
 	workCount := 0
 	yieldIfDue := func(addedCount int) {
-		if workCount += addedCount; workCount >= maxLockedWatchers {
+		workCount += addedCount
+		if workCount >= maxLockedWatchers {
 			workCount = 0
 			s.unlockWithHub()
 			runtime.Gosched()

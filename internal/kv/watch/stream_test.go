@@ -243,7 +243,8 @@ func TestWideFanOutSplitsSteps(t *testing.T) {
 	for range writeCount {
 		source.write(testValue, "a")
 	}
-	if stream.hub.Dispatch(); stream.hub.Stats().Events > maxStepMatches+watchCount {
+	stream.hub.Dispatch()
+	if stream.hub.Stats().Events > maxStepMatches+watchCount {
 		t.Errorf("one step queued %d events", stream.hub.Stats().Events)
 	}
 	for range watchCount {

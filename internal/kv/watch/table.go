@@ -36,7 +36,8 @@ func (t *table[ID, Row]) allocate() ID {
 		t.freeIDs = t.freeIDs[:last]
 		return id
 	}
-	if t.lastID++; t.lastID == 1 {
+	t.lastID++
+	if t.lastID == 1 {
 		t.chunks.Store(&[]*[chunkRowCount]Row{{}})
 	} else if t.lastID%chunkRowCount == 0 {
 		t.chunks.Store(new(append(*t.chunks.Load(), new([chunkRowCount]Row))))

@@ -174,7 +174,8 @@ func (n *rangeNode) insert(keys keyrange.Range) (b bucketID, sibling *rangeNode)
 		index = max(index, 0)
 		child := n.entries[index].child
 		b, sibling = child.insert(keys)
-		if n.setEntry(index, child.summarize()); sibling != nil {
+		n.setEntry(index, child.summarize())
+		if sibling != nil {
 			n.insertEntry(index+1, sibling.summarize())
 		}
 	} else if isEqual {
@@ -196,7 +197,8 @@ func (n *rangeNode) insert(keys keyrange.Range) (b bucketID, sibling *rangeNode)
 func (n *rangeNode) remove(b bucketID) {
 	index, _ := n.search(n.buckets.getRange(b))
 	if child := n.entries[index].child; child != nil {
-		if child.remove(b); child.entryCount > 0 {
+		child.remove(b)
+		if child.entryCount > 0 {
 			n.setEntry(index, child.summarize())
 			if index == 0 || n.entries[index-1].child.entryCount+child.entryCount > maxNodeEntries/2 {
 				return

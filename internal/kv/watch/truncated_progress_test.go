@@ -40,7 +40,8 @@ func checkPausedClientResumesIdleWatches(t *testing.T, hasCancellation bool, new
 	stream.Finish()
 	sentBytes := 0
 	for _, response := range receiveAll(t, stream) {
-		if sentBytes += grpcPrefixBytes + proto.Size(response); sentBytes > windowBytes {
+		sentBytes += grpcPrefixBytes + proto.Size(response)
+		if sentBytes > windowBytes {
 			break
 		}
 		if response.WatchId == noWatchID {

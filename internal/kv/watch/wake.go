@@ -73,7 +73,8 @@ func (q *wakeQueue) add(s *Stream, priority wakePriority) {
 	if s.wake.isWoken {
 		return
 	}
-	if s.wake.priority = priority; !s.wake.isListed[priority] {
+	s.wake.priority = priority
+	if !s.wake.isListed[priority] {
 		s.wake.isListed[priority] = true
 		q.lists[priority].push(s)
 	}
@@ -119,7 +120,8 @@ func (q *wakeQueue) canWake(priority wakePriority) bool {
 // wakeFirst removes the first entry of a list, and reports whether it woke that stream.
 func (q *wakeQueue) wakeFirst(priority wakePriority) bool {
 	s := q.lists[priority].pop()
-	if s.wake.isListed[priority] = false; s.wake.priority != priority {
+	s.wake.isListed[priority] = false
+	if s.wake.priority != priority {
 		return false
 	}
 	s.wake.priority, s.wake.isWoken = wakeNone, true
@@ -138,7 +140,8 @@ func (q *wakeQueue) refillTokens() bool {
 }
 
 func (q *wakeQueue) setTimer() {
-	if q.isTimerSet = true; q.timer != nil {
+	q.isTimerSet = true
+	if q.timer != nil {
 		q.timer.Reset(pacingInterval)
 		return
 	}
@@ -176,7 +179,8 @@ func (s *Stream) leaveWakeQueue() {
 func (s *Stream) SetSenderIdle(isIdle bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isSenderIdle = isIdle; !isIdle {
+	s.isSenderIdle = isIdle
+	if !isIdle {
 		s.leaveWakeQueue()
 	}
 }

@@ -53,7 +53,8 @@ func TestFanOutReachesWaitingSendersBesideBlockedOnes(t *testing.T) {
 			go func() {
 				stream.SetSenderIdle(true)
 				<-stream.consumer.(channelConsumer)
-				if stream.SetSenderIdle(false); receiveNext(t, stream, &pb.WatchResponse{}) {
+				stream.SetSenderIdle(false)
+				if receiveNext(t, stream, &pb.WatchResponse{}) {
 					deliveredCount.Add(1)
 				}
 			}()
@@ -106,22 +107,26 @@ func TestFanOutIsPacedAndDelaysNoOtherResponse(t *testing.T) {
 		synctest.Wait()
 		source.write(testValue, "a")
 		runSteps(t, hub)
-		if synctest.Wait(); narrowCount.Load()+progressCount.Load() != 0 {
+		synctest.Wait()
+		if narrowCount.Load()+progressCount.Load() != 0 {
 			t.Fatal("the last streams got the fan-out without a delay")
 		}
 		source.write(testValue, "narrow")
 		runSteps(t, hub)
 		requesting.RequestProgress()
 		closed.Close()
-		if synctest.Wait(); narrowCount.Load() != 2 || progressCount.Load() != 2 {
+		synctest.Wait()
+		if narrowCount.Load() != 2 || progressCount.Load() != 2 {
 			t.Errorf("narrowCount=%d progressCount=%d, expected 2 responses each at once", narrowCount.Load(), progressCount.Load())
 		}
 		time.Sleep(fanOutDuration / 2)
-		if synctest.Wait(); otherCount.Load() < streamCount*4/10 || otherCount.Load() > streamCount*6/10 {
+		synctest.Wait()
+		if otherCount.Load() < streamCount*4/10 || otherCount.Load() > streamCount*6/10 {
 			t.Errorf("%d of %d streams have the event after half of fanOutDuration", otherCount.Load(), streamCount)
 		}
 		time.Sleep(fanOutDuration * 6 / 10)
-		if synctest.Wait(); otherCount.Load() != streamCount {
+		synctest.Wait()
+		if otherCount.Load() != streamCount {
 			t.Errorf("%d of %d streams have the event after fanOutDuration", otherCount.Load(), streamCount)
 		}
 	})

@@ -208,14 +208,16 @@ func (t *watcherSet) add(h *Hub, w *watcher) {
 
 func (t *watcherSet) remove(h *Hub, w *watcher) {
 	*t.findLink(h, w.id) = w.nextInSlot
-	if t.count--; t.count < len(t.slots)/maxSlotsPerWatcher {
+	t.count--
+	if t.count < len(t.slots)/maxSlotsPerWatcher {
 		t.resize(h, len(t.slots)/2)
 	}
 }
 
 func (t *watcherSet) resize(h *Hub, slotCount int) {
 	old := *t
-	if *t = (watcherSet{}); slotCount > inlineSlotCount {
+	*t = (watcherSet{})
+	if slotCount > inlineSlotCount {
 		t.slots = make([]watcherID, slotCount)
 	}
 	for w := range old.iterate(h) {
@@ -229,7 +231,8 @@ func (t *watcherSet) iterate(h *Hub) iter.Seq[*watcher] {
 		for _, row := range t.getSlots() {
 			for row != 0 {
 				w := h.getWatcher(row)
-				if row = w.nextInSlot; !yield(w) {
+				row = w.nextInSlot
+				if !yield(w) {
 					return
 				}
 			}

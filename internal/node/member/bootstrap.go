@@ -56,7 +56,8 @@ func (m *Member) openMarker(encodedIdentity []byte) (storage.Marker, error) {
 		return nil, err
 	}
 	marker, err := storage.OpenFileMarker(m.config.MarkerDirectory, identity.ClusterID, identity.ID)
-	if m.markerError.Store(nil); err != nil {
+	m.markerError.Store(nil)
+	if err != nil {
 		m.markerError.Store(&err)
 	}
 	return marker, err
@@ -167,7 +168,8 @@ func (m *Member) describeSelf() *formation.Identity {
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {
 			position = n.machine.Applied()
 		}
-		if identity.CommitIndex = status.CommitIndex; position.Index > identity.Position.Index && position.Configuration != nil {
+		identity.CommitIndex = status.CommitIndex
+		if position.Index > identity.Position.Index && position.Configuration != nil {
 			identity.Position = position
 		}
 	}

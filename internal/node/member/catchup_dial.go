@@ -40,7 +40,8 @@ type lossCheckingConnection struct {
 
 func (c *lossCheckingConnection) Read(destination []byte) (int, error) {
 	if time.Since(c.checkedAt) >= lossCheckInterval {
-		if c.checkedAt = time.Now(); c.node.needsTunnel(c.peer) {
+		c.checkedAt = time.Now()
+		if c.node.needsTunnel(c.peer) {
 			return 0, errLossyLink
 		}
 	}

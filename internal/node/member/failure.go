@@ -107,10 +107,12 @@ func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 		if err != nil && !IsRecoverable(err) && !isClosing {
 			return nil, m.addRemedy(err)
 		}
-		if m.setRetriedError(err); err == nil {
+		m.setRetriedError(err)
+		if err == nil {
 			return store, nil
 		}
-		if config.DeletesUnreadableFiles, config.IsReplaceable = vfs.IsDeviceFailure(err), nil; !config.DeletesUnreadableFiles {
+		config.DeletesUnreadableFiles, config.IsReplaceable = vfs.IsDeviceFailure(err), nil
+		if !config.DeletesUnreadableFiles {
 			failureCount = 0
 		} else if failureCount++; failureCount >= minUnreadableOpenCount {
 			config.IsReplaceable = func(identity []byte) bool { return m.canPeersReplaceData(identity, refusalLog) }

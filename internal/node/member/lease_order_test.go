@@ -15,7 +15,8 @@ func TestConcurrentLeaseListingsShareCurrentResults(t *testing.T) {
 		lister, origin := newLeaseLister(), time.Now()
 		var runningCount, listingCount atomic.Int32
 		listIDs := func(context.Context) ([]int64, error) {
-			if listingCount.Add(1); runningCount.Add(1) > 1 {
+			listingCount.Add(1)
+			if runningCount.Add(1) > 1 {
 				t.Error("two listings run at once")
 			}
 			defer runningCount.Add(-1)
@@ -32,7 +33,8 @@ func TestConcurrentLeaseListingsShareCurrentResults(t *testing.T) {
 				}
 			})
 		}
-		if callers.Wait(); listingCount.Load() > 4 {
+		callers.Wait()
+		if listingCount.Load() > 4 {
 			t.Errorf("%d callers within 3 s caused %d listings of 1 s each", callerCount, listingCount.Load())
 		}
 	})

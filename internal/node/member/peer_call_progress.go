@@ -51,7 +51,8 @@ func writePeerResponse(writer http.ResponseWriter, statusCode int, body []byte) 
 			return err
 		}
 		count, err := writer.Write(body[:min(len(body), peerWriteBytes)])
-		if body = body[count:]; err != nil || len(body) == 0 {
+		body = body[count:]
+		if err != nil || len(body) == 0 {
 			return err
 		}
 	}

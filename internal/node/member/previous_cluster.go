@@ -108,7 +108,8 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 		return nil
 	}
 	// One forgotten machine must not stop a cluster of three or more.
-	if dialerIDs[dial.DialerID] = true; 2*len(dialerIDs) < len(status.Configuration.Members) {
+	dialerIDs[dial.DialerID] = true
+	if 2*len(dialerIDs) < len(status.Configuration.Members) {
 		return nil
 	}
 	clusterID := replica.FormatID(dial.ClusterID)

@@ -69,7 +69,8 @@ func (q *quota) takeSample() quotaSample {
 // countAppliedEntry makes the frequency of checks follow the write rate.
 func (q *quota) countAppliedEntry(entry *raft.Entry) {
 	q.countForeignAdditions(entry)
-	if q.uncheckedBytes += int64(len(entry.Data)); q.uncheckedBytes > q.node.growth.maxUnparsedBytes {
+	q.uncheckedBytes += int64(len(entry.Data))
+	if q.uncheckedBytes > q.node.growth.maxUnparsedBytes {
 		q.uncheckedBytes = 0
 		wait.Notify(q.checkNeeded)
 	}

@@ -9,7 +9,8 @@ func TestPendingTrimsExcuseHistoryOnlyOnce(t *testing.T) {
 	for i, step := range []struct{ hasAlarm, isFull bool }{{false, false}, {false, true}, {true, true}, {false, false}, {false, true}} {
 		sample.stats.TrimmedRevision, sample.compactRevision = int64(i+1), int64(i+2)
 		sample.hasAwaitedTrim = trim.hasFinished(&sample)
-		if trim.observeSample(&sample, step.hasAlarm); (sample.getLevel(0) == levelFull) != step.isFull {
+		trim.observeSample(&sample, step.hasAlarm)
+		if (sample.getLevel(0) == levelFull) != step.isFull {
 			t.Errorf("step %d: level = %d, expected isFull=%v", i, sample.getLevel(0), step.isFull)
 		}
 	}

@@ -113,7 +113,8 @@ func (n *node) suspendWhileStarved() {
 	openUntil := s.suspendReplication(now, input, func() time.Duration {
 		n.priorityGate.OpenUntil(time.Now())
 		// A process that runs for less than a tick between two stops can have CPU time left too.
-		if time.Sleep(replica.TickInterval / 5); !processors.IsIdle() {
+		time.Sleep(replica.TickInterval / 5)
+		if !processors.IsIdle() {
 			time.Sleep(replica.TickInterval)
 		}
 		return n.getTime()

@@ -33,7 +33,8 @@ func TestReplicationIsSuspendedOnlyWhileANewDrainIsStarved(t *testing.T) {
 			isDrainedFollower: step.isDrainedFollower, hasSentWrites: step.hasSentWrites, isSendingGoAways: func() bool { return sleepCount < step.heldCount },
 		}
 		openUntil := state.suspendReplication(now, input, func() time.Duration {
-			if sleepCount++; sleepCount <= step.lateCount {
+			sleepCount++
+			if sleepCount <= step.lateCount {
 				now += pause
 			} else {
 				now += replica.TickInterval

@@ -82,7 +82,8 @@ func TestStepperLosesNoStep(t *testing.T) {
 				}
 			})
 		}
-		if callers.Wait(); t.Failed() {
+		callers.Wait()
+		if t.Failed() {
 			return
 		}
 	}

@@ -100,7 +100,8 @@ func (s *readSeries) ReadValue(address uint64, destination []byte) error {
 		case <-timer.C:
 		case <-s.canceled:
 		}
-		if s.hasTimedOut = true; buffer != nil {
+		s.hasTimedOut = true
+		if buffer != nil {
 			s.addAbandonedReads(1)
 			close(abandoned)
 		}

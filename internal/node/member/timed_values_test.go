@@ -32,7 +32,8 @@ func TestAbandonedReadLeavesItsDestinationUnchanged(t *testing.T) {
 		if err := values.BeginReads(mvcc.FirstReadTimeout).ReadValue(0, destination); !errors.Is(err, mvcc.ErrReadTimeout) {
 			t.Errorf("error = %v while a read hangs, expected a timeout", err)
 		}
-		if time.Sleep(time.Minute); string(destination) != "other" {
+		time.Sleep(time.Minute)
+		if string(destination) != "other" {
 			t.Errorf("the abandoned read wrote %q", destination)
 		}
 		series := values.BeginReads(mvcc.FirstReadTimeout)

@@ -24,7 +24,8 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 	}
 	expectFinished := func(description string, expected bool) {
 		t.Helper()
-		if r.queries.send(r.importState.isActive); isFinished != expected {
+		r.queries.send(r.importState.isActive)
+		if isFinished != expected {
 			t.Fatalf("%s: isFinished=%t, expected %t", description, isFinished, expected)
 		}
 	}

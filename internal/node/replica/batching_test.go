@@ -57,7 +57,8 @@ func TestBatchTimerRunsOnlyWhileARequestWaits(t *testing.T) {
 	}
 	for elapsed, expected := range []int{1, 2} {
 		follower.cluster.now += time.Duration(elapsed) * testBatchDelay
-		if follower.takeStep(); len(follower.proposals.sent) != expected {
+		follower.takeStep()
+		if len(follower.proposals.sent) != expected {
 			t.Errorf("%d batches are sent after %d delays, expected %d", len(follower.proposals.sent), elapsed, expected)
 		}
 	}
@@ -71,7 +72,8 @@ func TestAcknowledgementsAndCommitsTakeWaitingRequestsAlong(t *testing.T) {
 	if count := len(follower.proposals.sent); count != 2 || follower.scheduledAt != 0 {
 		t.Errorf("%d batches are sent and scheduledAt=%v after a sync, expected 2 and 0", count, follower.scheduledAt)
 	}
-	if leader.takeStep(); leader.status.LastIndex != firstIndex || leader.scheduledAt == 0 {
+	leader.takeStep()
+	if leader.status.LastIndex != firstIndex || leader.scheduledAt == 0 {
 		t.Errorf("LastIndex=%d and scheduledAt=%v before the commit, expected %d and a deadline", leader.status.LastIndex, leader.scheduledAt, firstIndex)
 	}
 	leader.finishSync()

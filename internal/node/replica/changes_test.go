@@ -135,7 +135,8 @@ func (c *changeCluster) moveLeader(id uint64) {
 	if leader := c.members[0].GetLeader(); leader != id {
 		c.members[leader-1].HandOff(id, "the test asked for it")
 	}
-	if c.runFor(time.Second); c.members[0].GetLeader() != id {
+	c.runFor(time.Second)
+	if c.members[0].GetLeader() != id {
 		c.t.Fatalf("the leader is %d, expected %d", c.members[0].GetLeader(), id)
 	}
 }

@@ -162,7 +162,8 @@ func TestLearnerRefusesReadIndexFromBeyondARecovery(t *testing.T) {
 	request := f.requireOneQuery(sourceID)
 	for _, sourceTerm := range []uint64{1 << 50, 2} {
 		f.deliver(sourceID, sealFrame(appendQueryResponse(binary.AppendUvarint(newFrame(frameRelayedAnswer, 0), sourceTerm), queryResponse{id: request.id})))
-		if f.step(); isAnswered == raft.MaySpanRecovery(1, sourceTerm) {
+		f.step()
+		if isAnswered == raft.MaySpanRecovery(1, sourceTerm) {
 			t.Fatalf("isAnswered=%t after an answer from term %d", isAnswered, sourceTerm)
 		}
 	}
@@ -174,11 +175,13 @@ func TestLearnerBatchesOnlyWritesThatOverlap(t *testing.T) {
 	r.config.MaxBatchDelay, r.inbox.timer.schedule = time.Millisecond, func(time.Duration) {}
 	for index, expected := range []int{1, 2, 2, 2} {
 		r.Propose(state.NewCompactCommand(1), func(state.Result, error) {})
-		if r.Step(r.now); r.proposals.countSent() != expected {
+		r.Step(r.now)
+		if r.proposals.countSent() != expected {
 			t.Fatalf("%d batches are sent after %d writes, expected %d", r.proposals.countSent(), index+1, expected)
 		}
 	}
-	if r.Step(r.now + time.Millisecond); r.proposals.countSent() != 3 || len(f.payloads[frameCommandDeadlines][r.status.FeedSource]) != 3 {
+	r.Step(r.now + time.Millisecond)
+	if r.proposals.countSent() != 3 || len(f.payloads[frameCommandDeadlines][r.status.FeedSource]) != 3 {
 		t.Errorf("%d batches are sent after the delay, expected 3", r.proposals.countSent())
 	}
 }

@@ -35,7 +35,8 @@ func (m *lagMeter) measureLag(runningTime time.Duration, appliedIndex uint64, pe
 		slices.Sort(m.peerIndexes)
 		m.samples = append(m.samples, lagSample{m.peerIndexes[max(len(m.peerIndexes)-quorum, 0)], runningTime})
 	}
-	if m.samples = slices.DeleteFunc(m.samples, func(sample lagSample) bool { return sample.index <= appliedIndex }); len(m.samples) == 0 {
+	m.samples = slices.DeleteFunc(m.samples, func(sample lagSample) bool { return sample.index <= appliedIndex })
+	if len(m.samples) == 0 {
 		return 0
 	}
 	return runningTime - m.samples[0].time

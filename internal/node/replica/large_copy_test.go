@@ -36,7 +36,8 @@ func TestLeaderSendsHeartbeatsBetweenCopiesOfLargeEntry(t *testing.T) {
 	if err := leader.core.Propose(make([]byte, largeCopyBytes)); err != nil {
 		t.Fatal(err)
 	}
-	if leader.Step(c.now); network.totalBytes < 4*largeCopyBytes || network.maxSilentBytes >= 2*largeCopyBytes {
+	leader.Step(c.now)
+	if network.totalBytes < 4*largeCopyBytes || network.maxSilentBytes >= 2*largeCopyBytes {
 		t.Errorf("totalBytes=%d maxSilentBytes=%d, expected four copies with a heartbeat after each", network.totalBytes, network.maxSilentBytes)
 	}
 }
@@ -58,7 +59,8 @@ func TestOnlyThePauseOfLargeCopyIsReportedAsSuch(t *testing.T) {
 	leader.Step(c.now)
 	for _, expected := range []bool{true, false} {
 		c.now += 5 * TickInterval
-		if leader.Step(c.now); leader.serving.signals.PauseHasLargeCopy != expected {
+		leader.Step(c.now)
+		if leader.serving.signals.PauseHasLargeCopy != expected {
 			t.Errorf("PauseHasLargeCopy=%t, expected %t", !expected, expected)
 		}
 	}

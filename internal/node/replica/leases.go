@@ -73,7 +73,8 @@ func (u *unappliedLeases) addEntries(committed []*raft.Entry) {
 func (u *unappliedLeases) removeApplied(appliedIndex uint64) {
 	for u.requests.Len() > 0 && u.requests.Items()[0].index <= appliedIndex {
 		id := u.requests.Items()[0].leaseID
-		if u.counts[id]--; u.counts[id] == 0 {
+		u.counts[id]--
+		if u.counts[id] == 0 {
 			delete(u.counts, id)
 		}
 		u.requests.DropFirst(1)

@@ -121,7 +121,8 @@ func TestLeaderChangeKeepsWritesOutOfStalledLink(t *testing.T) {
 	heartbeat := raft.Message{Type: raft.MessageHeartbeat, From: 3, To: 1, Term: 2, Flags: raft.FlagHasExtension, Extension: raft.Extension{MaxVersion: version.MaxCluster}}
 	r.HandleMessage(3, pool.Clone(sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), &heartbeat))))
 	r.nextTickAt = r.now + TickInterval
-	if r.Step(r.now); r.status.Leader != 3 || len(r.proposals.sent) != expected {
+	r.Step(r.now)
+	if r.status.Leader != 3 || len(r.proposals.sent) != expected {
 		t.Errorf("leader=%d and sentCount=%d, expected 3 and %d", r.status.Leader, len(r.proposals.sent), expected)
 	}
 }

@@ -225,7 +225,8 @@ func (p *proposals) resendBatches() {
 		if pending.appendedTerm == p.status.Term {
 			continue
 		}
-		if isDue = isDue || p.route.needsResend(pending.sentAt); !isDue {
+		isDue = isDue || p.route.needsResend(pending.sentAt)
+		if !isDue {
 			return
 		}
 		p.sendBatch(pending)

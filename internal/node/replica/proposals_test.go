@@ -36,7 +36,8 @@ func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 		t.Helper()
 		network.sequences = nil
 		r.proposals.send(r.importState.isActive)
-		if r.outbox.flush(); !slices.Equal(network.sequences, expected) {
+		r.outbox.flush()
+		if !slices.Equal(network.sequences, expected) {
 			t.Fatalf("sent the batches %v, expected %v", network.sequences, expected)
 		}
 	}
@@ -77,7 +78,8 @@ func runDiskLoad(t *testing.T, load diskLoad) (result diskLoadResult) {
 	for writtenBytes := 0; r.now < durationSeconds*time.Second || len(p.sent) > 0; r.now += TickInterval {
 		if startTime := r.now; startTime < durationSeconds*time.Second {
 			r.proposals.accept([]proposal{{command: command, done: func(_ state.Result, err error) {
-				if result.maxLatency = max(result.maxLatency, r.now-startTime); err == nil {
+				result.maxLatency = max(result.maxLatency, r.now-startTime)
+				if err == nil {
 					result.committedBytesPerSecond += len(command) / durationSeconds
 				} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 					result.shedCount++
@@ -141,7 +143,8 @@ func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
 		for ; ; r.now += TickInterval {
 			r.proposals.accept([]proposal{{command: state.NewCompactCommand(1), done: func(_ state.Result, err error) { firstError = err }}})
 			r.proposals.send(r.importState.isActive)
-			if r.proposals.failExpired(); firstError != nil {
+			r.proposals.failExpired()
+			if firstError != nil {
 				break
 			}
 		}
@@ -226,7 +229,8 @@ func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 		r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+minOutageDuration
 		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
 		checkSent := func(step string, expected bool) {
-			if r.proposals.send(r.importState.isActive); (r.proposals.countSent() > 0) != expected {
+			r.proposals.send(r.importState.isActive)
+			if (r.proposals.countSent() > 0) != expected {
 				t.Fatalf("isAnswered=%v, %s: hasSent=%v, expected %v", isAnswered, step, !expected, expected)
 			}
 		}
@@ -251,7 +255,8 @@ func TestWriteAfterHandoffWaitsForNoReadIndex(t *testing.T) {
 		r.proposals.leaderSeenAt, r.proposals.leaderSeenTerm, r.now = TickInterval, 1, 2*TickInterval
 		r.serving.mode, r.status.Leader, r.status.Term, r.status.LeaderChangeReason = routing.ModeServe, 2, term, raft.ReasonHandoff
 		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
-		if r.proposals.send(r.importState.isActive); (r.proposals.countSent() > 0) != expected {
+		r.proposals.send(r.importState.isActive)
+		if (r.proposals.countSent() > 0) != expected {
 			t.Errorf("term=%d: hasSent=%v, expected %v", term, !expected, expected)
 		}
 	}

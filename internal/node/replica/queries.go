@@ -240,7 +240,8 @@ func (q *queries) repeatUndecidedRenewals(answered *queryBatch) {
 			decided = append(decided, request)
 		}
 	}
-	if answered.requests = decided; len(undecided) > 0 {
+	answered.requests = decided
+	if len(undecided) > 0 {
 		q.addBatch(answered.createdAt).requests = undecided
 		q.inbox.wake.notify()
 	}

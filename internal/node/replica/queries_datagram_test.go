@@ -32,14 +32,16 @@ func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
 	r.links.setNextHop(2, 3)
 	for range maxDatagramRenewals + 1 {
 		r.RenewLeaseByDatagram(7, auth.NoStamp, func(answer Answer, err error) {
-			if answeredCount++; answer.TTL != lease.MaxTTL || err != nil {
+			answeredCount++
+			if answer.TTL != lease.MaxTTL || err != nil {
 				t.Fatalf("answer %+v and error %v, expected the TTL %d", answer, err, lease.MaxTTL)
 			}
 		})
 	}
 	r.drainRequests()
 	for _, expectedCount := range []int{2, 2, 4} {
-		if r.queries.send(r.importState.isActive); len(network.datagrams) != expectedCount {
+		r.queries.send(r.importState.isActive)
+		if len(network.datagrams) != expectedCount {
 			t.Fatalf("now=%v: sent %d datagrams, expected %d", r.now, len(network.datagrams), expectedCount)
 		}
 		r.now, r.resendsAll = r.now+resendInterval/2, false

@@ -54,7 +54,8 @@ func (r *Replica) AcceptDisksForLog(minLog raft.LogEnd) error {
 	if r.status.LastIndex == 0 && r.status.DiskStatus == raft.DiskStale {
 		return errors.New("this member has no data and cannot check credentials; send the command to a member with data")
 	}
-	if r.updateAccessDigest(); r.core.FindNewerCredentials() != 0 {
+	r.updateAccessDigest()
+	if r.core.FindNewerCredentials() != 0 {
 		return fmt.Errorf("member %s has a longer log with other users or passwords; send the command to it", FormatID(r.core.FindNewerCredentials()))
 	}
 	for _, id := range r.core.ListUnreportedVoters() {

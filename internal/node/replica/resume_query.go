@@ -27,7 +27,8 @@ func (p *proposals) updateResumeIndex() {
 	if !hadLeader || q.id != 0 {
 		p.resumeIndex = p.status.LeaderCommitIndex
 	}
-	if p.hasLeader = p.status.Leader != 0; !p.hasLeader {
+	p.hasLeader = p.status.Leader != 0
+	if !p.hasLeader {
 		return
 	}
 	// A new process has new links, without old messages.

@@ -78,7 +78,8 @@ func (r *Replica) collectSignals() {
 	recentCount := heardCount
 	for i := range s.Peers {
 		if peer := &s.Peers[i]; peer.IsHeard && !peer.IsLearner {
-			if heardCount++; peer.Silence < 2*TickInterval {
+			heardCount++
+			if peer.Silence < 2*TickInterval {
 				recentCount++
 			}
 		}
@@ -94,12 +95,14 @@ func (r *Replica) collectSignals() {
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), s)
-	if s.LeaderUnacknowledgedAge = 0; r.status.Leader != 0 {
+	s.LeaderUnacknowledgedAge = 0
+	if r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
 	}
 	s.IsCommitPathStalled, s.IsImporting = r.links.isCommitPathStalled, r.importState.isActive
 	s.IsRemoved, s.IsDiskBehindQuorum = r.status.IsRemoved, r.status.IsDiskBehindQuorum
-	if s.Successors = s.Successors[:0]; r.isLeader() && !r.status.IsHandingOff {
+	s.Successors = s.Successors[:0]
+	if r.isLeader() && !r.status.IsHandingOff {
 		s.Successors = r.monitor.RankSuccessors(r.now, s.Successors)
 	}
 }

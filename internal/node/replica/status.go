@@ -193,7 +193,8 @@ func isLeaderExcluded(members []health.MemberStatus) bool {
 		if member.IsLearner {
 			continue
 		}
-		if voterCount++; !member.IsHeard {
+		voterCount++
+		if !member.IsHeard {
 			silentCount++
 		}
 	}
@@ -216,7 +217,8 @@ func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 		for _, isWorse := range [...]bool{
 			!peer.Report.IsServing, !peer.Verdict.IsHealthy(), !peer.Report.HasCompleteHistory, peer.ID == r.status.Leader, isOtherTier, isRemote,
 		} {
-			if penalty *= 2; isWorse {
+			penalty *= 2
+			if isWorse {
 				penalty++
 			}
 		}

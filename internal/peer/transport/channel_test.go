@@ -397,7 +397,8 @@ func TestChannelStaysOnTCPDuringCPUCongestion(t *testing.T) {
 	s.offerLoad(1000, time.Millisecond, 200*time.Millisecond)
 	s.model.isTCPUp = false
 	for i, isUDPExpected := range []bool{false, true} {
-		if s.offerLoad(1000, time.Millisecond, maxSchedulingDelay*3/4<<i); sender.path.isDegraded != isUDPExpected {
+		s.offerLoad(1000, time.Millisecond, maxSchedulingDelay*3/4<<i)
+		if sender.path.isDegraded != isUDPExpected {
 			t.Errorf("isDegraded is %t at %v, expected %t", sender.path.isDegraded, s.now, isUDPExpected)
 		}
 	}

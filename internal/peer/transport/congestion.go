@@ -193,7 +193,8 @@ func hasFallen(previous, current time.Duration) bool { return current <= previou
 
 // raiseBase adopts base as the round trip with empty queues, and undoes the useless reductions.
 func (c *congestionController) raiseBase(base time.Duration, roundTrip *roundTripEstimator) {
-	if roundTrip.base = base; c.previousMinimum != 0 {
+	roundTrip.base = base
+	if c.previousMinimum != 0 {
 		c.window = c.unreducedWindow
 	}
 	c.window, c.previousMinimum = max(c.window, roundTrip.getInitialWindow()), 0

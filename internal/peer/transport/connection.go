@@ -197,7 +197,8 @@ func (s *session) runWriter(c *connection) {
 			}
 			s.mutex.Lock()
 			isWriting = s.hasFrames(c)
-			if c.isWriting = isWriting; isWriting {
+			c.isWriting = isWriting
+			if isWriting {
 				s.writeFrames(c)
 			}
 			s.mutex.Unlock()

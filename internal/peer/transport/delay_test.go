@@ -50,7 +50,8 @@ func TestChannelDoesNotReturnToTCPWithLargeWindowInFlight(t *testing.T) {
 	if worst := slices.Max(sender.latencies); worst > roundTrip {
 		t.Errorf("worst latency %v under a steady load, expected at most %v", worst, roundTrip)
 	}
-	if s.advance(2 * minQuietPeriod); sender.channel.path.isDegraded {
+	s.advance(2 * minQuietPeriod)
+	if sender.channel.path.isDegraded {
 		t.Error("isDegraded is true after the load has ended, expected a return to TCP")
 	}
 }

@@ -80,7 +80,8 @@ func raceDials(ctx context.Context, count int, delay time.Duration, dial func(ct
 			if result.err == nil || errors.As(result.err, new(Rejection)) || errors.Is(result.err, errBlocked) {
 				return result.conn, result.index, result.err
 			}
-			if failedCount++; firstErr == nil || errors.Is(firstErr, errNoCallback) {
+			failedCount++
+			if firstErr == nil || errors.Is(firstErr, errNoCallback) {
 				firstErr = result.err
 			}
 		}

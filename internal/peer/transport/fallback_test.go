@@ -78,7 +78,8 @@ func TestResolverUsesThePreviousAddressDuringSlowLookups(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			actual, _ := resolver.resolveHost(ctx, "peer")
-			if cancel(); !slices.Equal(actual, step.expected) {
+			cancel()
+			if !slices.Equal(actual, step.expected) {
 				t.Errorf("dial %d got %q, expected %q", i, actual, step.expected)
 			}
 			time.Sleep(time.Minute)

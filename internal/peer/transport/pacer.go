@@ -83,14 +83,16 @@ func (p *backgroundPacer) updateRate(elapsed time.Duration, sample tcpSample) {
 	case p.rate == 0:
 		p.rate = initialBackgroundRate
 	case sample.roundTrip > sample.minRoundTrip+sample.minRoundTrip/4+backgroundQueueDelay+p.tolerance.delay:
-		if p.queuedSampleCount++; p.queuedSampleCount >= minQueuedSamples {
+		p.queuedSampleCount++
+		if p.queuedSampleCount >= minQueuedSamples {
 			p.rate = max(p.rate*0.9, minBackgroundRate)
 		}
 		if p.rate == minBackgroundRate {
 			p.addFloorSample(elapsed, sample.roundTrip-sample.minRoundTrip)
 		}
 	default:
-		if p.queuedSampleCount = 0; throughput > p.rate/2 {
+		p.queuedSampleCount = 0
+		if throughput > p.rate/2 {
 			p.rate *= 1.05
 		}
 		if p.rate > initialBackgroundRate {

@@ -35,7 +35,8 @@ func simulatePacer(capacity float64, getDelay func() time.Duration) (meanRate fl
 		queuedBytes, sample.acknowledgedBytes = queuedBytes-deliveredBytes, sample.acknowledgedBytes+uint64(deliveredBytes)
 		queueDelay := time.Duration(queuedBytes / capacity * float64(time.Second))
 		meanQueueDelay += queueDelay / time.Duration(stepCount)
-		if elapsed += time.Millisecond; elapsed >= max(minPacerInterval, pacer.previous.roundTrip) {
+		elapsed += time.Millisecond
+		if elapsed >= max(minPacerInterval, pacer.previous.roundTrip) {
 			sample.roundTrip = sample.minRoundTrip + delay + queueDelay
 			pacer.updateRate(elapsed, sample)
 			elapsed = 0

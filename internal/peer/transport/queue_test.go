@@ -12,10 +12,12 @@ func TestBytesAcknowledgedDuringTheirWriteStayValid(t *testing.T) {
 	clear(message)
 	written := queue.appendRange(nil, lengthPrefixBytes, len(expected))
 	queue.pin()
-	if queue.release(queue.end); !bytes.Equal(bytes.Join(written, nil), expected) {
+	queue.release(queue.end)
+	if !bytes.Equal(bytes.Join(written, nil), expected) {
 		t.Fatal("the bytes changed before unpin")
 	}
-	if queue.unpin(); bytes.Equal(bytes.Join(written, nil), expected) {
+	queue.unpin()
+	if bytes.Equal(bytes.Join(written, nil), expected) {
 		t.Fatal("unpin released nothing")
 	}
 }

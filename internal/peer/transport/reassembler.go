@@ -113,7 +113,8 @@ func (r *reassembler) consume(data []byte) error {
 		}
 		count := min(len(data), r.missingBytes)
 		r.message.Data, data = append(r.message.Data, data[:count]...), data[count:]
-		if r.missingBytes -= count; r.missingBytes == 0 {
+		r.missingBytes -= count
+		if r.missingBytes == 0 {
 			r.deliver(r.message)
 			r.message = nil
 		}

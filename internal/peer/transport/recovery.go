@@ -47,7 +47,8 @@ func (s *segment) dropReference() {
 	if s == nil {
 		return
 	}
-	if s.referenceCount--; s.referenceCount == 0 {
+	s.referenceCount--
+	if s.referenceCount == 0 {
 		*s = segment{}
 		segmentPool.Put(s)
 	}

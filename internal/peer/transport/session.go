@@ -258,7 +258,8 @@ func (s *session) flushPackets() (hasMore bool) {
 	for hasMore = true; hasMore && s.batch.hasSpace(s.channel.size.packetBytes); {
 		var p packet
 		var length int
-		if p, length, hasMore = s.channel.takePacket(now); hasMore {
+		p, length, hasMore = s.channel.takePacket(now)
+		if hasMore {
 			s.payload = s.channel.appendPayload(s.payload[:0], &s.encoder, &p, length)
 			s.batch.add(&s.encoder, &p, s.payload...)
 			clear(s.payload)
@@ -297,7 +298,8 @@ func (s *session) handlePacket(socket *udpSocket, source netip.AddrPort, data []
 	p, payload, ok := s.decoder.decodePacket(data)
 	if ok {
 		s.mutex.Lock()
-		if ok = s.channel.handlePacket(s.transport.getTime(), &p); ok {
+		ok = s.channel.handlePacket(s.transport.getTime(), &p)
+		if ok {
 			s.unacknowledgedCount++
 			if p.number == s.channel.replay.largest && socket != nil {
 				s.udpSocket, s.udpAddress = socket, source

@@ -125,7 +125,8 @@ func (e *Endpoint) HandleMessage(peer uint64, message []byte) (isHandled bool) {
 	switch c := e.connections[key]; {
 	case c == nil && kind == kindOpen:
 		c = e.addConnection(key)
-		if c.receivedCount++; !trySend(e.pending, net.Conn(c)) {
+		c.receivedCount++
+		if !trySend(e.pending, net.Conn(c)) {
 			c.cancel()
 		}
 	case c == nil:
@@ -195,7 +196,8 @@ func (c *connection) sendMessage(kind byte, payload []byte) (isSent bool) {
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()
 	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{marker, kind}, c.key.id), c.sentCount)
-	if c.sentCount++; !c.endpoint.send(c.key.peer, header, payload) {
+	c.sentCount++
+	if !c.endpoint.send(c.key.peer, header, payload) {
 		c.cancel()
 		return false
 	}

@@ -64,7 +64,8 @@ func TestSenderStopsAtTheWindow(t *testing.T) {
 		var messageCount atomic.Int64
 		dialed, _ := connectEndpoints(t, func([]byte) bool { return messageCount.Add(1) == 0 })
 		go func() { _, _ = dialed.Write(generateData()) }()
-		if synctest.Wait(); messageCount.Load() != 1+windowMessages {
+		synctest.Wait()
+		if messageCount.Load() != 1+windowMessages {
 			t.Errorf("%d messages to a peer that does not read, expected %d", messageCount.Load(), 1+windowMessages)
 		}
 	})

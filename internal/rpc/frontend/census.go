@@ -214,7 +214,8 @@ func appendShard(response []byte, index uint8, shard map[clientKey]uint32) []byt
 	remainingCount := min(len(shard), maxShardEntries)
 	response = binary.LittleEndian.AppendUint16(append(response, index), uint16(remainingCount))
 	for key, count := range shard {
-		if remainingCount--; remainingCount < 0 {
+		remainingCount--
+		if remainingCount < 0 {
 			break
 		}
 		response = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(response, uint32(key)), count)

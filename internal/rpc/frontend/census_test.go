@@ -56,10 +56,12 @@ func TestHasAlternative(t *testing.T) {
 		for range test.peerCount {
 			addCensusClient(peer, test.source, test.peerName, test.kind)
 		}
-		if fetchCensus(t, local, peer); conn.HasAlternative() != test.isExpected {
+		fetchCensus(t, local, peer)
+		if conn.HasAlternative() != test.isExpected {
 			t.Errorf("%s: HasAlternative is %v", name, !test.isExpected)
 		}
-		if local.replaceServingPeers(nil); conn.HasAlternative() {
+		local.replaceServingPeers(nil)
+		if conn.HasAlternative() {
 			t.Errorf("%s: HasAlternative is true without a serving peer", name)
 		}
 	}
@@ -81,7 +83,8 @@ func TestCensusSendsOnlyChanges(t *testing.T) {
 	}
 	peer.addConnection(peerConn)
 	fetchCensus(t, local, peer)
-	if fetchCensus(t, local, newCensus("")); conn.HasAlternative() {
+	fetchCensus(t, local, newCensus(""))
+	if conn.HasAlternative() {
 		t.Error("HasAlternative is true after the peer restarted")
 	}
 }

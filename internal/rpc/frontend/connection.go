@@ -48,7 +48,8 @@ func (c *Connection) Read(destination []byte) (int, error) {
 // takeBytes moves bytes from source to destination, and sets an emptied source to nil.
 func takeBytes(destination []byte, source *[]byte) int {
 	length := copy(destination, *source)
-	if *source = (*source)[length:]; len(*source) == 0 {
+	*source = (*source)[length:]
+	if len(*source) == 0 {
 		*source = nil
 	}
 	return length
@@ -119,7 +120,8 @@ func (c *Connection) IsClosedByClient() bool { return c.IsClosed() || isClosedBy
 
 // CloseSocket closes the connection without blocking. The kernel still sends the data that it has.
 func (c *Connection) CloseSocket() {
-	if c.socket.Close(); c.polled != nil {
+	c.socket.Close()
+	if c.polled != nil {
 		// addConnection sets grpc under the mutex.
 		c.frontend.removeConnection(c)
 		c.grpc.Close()

@@ -311,7 +311,8 @@ func (d *drain) selectDirectConnections() []*Connection {
 func removeIfFew(selected []*Connection, isDoubtful func(*Connection) bool) (remaining, doubtful []*Connection) {
 	for _, conn := range selected {
 		if conn.getClientKind() == ClientRetrying && !conn.client.check.hasLeft.Load() && isDoubtful(conn) {
-			if doubtful = append(doubtful, conn); len(doubtful) > maxDoubtfulCount {
+			doubtful = append(doubtful, conn)
+			if len(doubtful) > maxDoubtfulCount {
 				return selected, nil
 			}
 		}
@@ -325,7 +326,8 @@ func pauseCrowdedListeners(connections []*Connection) (resume func()) {
 	counts := make(map[*listener]int)
 	var resumers []func()
 	for _, conn := range connections {
-		if counts[conn.listener]++; counts[conn.listener] == maxBurstConnections+1 {
+		counts[conn.listener]++
+		if counts[conn.listener] == maxBurstConnections+1 {
 			resumers = append(resumers, conn.listener.pauseAccepting())
 		}
 	}

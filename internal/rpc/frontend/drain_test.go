@@ -71,7 +71,8 @@ func (s *testServer) answerCheck(call *grpcserver.Call, request *grpc_health_v1.
 		return nil, errors.New("refused")
 	}
 	isReturn := conn.client.redirect.Load() != nil
-	if conn.RecordRequest(time.Now(), []byte(request.Service)); request.Service == "redirect" && !isReturn {
+	conn.RecordRequest(time.Now(), []byte(request.Service))
+	if request.Service == "redirect" && !isReturn {
 		conn.RecordRedirect([]byte(request.Service))
 	}
 	if strings.HasPrefix(request.Service, "retry") && s.drain.Load() != nil && conn.IsOnTrial() && !conn.HasWaitedInHold() {
@@ -148,7 +149,8 @@ func (f *drainFixture) connect(servers ...*testServer) grpc_health_v1.HealthClie
 
 func (f *drainFixture) newClient(state resolver.State, option grpc.DialOption) grpc_health_v1.HealthClient {
 	builder, security := manual.NewBuilderWithScheme("test"), insecure.NewCredentials()
-	if builder.InitialState(state); f.clientTLS != nil {
+	builder.InitialState(state)
+	if f.clientTLS != nil {
 		security = credentials.NewTLS(f.clientTLS)
 	}
 	conn, err := grpc.NewClient("test:///", grpc.WithResolvers(builder), grpc.WithTransportCredentials(security), option)
@@ -276,7 +278,8 @@ func TestOnlyARedirectThatDoesNotReturnDrainsAConnection(t *testing.T) {
 	f.call(sole, "redirect")
 	f.callUntilServed(client, f.drained, "redirect")
 	f.waitForHeld(1)
-	if f.call(sole, ""); f.drained.CountDrainedConnections() != 1 {
+	f.call(sole, "")
+	if f.drained.CountDrainedConnections() != 1 {
 		t.Errorf("%d connections were drained, expected 1", f.drained.CountDrainedConnections())
 	}
 }

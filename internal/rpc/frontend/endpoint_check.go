@@ -103,7 +103,8 @@ func (e *endpointCheck) finishCheck(read *refusedRead, now time.Time) {
 	defer read.mutex.Unlock()
 	isPrompt := read.arrivalTime.Sub(read.refusalTime) < now.Sub(read.refusalTime)/2
 	e.hasReturned.Store(read.arrivalCount == 1 && (isPrompt || e.hasReturned.Load()))
-	if e.count.Add(1); read.arrivalCount == 0 {
+	e.count.Add(1)
+	if read.arrivalCount == 0 {
 		e.hasLeft.Store(true)
 		e.count.Store(maxCheckCount)
 	}

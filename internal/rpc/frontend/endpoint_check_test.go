@@ -36,7 +36,8 @@ func TestEndpointCheckKeepsTheClientWithOneEndpointConnected(t *testing.T) {
 	f.readUntilChecked(2, sole, client)
 	f.startDrain()
 	f.waitForHeld(1)
-	if f.call(sole, ""); f.drained.CountDrainedConnections() != 1 {
+	f.call(sole, "")
+	if f.drained.CountDrainedConnections() != 1 {
 		t.Errorf("%d connections were drained, expected 1", f.drained.CountDrainedConnections())
 	}
 }
@@ -79,7 +80,8 @@ func TestCheckTurnsOfTwoServersAreApart(t *testing.T) {
 	for step := range 5000 {
 		now := clockOrigin.Add(time.Duration(step) * time.Millisecond)
 		for index := range servers {
-			if servers[index].SetCheckTurn(index, len(servers)); !servers[index].checkTurn.includesTime(now) {
+			servers[index].SetCheckTurn(index, len(servers))
+			if !servers[index].checkTurn.includesTime(now) {
 				continue
 			}
 			for otherIndex, lastTime := range lastTimes {

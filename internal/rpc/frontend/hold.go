@@ -85,7 +85,8 @@ func (t *holdTable) expectConnection(key clientKey, kind trialKind) {
 		address = &heldAddress{released: make(chan struct{})}
 		t.addresses[key] = address
 	}
-	if address.expectedCounts[kind]++; kind != trialNone {
+	address.expectedCounts[kind]++
+	if kind != trialNone {
 		address.trialTime = time.Now()
 	}
 }
@@ -142,7 +143,8 @@ func (t *holdTable) recordTrial(key clientKey, isStranded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.addresses[key]
-	if address.trialCount++; isStranded {
+	address.trialCount++
+	if isStranded {
 		address.strandedCount++
 	}
 	if address.strandedCount == minStrandedCount {
@@ -224,7 +226,8 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 	duration, limiter := d.timing.repeatedHold, d.holds.trials
 	d.holds.update(key, func(address *heldAddress) {
 		hasSurplus := address.hasIndirectClients || address.countAway() > counts.peer
-		if next.hasSurplus = hasSurplus; hasSurplus {
+		next.hasSurplus = hasSurplus
+		if hasSurplus {
 			duration, limiter = d.timing.surplusHold, d.holds.surplusTrials
 		}
 		switch recentTime := startTime.Add(-d.timing.firstHold); {

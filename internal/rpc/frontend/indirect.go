@@ -63,7 +63,8 @@ func (d *drain) drainIndirectConnections() {
 			return !canLeave
 		})
 		if len(selected) != drainedCount {
-			if drainedCount = len(selected); !d.runIndirectRound(selected, listeners) {
+			drainedCount = len(selected)
+			if !d.runIndirectRound(selected, listeners) {
 				interval = d.timing.indirectInterval
 			}
 		}

@@ -13,7 +13,8 @@ func TestDrainHoldsNoClientWithOneEndpoint(t *testing.T) {
 	f.connect(f.drained)
 	f.connect(f.peer)
 	f.startDrain()
-	if time.Sleep(time.Second); f.drained.CountHeldConnections() > 0 {
+	time.Sleep(time.Second)
+	if f.drained.CountHeldConnections() > 0 {
 		t.Error("the drain holds a client that has no other endpoint")
 	}
 }

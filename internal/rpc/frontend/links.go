@@ -212,7 +212,8 @@ func (m *linkMonitor) measureRoundTrip(now time.Time) (median time.Duration) {
 	for _, p := range m.pings {
 		roundTrips = append(roundTrips, cmp.Or(time.Duration(p.roundTrip.Load()), now.Sub(p.sendTime)))
 	}
-	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+	slices.Sort(roundTrips)
+	if len(roundTrips) > 0 {
 		median = roundTrips[(len(roundTrips)-1)/2]
 	}
 	for range min(pingsPerPeriod, len(m.links)) {

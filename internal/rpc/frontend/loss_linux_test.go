@@ -51,7 +51,8 @@ func TestConnectionThatLosesPacketsSwitchesToBBR(t *testing.T) {
 		}
 		conn.RecordStream()
 		conn.client.lastRequestTime.Store(0)
-		if f.losePackets(client, conn); isDrained {
+		f.losePackets(client, conn)
+		if isDrained {
 			f.startDrain()
 		}
 		f.waitUntil("the connection uses BBR", func() bool {

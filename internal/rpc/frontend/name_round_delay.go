@@ -14,7 +14,8 @@ const (
 
 // RecordRenewal notes that the client has renewed a lease of ttlSeconds.
 func (c *Connection) RecordRenewal(ttlSeconds int64) {
-	if c.client.hasRenewed.Store(true); ttlSeconds < int64(minDelayableTTL/time.Second) {
+	c.client.hasRenewed.Store(true)
+	if ttlSeconds < int64(minDelayableTTL/time.Second) {
 		c.recordShortLease()
 	}
 }

@@ -8,14 +8,16 @@ import (
 func TestNameRoundsBecomeRareInAnOutage(t *testing.T) {
 	s, now, roundCount := new(nameRoundSchedule), time.Now(), 0
 	for range 600 {
-		if now = now.Add(time.Second); s.takeTurn(now, false) {
+		now = now.Add(time.Second)
+		if s.takeTurn(now, false) {
 			roundCount++
 		}
 	}
 	if roundCount != 14 {
 		t.Errorf("%d rounds in 10 minutes, expected 14", roundCount)
 	}
-	if now = now.Add(2 * maxIndirectInterval); !s.takeTurn(now, false) || s.interval != minNameRoundInterval {
+	now = now.Add(2 * maxIndirectInterval)
+	if !s.takeTurn(now, false) || s.interval != minNameRoundInterval {
 		t.Errorf("the next outage starts with the interval %v, expected %v", s.interval, minNameRoundInterval)
 	}
 }

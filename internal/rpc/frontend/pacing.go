@@ -122,7 +122,8 @@ func (f *Frontend) handleDisconnection(conn *Connection) {
 	q := &f.disconnections
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.connections = append(q.connections, conn); len(q.connections) == 1 {
+	q.connections = append(q.connections, conn)
+	if len(q.connections) == 1 {
 		go func() {
 			for next := conn; next != nil; next = q.removeFirst() {
 				q.pacer.waitForTurn(f.ctx)
@@ -136,7 +137,8 @@ func (f *Frontend) handleDisconnection(conn *Connection) {
 func (q *disconnectionQueue) removeFirst() *Connection {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.connections[0], q.connections = nil, q.connections[1:]; len(q.connections) == 0 {
+	q.connections[0], q.connections = nil, q.connections[1:]
+	if len(q.connections) == 0 {
 		q.connections = nil
 		return nil
 	}

@@ -106,7 +106,8 @@ func (p *poller) run(pacer *pollPacer) {
 		if conn == nil {
 			return
 		}
-		if ready &= conn.polled.getInterest(); ready&writable != 0 {
+		ready &= conn.polled.getInterest()
+		if ready&writable != 0 {
 			conn.polled.writeUnsent()
 		}
 		if ready&readable != 0 {

@@ -129,7 +129,8 @@ func checkLargeResponse(t *testing.T, client testhttp2.Client) {
 	expected := testhttp2.AddMessagePrefix(largeResponse)
 	for len(expected) > 0 {
 		var hasPrefix bool
-		if expected, hasPrefix = bytes.CutPrefix(expected, testhttp2.ReadFrame[*http2.DataFrame](t, client).Data()); !hasPrefix {
+		expected, hasPrefix = bytes.CutPrefix(expected, testhttp2.ReadFrame[*http2.DataFrame](t, client).Data())
+		if !hasPrefix {
 			t.Fatalf("the response differs %d bytes before its end", len(expected))
 		}
 	}
@@ -141,7 +142,8 @@ type fragmentingConn struct{ net.Conn }
 func (c fragmentingConn) Write(data []byte) (int, error) {
 	for rest := data; len(rest) > 0; time.Sleep(50 * time.Microsecond) {
 		length, err := c.Conn.Write(rest[:min(len(rest), 1+rand.N([]int{8, 20_000}[rand.N(2)]))])
-		if rest = rest[length:]; err != nil {
+		rest = rest[length:]
+		if err != nil {
 			return len(data) - len(rest), err
 		}
 	}

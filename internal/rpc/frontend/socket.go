@@ -110,7 +110,8 @@ func (s *socket) watchInput() (ended <-chan struct{}, stop func() error) {
 	}()
 	return finished, func() error {
 		_ = s.SetReadDeadline(time.Now()) // It fails only after Close, which also ends the read.
-		if <-finished; readErr != nil && !errors.Is(readErr, os.ErrDeadlineExceeded) {
+		<-finished
+		if readErr != nil && !errors.Is(readErr, os.ErrDeadlineExceeded) {
 			return readErr
 		}
 		return s.SetDeadline(time.Now().Add(HandshakeTimeout))

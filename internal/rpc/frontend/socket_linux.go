@@ -59,7 +59,8 @@ func limitRetransmissionBackoff(raw descriptorOwner) {
 func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 	err := raw.Control(func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if ok = err == nil; !ok {
+		ok = err == nil
+		if !ok {
 			return
 		}
 		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_sent)) * time.Millisecond

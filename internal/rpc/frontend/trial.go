@@ -98,7 +98,8 @@ func (t *trial) finish(conn *Connection) {
 		holds.recordTrial(t.key, conn.client.hasStream.Load())
 	})
 	// The calls of a busy client can saturate the link, and would time out behind the usual ping.
-	if conn.markDraining(); t.hasSurplus {
+	conn.markDraining()
+	if t.hasSurplus {
 		conn.grpc.Drain()
 	} else {
 		conn.grpc.DrainPromptly(t.drain.limitPingTimeout(promptPingTimeout))

@@ -48,7 +48,8 @@ func TestTrialOutlastsTheLossOfItsPreface(t *testing.T) {
 	f.waitForHeld(1)
 	f.setAcceptedBytes(client, 0)
 	f.waitForHeld(0)
-	if time.Sleep(5 * f.drained.timing.trialDuration); f.drained.CountDrainedConnections() != 1 {
+	time.Sleep(5 * f.drained.timing.trialDuration)
+	if f.drained.CountDrainedConnections() != 1 {
 		t.Error("the trial ended before its client had the preface")
 	}
 	f.setAcceptedBytes(client, 1<<20)

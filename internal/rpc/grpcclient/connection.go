@@ -96,7 +96,8 @@ func Connect(ctx context.Context, conn net.Conn, config Config) (*Connection, er
 		conn.Close()
 		return nil, fmt.Errorf("TLS handshake: %w", err)
 	}
-	if c.transport = transport; config.TLS != nil || config.Handshake != nil {
+	c.transport = transport
+	if config.TLS != nil || config.Handshake != nil {
 		c.scheme = "https"
 	}
 	// A failure ends the reading goroutine.
@@ -221,7 +222,8 @@ func (c *Connection) flushAndUnlock() {
 	if !c.fillOutput() || c.isFlushing || c.isPolled() {
 		return
 	}
-	if c.isFlushing = true; !c.socket.hasBacklog() {
+	c.isFlushing = true
+	if !c.socket.hasBacklog() {
 		c.writeOutput()
 		c.isFlushing = c.fillOutput()
 	}
@@ -247,7 +249,8 @@ func (c *Connection) writeOutput() {
 	c.mutex.Unlock()
 	_, err := c.transport.Write(*buffer)
 	grpcwire.ReleaseBuffer(buffer)
-	if c.mutex.Lock(); err != nil {
+	c.mutex.Lock()
+	if err != nil {
 		c.closeLocked(err)
 	}
 }
@@ -268,7 +271,8 @@ func (c *Connection) fillOutput() bool {
 
 // popStream keeps the array of a queue that it empties, so that the usual queue of one allocates nothing.
 func popStream(queue *[]*Stream) (first *Stream) {
-	if first, (*queue)[0] = (*queue)[0], nil; len(*queue) == 1 {
+	first, (*queue)[0] = (*queue)[0], nil
+	if len(*queue) == 1 {
 		*queue = (*queue)[:0]
 	} else {
 		*queue = (*queue)[1:]

@@ -132,7 +132,8 @@ func TestLongStreamKeepsItsOrderAndReturnsItsWindow(t *testing.T) {
 		}
 	}
 	grownBytes := c.windowGrowthBytes
-	if s.Close(); grownBytes == 0 || c.windowGrowthBytes != 0 {
+	s.Close()
+	if grownBytes == 0 || c.windowGrowthBytes != 0 {
 		t.Errorf("the window grew by %d bytes, of which %d remain", grownBytes, c.windowGrowthBytes)
 	}
 }

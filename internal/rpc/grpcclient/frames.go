@@ -36,7 +36,8 @@ func (c *Connection) receive(data []byte) error {
 			return err
 		}
 		isComplete, err := c.joiner.JoinFrame(&f)
-		if data = data[length:]; isComplete {
+		data = data[length:]
+		if isComplete {
 			err = c.handleFrame(f)
 		}
 		if err != nil {
@@ -51,7 +52,8 @@ func (c *Connection) handleFrame(f grpcwire.Frame) error {
 	case f.Kind == http2.FrameHeaders:
 		return c.handleHeaders(f, s)
 	case f.Kind == http2.FrameData:
-		if c.unacknowledgedBytes += f.PaddedBytes; c.unacknowledgedBytes >= connectionWindowBytes/4 {
+		c.unacknowledgedBytes += f.PaddedBytes
+		if c.unacknowledgedBytes >= connectionWindowBytes/4 {
 			c.output.AddWindowUpdate(0, c.unacknowledgedBytes)
 			c.unacknowledgedBytes = 0
 		}

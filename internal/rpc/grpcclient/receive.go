@@ -37,11 +37,13 @@ func (s *Stream) receiveData(f grpcwire.Frame) {
 	in := &s.input
 	in.receivedBytes += int64(f.PaddedBytes)
 	in.takenBytes += int64(f.PaddedBytes - len(f.Payload))
-	if s.hasResponse = true; in.receivedBytes > in.grantedBytes || f.EndsStream() || !in.addData(f.Payload) {
+	s.hasResponse = true
+	if in.receivedBytes > in.grantedBytes || f.EndsStream() || !in.addData(f.Payload) {
 		s.reset(fmt.Errorf("%w: a DATA frame exceeds the window, ends the stream, or has a compressed or oversized message", ErrLost))
 		return
 	}
-	if s.grantWindow(); len(in.messages) > 0 || in.needsAcceptance() {
+	s.grantWindow()
+	if len(in.messages) > 0 || in.needsAcceptance() {
 		s.notifyReceived()
 	}
 }
@@ -49,7 +51,8 @@ func (s *Stream) receiveData(f grpcwire.Frame) {
 func (in *input) addData(data []byte) (isValid bool) {
 	for len(data) > 0 {
 		copied := copy(in.prefix[in.prefixBytes:], data)
-		if in.prefixBytes, data = in.prefixBytes+copied, data[copied:]; in.prefixBytes < len(in.prefix) {
+		in.prefixBytes, data = in.prefixBytes+copied, data[copied:]
+		if in.prefixBytes < len(in.prefix) {
 			break
 		}
 		messageBytes := in.getMessageBytes()
@@ -60,7 +63,8 @@ func (in *input) addData(data []byte) (isValid bool) {
 			in.partial = pool.Get(min(messageBytes, StreamWindowBytes))
 		}
 		count := min(len(data), messageBytes-len(in.partial.Data))
-		if in.partial.Data, data = append(in.partial.Data, data[:count]...), data[count:]; len(in.partial.Data) == messageBytes {
+		in.partial.Data, data = append(in.partial.Data, data[:count]...), data[count:]
+		if len(in.partial.Data) == messageBytes {
 			if len(in.messages) == 0 {
 				in.messages = in.inline[:0]
 			}
@@ -113,7 +117,8 @@ func (s *Stream) Receive() (event Event) {
 	switch {
 	case len(in.messages) > 0:
 		event.Message, in.messages[0], in.messages = in.messages[0], nil, in.messages[1:]
-		if in.takenBytes += int64(grpcwire.MessagePrefixBytes + len(event.Message.Data)); len(in.messages) == 0 {
+		in.takenBytes += int64(grpcwire.MessagePrefixBytes + len(event.Message.Data))
+		if len(in.messages) == 0 {
 			in.growWindow(s.connection)
 		}
 		s.grantWindow()

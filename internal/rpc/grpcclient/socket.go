@@ -45,10 +45,12 @@ func (s *socket) tryWrite(descriptor uintptr) bool {
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unwritten = data; !s.isSending && s.raw != nil {
+	s.unwritten = data
+	if !s.isSending && s.raw != nil {
 		_ = s.raw.Write(s.writeOnce)
 	}
-	if s.backlog, s.unwritten = append(s.backlog, s.unwritten...), nil; len(s.backlog) > 0 && !s.isSending {
+	s.backlog, s.unwritten = append(s.backlog, s.unwritten...), nil
+	if len(s.backlog) > 0 && !s.isSending {
 		s.isSending = true
 		go s.sendBacklog()
 	}

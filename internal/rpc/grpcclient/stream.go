@@ -164,7 +164,8 @@ func (s *Stream) addHeaders() {
 	c.streams[s.id] = s
 	c.output.AddHeaders(s.id, 0, fields)
 	s.enqueue()
-	if c.nextStreamID += 2; c.nextStreamID >= math.MaxInt32 {
+	c.nextStreamID += 2
+	if c.nextStreamID >= math.MaxInt32 {
 		c.refuseStreams(errors.New("the connection has used all stream IDs"))
 	}
 }
@@ -183,7 +184,8 @@ func (s *Stream) addData() {
 	c.output.AddPayload(s.body[:byteCount-headBytes])
 	s.head, s.body = s.head[headBytes:], s.body[byteCount-headBytes:]
 	c.sendWindow, s.sendWindowOffset, s.isQueued = c.sendWindow-byteCount, s.sendWindowOffset-byteCount, false
-	if s.enqueue(); isLast {
+	s.enqueue()
+	if isLast {
 		s.body = nil
 		wait.Notify(s.sent)
 	}

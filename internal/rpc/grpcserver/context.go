@@ -29,7 +29,8 @@ func (c *callContext) Done() <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.done == nil {
-		if c.done = make(chan struct{}); c.cause != nil {
+		c.done = make(chan struct{})
+		if c.cause != nil {
 			close(c.done)
 		}
 	}
@@ -70,7 +71,8 @@ func (c *callContext) end(cause error) bool {
 	if c.cause != nil {
 		return false
 	}
-	if c.cause = cause; c.done != nil {
+	c.cause = cause
+	if c.done != nil {
 		close(c.done)
 	}
 	if c.onEnd != nil {
@@ -132,7 +134,8 @@ func (m Metadata) Lookup(name string) (value string, isFound bool) {
 	for rest := m.encoded; rest != ""; {
 		var fieldName string
 		fieldName, rest = cutMetadataString(rest)
-		if value, rest = cutMetadataString(rest); fieldName == name {
+		value, rest = cutMetadataString(rest)
+		if fieldName == name {
 			return value, true
 		}
 	}

@@ -45,7 +45,8 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 		return false
 	}
 	rest, isPaused, err := c.parseFrames(p.unparsed.JoinData(data))
-	if p.hasFailed = err != nil; p.hasFailed {
+	p.hasFailed = err != nil
+	if p.hasFailed {
 		c.handleViolation(err)
 	}
 	p.unparsed.KeepSuffix(rest)
@@ -129,12 +130,14 @@ func (c *Connection) handleFrame(f grpcwire.Frame) error {
 }
 
 func (c *Connection) handleData(f grpcwire.Frame) {
-	if c.unacknowledgedBytes += f.PaddedBytes; c.unacknowledgedBytes >= connectionWindowBytes/4 {
+	c.unacknowledgedBytes += f.PaddedBytes
+	if c.unacknowledgedBytes >= connectionWindowBytes/4 {
 		c.output.AddWindowUpdate(0, c.unacknowledgedBytes)
 		c.unacknowledgedBytes = 0
 	}
 	if s := c.streams[f.StreamID]; s != nil {
-		if s.receivedBytes += int64(len(f.Payload)); s.receivedBytes >= maxReplayedBytes && !s.call.method.hasClientStream {
+		s.receivedBytes += int64(len(f.Payload))
+		if s.receivedBytes >= maxReplayedBytes && !s.call.method.hasClientStream {
 			c.lastLargeStreamID = max(c.lastLargeStreamID, s.id)
 		}
 		s.receiveData(f)
@@ -147,14 +150,16 @@ func (c *Connection) handleWindowUpdate(f grpcwire.Frame) error {
 	case f.StreamID == 0 && increment == 0:
 		return grpcwire.ErrProtocol
 	case f.StreamID == 0:
-		if c.sendWindow += increment; c.sendWindow > math.MaxInt32 {
+		c.sendWindow += increment
+		if c.sendWindow > math.MaxInt32 {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
 		}
 		c.wakeFirstSender()
 	case increment == 0:
 		c.resetStream(f.StreamID, http2.ErrCodeProtocol)
 	case s != nil:
-		if s.sendWindowOffset += increment; s.getSendWindow() > math.MaxInt32 {
+		s.sendWindowOffset += increment
+		if s.getSendWindow() > math.MaxInt32 {
 			c.resetStream(s.id, http2.ErrCodeFlowControl)
 		}
 		s.changed.Broadcast()
@@ -168,7 +173,8 @@ func (c *Connection) handleSettings(f grpcwire.Frame) error {
 	}
 	err := f.DecodeSettings(func(setting http2.Setting) {
 		c.isBalancer = c.isBalancer || isBalancerSetting(setting)
-		if c.output.ApplySetting(setting); setting.ID == http2.SettingInitialWindowSize {
+		c.output.ApplySetting(setting)
+		if setting.ID == http2.SettingInitialWindowSize {
 			c.parser.hasLargerWindows = c.parser.hasLargerWindows || int(setting.Val) > c.initialSendWindow
 			c.initialSendWindow = int(setting.Val)
 		}

@@ -25,7 +25,8 @@ type requestEncoder struct {
 
 // encodeBlock returns the headers of a call of unaryPath, followed by pairs of names and values.
 func (e *requestEncoder) encodeBlock(pairs ...string) []byte {
-	if e.block.Reset(); e.encoder == nil {
+	e.block.Reset()
+	if e.encoder == nil {
 		e.encoder = hpack.NewEncoder(&e.block)
 	}
 	for pair := range slices.Chunk(append([]string{":method", "POST", ":path", unaryPath, "content-type", grpcwire.ContentType}, pairs...), 2) {

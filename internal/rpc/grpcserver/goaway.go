@@ -60,7 +60,8 @@ func (c *Connection) DrainForStop() {
 		return
 	}
 	c.isStopping = true
-	if c.announceDrain(stopPingTimeout); c.drain == drainComplete {
+	c.announceDrain(stopPingTimeout)
+	if c.drain == drainComplete {
 		c.scheduleClose()
 	}
 }
@@ -108,7 +109,8 @@ func (c *Connection) announceDrain(pingTimeout time.Duration) {
 	if c.drain != drainNone || c.isClosed {
 		return
 	}
-	if c.drain = drainAnnounced; pingTimeout == 0 {
+	c.drain = drainAnnounced
+	if pingTimeout == 0 {
 		c.refuseNewStreams()
 		return
 	}

@@ -75,7 +75,8 @@ func (h *requestHeaders) release() {
 
 // addDecodedField is addField after the checks that net/http also makes.
 func (h *requestHeaders) addDecodedField(field grpcwire.HeaderField) {
-	if h.listBytes += len(field.Name) + len(field.Value) + grpcwire.FieldOverheadBytes; h.listBytes > grpcwire.MaxHeaderListBytes {
+	h.listBytes += len(field.Name) + len(field.Value) + grpcwire.FieldOverheadBytes
+	if h.listBytes > grpcwire.MaxHeaderListBytes {
 		return
 	}
 	switch {
@@ -99,7 +100,8 @@ func (h *requestHeaders) addField(name, value []byte) {
 	}
 	switch string(name) {
 	case ":path":
-		if h.method = h.server.methods[string(value)]; h.method == nil {
+		h.method = h.server.methods[string(value)]
+		if h.method == nil {
 			h.unknownPath = string(value)
 		}
 	case ":method":
@@ -107,11 +109,13 @@ func (h *requestHeaders) addField(name, value []byte) {
 	case "content-type":
 		h.isGRPC = isGRPCContentType(string(value))
 	case "grpc-timeout":
-		if h.timeout, h.hasTimeout = ParseTimeout(string(value)); !h.hasTimeout {
+		h.timeout, h.hasTimeout = ParseTimeout(string(value))
+		if !h.hasTimeout {
 			h.err = status.Errorf(codes.Internal, "malformed grpc-timeout %q", value)
 		}
 	case "grpc-encoding":
-		if h.compressor = encoding.GetCompressor(string(value)); h.compressor == nil && string(value) != encoding.Identity {
+		h.compressor = encoding.GetCompressor(string(value))
+		if h.compressor == nil && string(value) != encoding.Identity {
 			h.err = status.Errorf(codes.Unimplemented, "grpc-encoding %q is not supported", value)
 		}
 	case ":authority":
@@ -158,7 +162,8 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 		h.method = h.server.getMethod
 		h.encodedMetadata = appendMetadataString(appendMetadataString(h.encodedMetadata[:0], []byte(getPathKey)), []byte(h.unknownPath))
 	}
-	if h.metadata = previous; previous.encoded != string(h.encodedMetadata) {
+	h.metadata = previous
+	if previous.encoded != string(h.encodedMetadata) {
 		h.metadata, transportBytes = Metadata{string(h.encodedMetadata)}, transportBytes+len(h.encodedMetadata)
 	}
 	switch {
@@ -231,7 +236,8 @@ func (c *Connection) handleHeaders(f grpcwire.Frame) error {
 func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	s := &stream{connection: c, id: f.StreamID, isRequestComplete: f.EndsStream()}
 	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
-	if c.parser.metadata = headers.metadata; err != nil {
+	c.parser.metadata = headers.metadata
+	if err != nil {
 		c.refuseCall(f, err)
 		return
 	}

@@ -34,7 +34,8 @@ func (s *Server) HandleGet(handler http.Handler) {
 func (s *stream) sendHTTPResponse(response *bufferedResponse) error {
 	c := s.connection
 	c.mutex.Lock()
-	if s.hasSentHeaders = true; !s.isRemoved {
+	s.hasSentHeaders = true
+	if !s.isRemoved {
 		c.output.AddHeaders(s.id, 0, []hpack.HeaderField{
 			{Name: ":status", Value: strconv.Itoa(cmp.Or(response.statusCode, http.StatusOK))},
 			{Name: "content-type", Value: response.Header().Get("Content-Type")},

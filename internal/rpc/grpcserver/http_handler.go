@@ -109,7 +109,8 @@ func (s *httpStream) waitForMessage() (receivedMessage, error) {
 		s.call.memory.ExpectRequest()
 		length, err := s.body.Read(s.readBuffer[:])
 		s.input.addData(s.readBuffer[:length], &s.call)
-		if s.isRequestComplete = errors.Is(err, io.EOF); err != nil && !s.isRequestComplete {
+		s.isRequestComplete = errors.Is(err, io.EOF)
+		if err != nil && !s.isRequestComplete {
 			return receivedMessage{}, s.handleTransportError(err)
 		}
 	}

@@ -119,7 +119,8 @@ func (c *Connection) checkKeepalive() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, config := &c.pings, &c.server.config
-	if p.idleCheckCount++; p.hasReceivedData {
+	p.idleCheckCount++
+	if p.hasReceivedData {
 		p.hasReceivedData, p.idleCheckCount = false, 0
 	}
 	switch {

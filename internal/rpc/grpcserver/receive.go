@@ -58,7 +58,8 @@ func (s *stream) receiveData(f grpcwire.Frame) {
 		s.connection.resetStream(s.id, http2.ErrCodeStreamClosed)
 		return
 	}
-	if in.unacknowledgedBytes += f.PaddedBytes; in.unacknowledgedBytes > streamWindowBytes {
+	in.unacknowledgedBytes += f.PaddedBytes
+	if in.unacknowledgedBytes > streamWindowBytes {
 		s.connection.resetStream(s.id, http2.ErrCodeFlowControl)
 		return
 	}
@@ -118,7 +119,8 @@ func (in *input) getReservationBytes(config *Config) int {
 func (in *input) consume(data []byte, call *Call) ([]byte, error) {
 	config := &call.server.config
 	copied := copy(in.prefix[in.prefixLength:], data)
-	if in.prefixLength, data = in.prefixLength+copied, data[copied:]; in.prefixLength < grpcwire.MessagePrefixBytes {
+	in.prefixLength, data = in.prefixLength+copied, data[copied:]
+	if in.prefixLength < grpcwire.MessagePrefixBytes {
 		return nil, nil
 	}
 	messageBytes := in.getMessageBytes()
@@ -144,7 +146,8 @@ func (in *input) consume(data []byte, call *Call) ([]byte, error) {
 		in.partial = larger
 	}
 	call.memory.CountReceived(count)
-	if *in.partial = append(*in.partial, data[:count]...); len(*in.partial) == messageBytes {
+	*in.partial = append(*in.partial, data[:count]...)
+	if len(*in.partial) == messageBytes {
 		call.memory.FinishBody()
 		in.addMessage(mem.NewBuffer(in.partial, config.Buffers))
 	}
@@ -155,7 +158,8 @@ func (in *input) addMessage(buffer mem.Buffer) {
 	if in.messages == nil {
 		in.messages = in.inline[:0]
 	}
-	if in.messages = append(in.messages, receivedMessage{buffer, in.prefix[0] != 0}); len(in.messages) > 1 {
+	in.messages = append(in.messages, receivedMessage{buffer, in.prefix[0] != 0})
+	if len(in.messages) > 1 {
 		clear(in.inline[:])
 	}
 	in.partial, in.prefixLength, in.isUnreserved = nil, 0, false
@@ -197,7 +201,8 @@ func (s *stream) extendWindow(byteCount int) {
 func (s *stream) takeMessage() (receivedMessage, bool, error) {
 	for in := &s.input; !s.isRemoved; {
 		received, isReady, err := in.takeMessage(s.isRequestComplete, &s.call)
-		if s.acknowledgeData(); isReady || err != nil || !in.needsReservation() {
+		s.acknowledgeData()
+		if isReady || err != nil || !in.needsReservation() {
 			return received, isReady, err
 		}
 		byteCount := in.getReservationBytes(&s.call.server.config)
@@ -260,7 +265,8 @@ func (c *Call) WaitForRequestData(timeout time.Duration) {
 // Its memory is counted until the next Receive or the end of the call.
 func (c *Call) Receive() (mem.Buffer, error) {
 	received, err := c.transport.waitForMessage()
-	if c.memory.FinishBody(); err != nil {
+	c.memory.FinishBody()
+	if err != nil {
 		return nil, err
 	}
 	return c.decompress(received)

@@ -13,7 +13,8 @@ func TestSmallMessagesHoldOnlyTheirOwnBytes(t *testing.T) {
 	var in input
 	call := &Call{server: New(Config{Buffers: mem.DefaultBufferPool(), MaxMessageBytes: testMaxMessageBytes})}
 	for data := bytes.Repeat(encodeMessage(messageBytes), messageCount); len(data) > 0; {
-		if data, in.err = in.consume(data, call); in.err != nil {
+		data, in.err = in.consume(data, call)
+		if in.err != nil {
 			t.Fatal(in.err)
 		}
 	}

@@ -243,7 +243,8 @@ func TestHandlerSeesMetadataDeadlineAndCancellation(t *testing.T) {
 			t.Errorf("deadline is %v, expected one within %v", deadline, testTimeout)
 		}
 		cancel()
-		if <-handlerCtx.Done(); !errors.Is(handlerCtx.Err(), context.Canceled) {
+		<-handlerCtx.Done()
+		if !errors.Is(handlerCtx.Err(), context.Canceled) {
 			t.Errorf("context ended with %v, expected a cancellation", handlerCtx.Err())
 		}
 	})

@@ -109,7 +109,8 @@ func (j *receiveJob) receiveRequests() error {
 			return err
 		}
 		err = j.session.HandleRequest(buffer.ReadOnlyData())
-		if buffer.Free(); err != nil {
+		buffer.Free()
+		if err != nil {
 			return err
 		}
 	}

@@ -56,7 +56,8 @@ func newEchoSession(call *Call) Session {
 					return true, err
 				}
 			}
-			if call.Flush(); errors.Is(cause, io.EOF) {
+			call.Flush()
+			if errors.Is(cause, io.EOF) {
 				return true, nil
 			}
 			return cause != nil, cause

@@ -55,7 +55,8 @@ func (s *Server) AddConnection(ctx context.Context, conn net.Conn) *Connection {
 				continue
 			}
 			length, err := conn.Read(buffer)
-			if c.Receive(buffer[:length]); err != nil {
+			c.Receive(buffer[:length])
+			if err != nil {
 				return
 			}
 		}

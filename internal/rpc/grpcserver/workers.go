@@ -33,7 +33,8 @@ func (p *workerPool) start(next job) {
 
 func (p *workerPool) runWorker(next job) {
 	for jobs := make(chan job, 1); next != nil; next = <-jobs {
-		if next.run(); !p.addIdleWorker(jobs) {
+		next.run()
+		if !p.addIdleWorker(jobs) {
 			return
 		}
 	}

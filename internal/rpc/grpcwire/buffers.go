@@ -22,7 +22,8 @@ func getBuffer() *[]byte { return buffers.Get().(*[]byte) }
 
 // ReleaseBuffer recycles a result of Output.TakeBuffer.
 func ReleaseBuffer(buffer *[]byte) {
-	if *buffer = (*buffer)[:0]; cap(*buffer) <= MaxOutputBytes {
+	*buffer = (*buffer)[:0]
+	if cap(*buffer) <= MaxOutputBytes {
 		buffers.Put(buffer)
 	}
 }

@@ -119,7 +119,8 @@ func (f *Frame) validate() error {
 func (f *Frame) trimPayload() bool {
 	start, end := 0, len(f.Payload)
 	if f.Flags.Has(http2.FlagDataPadded) {
-		if start = 1; end > 0 {
+		start = 1
+		if end > 0 {
 			end -= int(f.Payload[0])
 		}
 	}
@@ -151,7 +152,8 @@ func (j *HeaderJoiner) JoinFrame(f *Frame) (isComplete bool, err error) {
 	case first == nil || f.Kind != http2.FrameContinuation || f.StreamID != first.StreamID || len(first.Payload)+len(f.Payload) > MaxHeaderBlockBytes:
 		return false, ErrProtocol
 	}
-	if first.Payload = append(first.Payload, f.Payload...); isLast {
+	first.Payload = append(first.Payload, f.Payload...)
+	if isLast {
 		*f, j.first = *first, nil
 	}
 	return isLast, nil

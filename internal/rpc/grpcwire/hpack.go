@@ -75,7 +75,8 @@ func (t *HeaderTable) getField(index int) (HeaderField, error) {
 // addField adds field, which must not point into the table.
 func (t *HeaderTable) addField(field HeaderField) {
 	freeBytes := HeaderTableBytes - t.reducedBytes - len(field.Name) - len(field.Value) - FieldOverheadBytes
-	if t.evictEntries(freeBytes); freeBytes >= 0 {
+	t.evictEntries(freeBytes)
+	if freeBytes >= 0 {
 		t.entries = append(t.entries, tableEntry{t.startOffset + uint16(len(t.data)), uint16(len(field.Name)), uint16(len(field.Value)), field.IsValid})
 		t.data = append(append(t.data, field.Name...), field.Value...)
 	}
@@ -96,7 +97,8 @@ func (t *HeaderTable) evictEntries(maxBytes int) {
 func (t *HeaderTable) DecodeBlock(block []byte, scratch *bytes.Buffer, emit func(HeaderField)) (err error) {
 	for len(block) > 0 && block[0]&^(patternTableSize-1) == patternTableSize {
 		var maxBytes int
-		if maxBytes, block, err = cutInteger(block, patternTableSize-1); err != nil || maxBytes > HeaderTableBytes {
+		maxBytes, block, err = cutInteger(block, patternTableSize-1)
+		if err != nil || maxBytes > HeaderTableBytes {
 			return errCompression
 		}
 		t.reducedBytes = HeaderTableBytes - maxBytes
@@ -143,7 +145,8 @@ func (t *HeaderTable) cutField(block []byte, scratch *bytes.Buffer) (field Heade
 		return field, nil, err
 	}
 	field.Name, field.Value = scratch.Bytes()[:nameBytes], scratch.Bytes()[nameBytes:]
-	if field.IsValid = isValidField(field.Name, field.Value); block[0] >= patternAddsToTable {
+	field.IsValid = isValidField(field.Name, field.Value)
+	if block[0] >= patternAddsToTable {
 		t.addField(field)
 	}
 	return field, rest, nil
@@ -201,7 +204,8 @@ func appendField(block []byte, field hpack.HeaderField) []byte {
 
 func appendString(block []byte, text string) []byte {
 	const lengthMask = patternHuffman - 1
-	if block = append(block, byte(min(len(text), lengthMask))); len(text) >= lengthMask {
+	block = append(block, byte(min(len(text), lengthMask)))
+	if len(text) >= lengthMask {
 		block = binary.AppendUvarint(block, uint64(len(text)-lengthMask))
 	}
 	return append(block, text...)

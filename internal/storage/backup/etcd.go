@@ -72,7 +72,8 @@ func readEtcdSnapshot(path string, file *io.SectionReader, visit func(mvcc.Versi
 		if transaction.Bucket([]byte("key")) == nil || transaction.Bucket([]byte("meta")) == nil {
 			return errors.New(`not an etcd database: bucket "key" or "meta" is missing`)
 		}
-		if capture, err = readAppendix(file, transaction); err == nil && capture == nil {
+		capture, err = readAppendix(file, transaction)
+		if err == nil && capture == nil {
 			capture, err = readEtcdMetadata(transaction)
 		}
 		if err != nil {

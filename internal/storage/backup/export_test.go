@@ -68,7 +68,8 @@ func (f *exportFixture) commit(commands ...state.Command) {
 func (f *exportFixture) syncAndMaintain() {
 	for hasWork := true; hasWork; {
 		hasBatch, err := f.storage.WriteBatch()
-		if requireNoError(f.t, err); hasBatch {
+		requireNoError(f.t, err)
+		if hasBatch {
 			_, err = f.storage.SyncBatch()
 		} else {
 			hasWork, err = f.storage.Maintain()
@@ -119,7 +120,8 @@ func (f *exportFixture) exportMachine() (*state.Machine, ExportReport) {
 	capture, _, err := opened.read(f.t.Context(), "reading", builder.Add)
 	requireNoError(f.t, err)
 	requireNoError(f.t, builder.Finish(capture.Revision, capture.CompactRevision))
-	if machine.Install(capture); report.Revision != capture.Revision {
+	machine.Install(capture)
+	if report.Revision != capture.Revision {
 		f.t.Fatalf("the report has revision %d, and the file %d", report.Revision, capture.Revision)
 	}
 	return machine, report

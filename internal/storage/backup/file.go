@@ -77,7 +77,8 @@ func (f *verifiedFile) verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if f.size = info.Size(); f.size < alignment {
+	f.size = info.Size()
+	if f.size < alignment {
 		return fmt.Errorf("the file has only %d bytes, so it is truncated or not a backup", f.size)
 	}
 	prefix, trailer := make([]byte, len(magic)), make([]byte, sha256.Size)
@@ -96,7 +97,8 @@ func (f *verifiedFile) verify(ctx context.Context) error {
 	if _, err := io.CopyBuffer(digest, f.newReader(ctx, "verifying"), make([]byte, fileBufferBytes)); err != nil {
 		return err
 	}
-	if f.digest = digest.Sum(nil); needsTrailer && !bytes.Equal(f.digest, trailer) {
+	f.digest = digest.Sum(nil)
+	if needsTrailer && !bytes.Equal(f.digest, trailer) {
 		return fmt.Errorf("the file is corrupt: its SHA-256 is %x, expected %x", f.digest, trailer)
 	}
 	return nil

@@ -189,7 +189,8 @@ func (r *recordReader) readRecord() ([]byte, error) {
 	if err == nil && length > maxRecordBytes {
 		err = fmt.Errorf("length %d exceeds %d", length, maxRecordBytes)
 	}
-	if r.buffer.Reset(); err == nil {
+	r.buffer.Reset()
+	if err == nil {
 		_, err = io.CopyN(&r.buffer, r.source, int64(length))
 	}
 	if errors.Is(err, io.EOF) {

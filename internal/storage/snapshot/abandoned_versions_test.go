@@ -141,7 +141,8 @@ func TestRestartDoesNotRepeatDiscardOfAbandonedVersions(t *testing.T) {
 		for member.receiver.BeginImport(0); member.receiver.GetPhase() != PhaseFinal; {
 			requireNoError(t, member.runStream(recovered))
 		}
-		if requireNoError(t, member.runStream(recovered)); member.receiver.IsImporting() != expectsDiscard {
+		requireNoError(t, member.runStream(recovered))
+		if member.receiver.IsImporting() != expectsDiscard {
 			t.Fatalf("IsImporting() = %t after the final round, expected %t", !expectsDiscard, expectsDiscard)
 		}
 		member.maintain(1000)

@@ -71,7 +71,8 @@ func TestImportIsBoundedWhenWritesExceedLinkRate(t *testing.T) {
 							t.Fatalf("the directory has %+v after %d keys, expected at most %d bytes", stats, window.keyCount, 2*maxBytes)
 						}
 					})
-					if window.advance(log, 6); responsesPerStart < math.MaxInt {
+					window.advance(log, 6)
+					if responsesPerStart < math.MaxInt {
 						member.sync()
 						member.losePower(log.random)
 					}

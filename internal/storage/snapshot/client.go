@@ -109,7 +109,8 @@ func (c *Client) attemptStream(ctx context.Context) error {
 	if err == nil || errors.Is(err, mvcc.ErrImportMismatch) {
 		return err
 	}
-	if c.failedAt[source] = time.Now(); !errors.Is(err, errSlowSource) {
+	c.failedAt[source] = time.Now()
+	if !errors.Is(err, errSlowSource) {
 		c.rates[source] = sourceRate{measuredAt: time.Now()}
 	}
 	if !errors.Is(err, errNoSource) && time.Since(c.failureLoggedAt) >= logInterval {
@@ -162,7 +163,8 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 		var decoder responseDecoder
 		for readErr == nil {
 			var message []byte
-			if message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter}, maxMessageBytes); readErr == nil && !send(ctx, responses, decoder.decodeMessage(message)) {
+			message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter}, maxMessageBytes)
+			if readErr == nil && !send(ctx, responses, decoder.decodeMessage(message)) {
 				readErr = ctx.Err()
 			}
 		}

@@ -22,7 +22,8 @@ func runImport(t *testing.T, machine *state.Machine, log *testLog, syncErr error
 		Receiver:    NewReceiver(ReceiverConfig{Machine: machine, ApplyTransfer: func(record []byte) error { return machine.ApplyTransfer(record, 0) }}),
 		ListSources: func() []uint64 { return []uint64{1} },
 		Dial: func(ctx context.Context, _ uint64) (net.Conn, error) {
-			if dialCount++; dialCount > maxDialCount {
+			dialCount++
+			if dialCount > maxDialCount {
 				cancel()
 			}
 			return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())

@@ -174,7 +174,8 @@ func (m *testMember) losePower(random *rand.Rand) {
 func (m *testMember) sync() {
 	for {
 		hasBatch, err := m.storage.WriteBatch()
-		if requireNoError(m.t, err); !hasBatch {
+		requireNoError(m.t, err)
+		if !hasBatch {
 			return
 		}
 		_, err = m.storage.SyncBatch()
@@ -187,7 +188,8 @@ func (m *testMember) maintain(stepCount int) {
 	for range stepCount {
 		m.sync()
 		didWork, err := m.storage.Maintain()
-		if requireNoError(m.t, err); !didWork {
+		requireNoError(m.t, err)
+		if !didWork {
 			return
 		}
 	}

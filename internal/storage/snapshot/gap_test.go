@@ -132,7 +132,8 @@ func TestMembersWithInterleavedGapsBackfillEachOther(t *testing.T) {
 				}
 			}
 			restartRandomly := func(member *testMember) {
-				if member.maintain(random.IntN(300)); random.IntN(3) == 0 {
+				member.maintain(random.IntN(300))
+				if random.IntN(3) == 0 {
 					member.losePower(random)
 					member.follow(log, log.getLastIndex())
 				}

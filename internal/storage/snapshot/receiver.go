@@ -109,7 +109,8 @@ func (r *Receiver) NextRequest() []byte {
 		next.isFinal, r.streamPhase = r.isFinalDue, r.GetPhase()
 	} else {
 		var isPending bool
-		if next.chunks, isPending = machine.Store().MakeHistoryRequest(); !isPending {
+		next.chunks, isPending = machine.Store().MakeHistoryRequest()
+		if !isPending {
 			return nil
 		}
 		r.streamPhase, next.importedTerm = PhaseHistory, machine.Applied().Term

@@ -59,7 +59,8 @@ func (c *Client) receiveResponse(source uint64, responses <-chan receivedRespons
 		case <-time.After(meter.interval - meter.waitTime):
 		}
 		rate := float64(meter.byteCount.Swap(0)) / (meter.waitTime + time.Since(start)).Seconds()
-		if meter.waitTime = 0; c.rates.recordRate(source, rate, c.ListSources()) {
+		meter.waitTime = 0
+		if c.rates.recordRate(source, rate, c.ListSources()) {
 			return receivedResponse{}, false, errSlowSource
 		}
 	}

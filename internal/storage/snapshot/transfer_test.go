@@ -117,7 +117,8 @@ func (s *transferScenario) checkReads(index int) {
 		}
 		return
 	}
-	if s.advance(reference, machine.Applied().Index); reference.Applied().Index != machine.Applied().Index {
+	s.advance(reference, machine.Applied().Index)
+	if reference.Applied().Index != machine.Applied().Index {
 		return // a power loss undid entries
 	}
 	store := reference.Store()
@@ -183,10 +184,12 @@ func TestKillsRepeatNoDurableChunk(t *testing.T) {
 	source, byteCount := &Source{Machine: log.machine, ChunkBytes: 8 << 10}, 0
 	for member.receiver.BeginImport(log.getLastIndex()); member.receiver.GetPhase() != PhaseNone; {
 		byteCount += member.transfer(source, 3, func() {})
-		if member.maintain(20); byteCount > 630000 {
+		member.maintain(20)
+		if byteCount > 630000 {
 			t.Fatalf("%d bytes for 600 values of 1,000 bytes", byteCount)
 		}
-		if member.sync(); member.receiver.GetPhase() != PhaseFinal {
+		member.sync()
+		if member.receiver.GetPhase() != PhaseFinal {
 			member.losePower(log.random)
 		}
 	}
@@ -196,7 +199,8 @@ func TestKillsRepeatNoDurableChunk(t *testing.T) {
 func TestObsoleteHistoryIsFreedDuringTheImport(t *testing.T) {
 	log, member := newTestLog(t, 1), newTestMember(t)
 	for round := range 8 {
-		if log.commitPuts(0, 500, 1000); round == 3 {
+		log.commitPuts(0, 500, 1000)
+		if round == 3 {
 			member.follow(log, log.getLastIndex())
 			member.maintain(100000)
 		}

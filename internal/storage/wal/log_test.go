@@ -166,7 +166,8 @@ func runCrashScenario(t *testing.T, seed uint64) (cutTailCount int) {
 			for durableCount < len(model) && f.log.IsSynced(model[durableCount].Address) {
 				durableCount++
 			}
-			if f.memory.CrashProcess(); random.IntN(3) > 0 {
+			f.memory.CrashProcess()
+			if random.IntN(3) > 0 {
 				f.memory.LosePower(random)
 			}
 			recovered := f.mustReopen()

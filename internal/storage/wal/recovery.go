@@ -162,7 +162,8 @@ func (r *recovery) inspectFile(slot uint32, needsHeader bool) (*foundFile, error
 	}
 	defer handle.Close()
 	file := &foundFile{freeFile: freeFile{slot: slot}}
-	if file.fileBytes, err = handle.Size(); err != nil || !needsHeader {
+	file.fileBytes, err = handle.Size()
+	if err != nil || !needsHeader {
 		return file, err
 	}
 	var data [frameHeaderBytes]byte

@@ -35,7 +35,8 @@ func FindSalt(config Config) (salt uint32, isFound bool, err error) {
 		}
 		candidate := computeSeed(binary.LittleEndian.Uint32(data[4:]), data[8:])
 		if _, isIntact := decodeFrameHeader(data, 0, candidate); isIntact {
-			if fileCounts[candidate]++; fileCounts[candidate] > fileCounts[salt] {
+			fileCounts[candidate]++
+			if fileCounts[candidate] > fileCounts[salt] {
 				salt = candidate
 			}
 		}

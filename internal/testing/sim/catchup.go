@@ -181,7 +181,8 @@ func (p *process) stepSender() (hasWork bool) {
 		if t.hasSentLast || len(t.responses) >= transferWindow {
 			continue
 		}
-		if hasWork = true; !p.canExchange(t.destination.host) {
+		hasWork = true
+		if !p.canExchange(t.destination.host) {
 			continue
 		}
 		if t.stream == nil {

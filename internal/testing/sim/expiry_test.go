@@ -73,7 +73,8 @@ func TestRenewalWaitsOnlyForChangesOfItsOwnLease(t *testing.T) {
 		ttls := map[int64]int64{}
 		for _, id := range []int64{revoked.id, kept.id, granted.id} {
 			follower.replica.RenewLease(id, auth.NoStamp, newCallback(follower, func(answer replica.Answer, err error) {
-				if ttls[id] = answer.TTL; err != nil {
+				ttls[id] = answer.TTL
+				if err != nil {
 					s.fail("scenario", "the renewal of lease %d failed: %v", id, err)
 				}
 			}))

@@ -365,7 +365,8 @@ func (h *host) injectRollback() bool {
 func (h *host) replaceDisk(disk *vfs.Memory, result damage) {
 	h.injectCrash()
 	h.installDisk(disk)
-	if h.damage = result; h.drawBool(0.5) {
+	h.damage = result
+	if h.drawBool(0.5) {
 		h.marker = storage.MarkerValue{}
 	}
 }

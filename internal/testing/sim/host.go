@@ -234,7 +234,8 @@ func (h *host) losePower() {
 // finishCrash completes a crash that began within a step.
 func (h *host) finishCrash() {
 	h.logger.Info("crashed at a disk operation", "member", h.id)
-	if h.killProcess(); h.drawBool(0.5) {
+	h.killProcess()
+	if h.drawBool(0.5) {
 		h.losePower()
 	}
 	h.hasCrashed = false

@@ -32,7 +32,8 @@ func (s *simulation) requireNoLateWrite(follower *host) {
 	}
 	for _, peer := range s.hosts {
 		l := follower.getLink(peer.id)
-		if l.queue = queues[peer]; !l.isDelivering {
+		l.queue = queues[peer]
+		if !l.isDelivering {
 			follower.deliverSequenced(peer)
 		}
 	}

@@ -125,7 +125,8 @@ func (s *simulation) checkExpiry(client *leaseClient) {
 			longestUndetected = max(longestUndetected, overlap)
 		}
 	}
-	if runningTime -= longestUndetected; runningTime < client.ttl {
+	runningTime -= longestUndetected
+	if runningTime < client.ttl {
 		s.fail("full TTL", "lease %d with a TTL of %v was renewed at %v, and member %d, elected at %v, expired it at %v after running for %v",
 			client.id, client.ttl, client.renewedAt, term.leader.id, term.electedAt, end, runningTime)
 	}

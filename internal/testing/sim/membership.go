@@ -51,7 +51,8 @@ func (h *host) injectMembershipChange() bool {
 	s.faults.changeDeadlines = append(s.faults.changeDeadlines, s.now+2*s.parameters.requestTimeout)
 	p.pendingChangeCount++
 	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Answer, err error) {
-		if p.pendingChangeCount--; err == nil {
+		p.pendingChangeCount--
+		if err == nil {
 			s.count("membership changed")
 			s.faults.changeDeadlines[index] = s.now
 		}

@@ -97,7 +97,8 @@ func (m *model) addChange(eventType mvccpb.Event_EventType, next *mvccpb.KeyValu
 			next.CreateRevision = previous.CreateRevision
 		}
 	}
-	if m.versions[key] = append(m.versions[key], next); len(m.versions[key]) == 1 {
+	m.versions[key] = append(m.versions[key], next)
+	if len(m.versions[key]) == 1 {
 		m.keys = slices.Sorted(maps.Keys(m.versions))
 	}
 	m.events = append(m.events, &mvccpb.Event{Type: eventType, Kv: next, PrevKv: previous})

@@ -139,7 +139,8 @@ func (p *process) Send(to uint64, parts ...[]byte) bool {
 	if p.drawDamage(to) && !p.damageBatch(message.data) {
 		message.arrivesAt += retransmissionDelay
 	}
-	if l.queue = append(l.queue, message); !l.isDelivering {
+	l.queue = append(l.queue, message)
+	if !l.isDelivering {
 		p.deliverSequenced(peer)
 	}
 	return true
@@ -154,7 +155,8 @@ func (h *host) deliverSequenced(peer *host) {
 		l.queue = l.queue[1:]
 		peer.process.finishStep()
 	}
-	if l.isDelivering = len(l.queue) > 0; l.isDelivering {
+	l.isDelivering = len(l.queue) > 0
+	if l.isDelivering {
 		delay := max(l.queue[0].arrivesAt, min(heldUntil, h.now+retryInterval)) - h.now
 		h.schedule(delay, func() { h.deliverSequenced(peer) })
 	}

@@ -331,7 +331,8 @@ func (p *process) stopGracefully() {
 		_ = p.storage.Close() // A failure leaves what a crash leaves.
 	}
 	p.killProcess()
-	if p.hasFailedSync = false; p.hasCrashed {
+	p.hasFailedSync = false
+	if p.hasCrashed {
 		p.finishCrash()
 	}
 }

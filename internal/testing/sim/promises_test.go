@@ -78,7 +78,8 @@ func TestOneSlowMemberDelaysNoWrite(t *testing.T) {
 					for _, request := range s.workload.writes {
 						if request.submittedAt >= start && request.submittedAt < start+faultDuration {
 							// A redirect counts as slow, although a client would repeat the request at once.
-							if writeCount++; request.acknowledgedAt == 0 || request.acknowledgedAt-request.submittedAt > maxLatency {
+							writeCount++
+							if request.acknowledgedAt == 0 || request.acknowledgedAt-request.submittedAt > maxLatency {
 								slowCount++
 							}
 						}

@@ -97,10 +97,12 @@ func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
 			err = errConnectionLost // A reset of only this stream repeats far more calls than the budget of copies would.
 		}
 		outcome := hedging.OutcomeAnswer
-		if c.lastErr = err; err != nil {
+		c.lastErr = err
+		if err != nil {
 			outcome = upstream.ClassifyError(c.kind, err)
 		}
-		if c.policy.RecordOutcome(&c.state, index, c.plantOutcomeDefect(outcome), c.getTime()); !c.isFinished {
+		c.policy.RecordOutcome(&c.state, index, c.plantOutcomeDefect(outcome), c.getTime())
+		if !c.isFinished {
 			c.advance()
 		}
 	})
@@ -109,7 +111,8 @@ func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
 func (x *proxy) submitWrite(request *write) {
 	id, isFree := x.slots.Acquire()
 	if !isFree {
-		if x.waiting = append(x.waiting, request); len(x.waiting) == 1 {
+		x.waiting = append(x.waiting, request)
+		if len(x.waiting) == 1 {
 			x.openSession()
 		}
 		return
@@ -181,7 +184,8 @@ func (x *proxy) openSession() {
 		}))
 	}, func(verdict hedging.Verdict, err error) {
 		waiting := x.waiting
-		if x.waiting = nil; verdict == hedging.VerdictAnswered && err == nil {
+		x.waiting = nil
+		if verdict == hedging.VerdictAnswered && err == nil {
 			x.slots.AddSession(session, open.SlotCount)
 			for _, request := range waiting[:min(len(waiting), open.SlotCount)] {
 				x.submitWrite(request)

@@ -88,7 +88,8 @@ func (r *watchRelay) poll() {
 	c := r.client
 	hasMoved, isReady := r.route.update()
 	if hasMoved {
-		if c.count("watch stream moved"); c.server != nil && c.server.isRunning() {
+		c.count("watch stream moved")
+		if c.server != nil && c.server.isRunning() {
 			c.stream.Close()
 		}
 		c.server = r.route.connection.server
@@ -122,7 +123,8 @@ func (r *watchRelay) passRequests() {
 	c := r.client
 	for ; len(r.requests) > 0; r.requests = r.requests[1:] {
 		isHandled, err := r.relay.HandleRequest(r.requests[0])
-		if c.requireNoError(err); !isHandled {
+		c.requireNoError(err)
+		if !isHandled {
 			break
 		}
 	}
@@ -164,7 +166,8 @@ func (r *watchRelay) deliverResponse(head, events []byte) error {
 		}
 	}
 	fragments := &r.fragments[max(response.WatchId, 0)]
-	if *fragments = append(*fragments, response.Events...); response.Fragment {
+	*fragments = append(*fragments, response.Events...)
+	if response.Fragment {
 		c.count("watch fragment")
 		return nil
 	}
@@ -203,7 +206,8 @@ func (x *proxy) startRenewalRelay() {
 func (r *renewalRelay) submitRenewal(id int64, done func(replica.Answer, error)) {
 	x := r.route.proxy
 	isHandled, err := r.renewals.HandleRequest(x.encodeMessage(&pb.LeaseKeepAliveRequest{ID: id}))
-	if x.requireNoError(err); isHandled {
+	x.requireNoError(err)
+	if isHandled {
 		r.callbacks[id] = append(r.callbacks[id], done)
 	}
 }
@@ -212,7 +216,8 @@ func (r *renewalRelay) poll() {
 	x := r.route.proxy
 	hasMoved, isReady := r.route.update()
 	if hasMoved {
-		if r.renewals.Restart(); r.responses == nil || x.options.defect != defectKeepOldRenewalAnswers {
+		r.renewals.Restart()
+		if r.responses == nil || x.options.defect != defectKeepOldRenewalAnswers {
 			r.responses = new([]*pb.LeaseKeepAliveResponse)
 		}
 	}

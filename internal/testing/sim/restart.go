@@ -32,7 +32,8 @@ func (h *host) stopCleanly(afterStop func()) bool {
 	p.resign()
 	var awaitStop func()
 	awaitStop = func() {
-		if p.replica.BeginStop(); p.status.IsStopped {
+		p.replica.BeginStop()
+		if p.status.IsStopped {
 			p.stopGracefully()
 			afterStop()
 		} else {
@@ -217,7 +218,8 @@ func (s *simulation) isBlockedOnlyByForeignCopy() bool {
 
 // checkStopToken checks that no marker verifies a disk that has a token.
 func (p *process) checkStopToken(restored raft.Restored) {
-	if p.hasToken = restored.HardState.StopToken.Value != 0; !p.hasToken {
+	p.hasToken = restored.HardState.StopToken.Value != 0
+	if !p.hasToken {
 		return
 	}
 	p.count("start with a token")

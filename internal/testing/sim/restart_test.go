@@ -99,7 +99,8 @@ func runOperatorBesideHungDisk(t *testing.T, seed uint64) map[string]int {
 		copied.injectPowerLoss()
 		current.stalledUntil = s.now + 10*time.Second
 		for s.now < current.stalledUntil {
-			if s.runFor(500 * time.Millisecond); lagging.process != nil && lagging.process.status.Recovery.NeedsOperator() {
+			s.runFor(500 * time.Millisecond)
+			if lagging.process != nil && lagging.process.status.Recovery.NeedsOperator() {
 				lagging.process.acceptDisksBesideCopy()
 			}
 		}

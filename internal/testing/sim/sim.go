@@ -175,7 +175,8 @@ func (q *eventQueue) Pop() any {
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {
-	if s.lastSequence++; s.lastSequence > maxEventCount {
+	s.lastSequence++
+	if s.lastSequence > maxEventCount {
 		s.fail("bounded work", "more than %d events were scheduled", maxEventCount)
 	}
 	heap.Push(&s.events, &event{s.now + delay, s.lastSequence, run})

@@ -42,7 +42,8 @@ func (t *task) run() {
 		// The fault may end early.
 		t.wakeAfter(min(blockedUntil-p.now, housekeepingInterval))
 	default:
-		if t.hasWork = t.step(); t.hasWork {
+		t.hasWork = t.step()
+		if t.hasWork {
 			t.wake()
 		}
 		p.finishStep()

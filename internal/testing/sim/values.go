@@ -217,7 +217,8 @@ func (h *host) recordLossOfEarlierVersions(value []byte) {
 		heldIndex := slices.IndexFunc(versions, func(keyValue *mvccpb.KeyValue) bool {
 			return keyValue.ModRevision > gapEnd || m.getVersion(string(keyValue.Key), gapEnd).GetModRevision() == keyValue.ModRevision
 		})
-		if missingCount = min(missingCount, len(versions)-p.countStoredCopies(value)); gapEnd != 0 && heldIndex >= 0 {
+		missingCount = min(missingCount, len(versions)-p.countStoredCopies(value))
+		if gapEnd != 0 && heldIndex >= 0 {
 			missingCount = min(missingCount, heldIndex)
 		}
 	}

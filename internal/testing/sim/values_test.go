@@ -43,7 +43,8 @@ func runValueDamageScenario(s *simulation) {
 	}
 	if leader := s.findLeader(); leader != nil {
 		leader.submitCompares()
-		if s.runFor(500 * time.Millisecond); s.drawBool(0.5) {
+		s.runFor(500 * time.Millisecond)
+		if s.drawBool(0.5) {
 			leader.submitCompaction(s.oracle.model.revision)
 		}
 	}
@@ -73,7 +74,8 @@ func TestDamagedValuesUnderRandomFaults(t *testing.T) {
 		}
 	}
 	for _, name := range []string{"value repaired", "read of a lost value", "write refused for a value", "watch canceled for a lost value"} {
-		if t.Logf("%10d %s", totals[name], name); totals[name] == 0 && *seedCount >= defaultSeedCount {
+		t.Logf("%10d %s", totals[name], name)
+		if totals[name] == 0 && *seedCount >= defaultSeedCount {
 			t.Errorf("%q did not occur", name)
 		}
 	}
@@ -121,7 +123,8 @@ func TestBlockedAppliersAcknowledgeAndThenImport(t *testing.T) {
 		leader := s.findLeader()
 		s.blockAppliers(leader, slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader.host }))
 		blockedAt := s.now
-		if s.runFor(500 * time.Millisecond); s.workload.lastWriteAt <= blockedAt {
+		s.runFor(500 * time.Millisecond)
+		if s.workload.lastWriteAt <= blockedAt {
 			s.fail("scenario", "no write succeeds while the appliers wait")
 		}
 	})
@@ -157,7 +160,8 @@ func TestSegmentLossDuringBackfillLeavesOneCopy(t *testing.T) {
 			s.waitUntilRepaired(wiped)
 			s.count("fault: " + segmentLossFault)
 			isInjected := s.hosts[0].injectSegmentLoss()
-			if s.runFor(5 * time.Second); isInjected != (founderCount == 3) {
+			s.runFor(5 * time.Second)
+			if isInjected != (founderCount == 3) {
 				s.fail("scenario", "isInjected=%t with %d members", isInjected, founderCount)
 			}
 		})

@@ -121,7 +121,8 @@ func (c *watchClient) poll() {
 }
 
 func (c *watchClient) connect() {
-	if c.server = c.chooseServer(); c.server == nil {
+	c.server = c.chooseServer()
+	if c.server == nil {
 		return
 	}
 	c.count("watch stream opened")
@@ -187,7 +188,8 @@ func (c *watchClient) receive(response *pb.WatchResponse) {
 			c.stream.Cancel(response.WatchId)
 		}
 	case response.Created:
-		if w.isCreated = true; w.nextRevision == 0 {
+		w.isCreated = true
+		if w.nextRevision == 0 {
 			w.nextRevision = response.Header.Revision + 1
 		}
 	case len(response.Events) == 0:

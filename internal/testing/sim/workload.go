@@ -310,7 +310,8 @@ func listKeyValues(response *pb.TxnResponse) (keyValues []*mvccpb.KeyValue) {
 // submitRead reads the current state or a revision near the retained history.
 func (p *process) submitRead() {
 	request := &pb.RangeRequest{}
-	if request.Key, request.RangeEnd = p.drawRange(); p.drawBool(0.4) {
+	request.Key, request.RangeEnd = p.drawRange()
+	if p.drawBool(0.4) {
 		request.Revision = p.drawRevision()
 	}
 	submittedAt, minIndex := p.now, p.oracle.getLastIndex()

@@ -159,7 +159,8 @@ func (c *clients) repeatJSON(requestCount int, path string, message proto.Messag
 				return err
 			}
 			defer response.Body.Close()
-			if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
+			_, err = io.Copy(io.Discard, response.Body)
+			if response.StatusCode != http.StatusOK {
 				return fmt.Errorf("%s returned %s", path, response.Status)
 			}
 			return err

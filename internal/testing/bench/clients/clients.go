@@ -90,7 +90,8 @@ func Start(ctx context.Context, config Config) (s *Set, err error) {
 	config.ClientCount, config.CallInterval = cmp.Or(config.ClientCount, len(config.Endpoints)), cmp.Or(config.CallInterval, 100*time.Millisecond)
 	config.CallTimeout, config.LeaseTTL = cmp.Or(config.CallTimeout, 5*time.Second), cmp.Or(config.LeaseTTL, 30*time.Second)
 	s = &Set{config: config}
-	if s.deferral, s.BeginCalls = context.WithCancel(context.Background()); !config.DefersCalls {
+	s.deferral, s.BeginCalls = context.WithCancel(context.Background())
+	if !config.DefersCalls {
 		s.BeginCalls()
 	}
 	if s.observer, err = load.NewClient(config.Endpoints, nil); err != nil {
@@ -133,7 +134,8 @@ func (s *Set) startGroup(ctx context.Context, g *group, kind Kind) (err error) {
 		}
 		g.stopClients = append(g.stopClients, stop)
 	}
-	if g.leaseIDs, err = s.readLeaseIDs(ctx, g); err == nil && len(g.leaseIDs) != s.config.ClientCount {
+	g.leaseIDs, err = s.readLeaseIDs(ctx, g)
+	if err == nil && len(g.leaseIDs) != s.config.ClientCount {
 		err = fmt.Errorf("%d leases have a key, expected %d", len(g.leaseIDs), s.config.ClientCount)
 	}
 	return err

@@ -19,7 +19,8 @@ func newDNSLibrary(addresses []string) (library, error) {
 	var members []netip.AddrPort
 	for _, address := range addresses {
 		member, err := netip.ParseAddrPort(address)
-		if members = append(members, member); err != nil || !member.Addr().Is4() || member.Port() != members[0].Port() {
+		members = append(members, member)
+		if err != nil || !member.Addr().Is4() || member.Port() != members[0].Port() {
 			return nil, fmt.Errorf("addresses=%v, expected IPv4 addresses with one port, as in network namespaces: %w", addresses, errors.ErrUnsupported)
 		}
 	}

@@ -39,7 +39,8 @@ type recorder struct {
 func (r *recorder) recordCall(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.result.Calls++; err != nil {
+	r.result.Calls++
+	if err != nil {
 		r.result.FailedCalls++
 		r.countMessage(err.Error())
 	}
@@ -69,7 +70,8 @@ func (w *watchRecorder) recordEvent(version int64) {
 	r := w.recorder
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.result.Events++; version == 0 || w.lastVersion != 0 && version != w.lastVersion+1 {
+	r.result.Events++
+	if version == 0 || w.lastVersion != 0 && version != w.lastVersion+1 {
 		r.result.WrongEvents++
 	}
 	w.lastVersion = version

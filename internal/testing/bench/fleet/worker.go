@@ -61,7 +61,8 @@ func RunWorker(ctx context.Context, input io.Reader, progress io.Writer) (err er
 	if w.coordinator, w.clockOffset, err = joinCoordinator(ctx, &w.WorkerConfig, w.authority); err != nil {
 		return err
 	}
-	if err = w.runSteps(ctx, progress); err != nil && w.generator != nil && !errors.Is(err, load.ErrWrongAnswer) {
+	err = w.runSteps(ctx, progress)
+	if err != nil && w.generator != nil && !errors.Is(err, load.ErrWrongAnswer) {
 		err = errors.Join(err, w.generator.GetWrongAnswers())
 	}
 	if err != nil {
@@ -110,7 +111,8 @@ func (w *worker) preloadKeys(ctx context.Context, progress io.Writer) error {
 	if config.TLS, err = w.authority.IssueTLSConfig(testbed.RootUser); err != nil {
 		return err
 	}
-	if w.generator, err = load.Start(ctx, config); err != nil || !w.Plan.UseAuth {
+	w.generator, err = load.Start(ctx, config)
+	if err != nil || !w.Plan.UseAuth {
 		return err
 	}
 	firstIndex, agentCount := w.Plan.getShare(w.Plan.Workload.AgentCount, w.WorkerIndex)
@@ -135,7 +137,8 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 			if w.Plan.UseAuth {
 				config.Username, config.Password = user, password
 			}
-			if config.Endpoints = w.Endpoints; !w.Plan.UseSidecars && !w.Plan.Workload.UsesPackage {
+			config.Endpoints = w.Endpoints
+			if !w.Plan.UseSidecars && !w.Plan.Workload.UsesPackage {
 				config.Endpoints = selectEndpoints(w.Endpoints, w.Plan.EndpointsPerAgent, firstIndex+i)
 			}
 			config.TLS, err = w.authority.IssueTLSConfig(user)

@@ -110,7 +110,8 @@ func Summarize(histograms ...*Histogram) Summary {
 	getQuantile := func(permille int64) Milliseconds {
 		rank := (summary.Count*permille + 999) / 1000
 		for i, count := range counts {
-			if rank -= count; rank <= 0 {
+			rank -= count
+			if rank <= 0 {
 				return getBucketUpperBound(i)
 			}
 		}

@@ -32,7 +32,8 @@ func (l *errorLog) add(err error) {
 	message, _, _ := strings.Cut(err.Error(), " tcp ")
 	count, isKnown := l.counts.Load(message)
 	if !isKnown && l.distinctCount.Load() < maxDistinctErrors {
-		if count, isKnown = l.counts.LoadOrStore(message, new(atomic.Int64)); !isKnown {
+		count, isKnown = l.counts.LoadOrStore(message, new(atomic.Int64))
+		if !isKnown {
 			l.distinctCount.Add(1)
 		}
 	}

@@ -90,7 +90,8 @@ func (p *streamPlacement) recordStream(stream grpc.ClientStream, cancel context.
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.currentAddress, p.cancelStream = member.Addr.String(), cancel; p.initialAddress == "" {
+	p.currentAddress, p.cancelStream = member.Addr.String(), cancel
+	if p.initialAddress == "" {
 		p.initialAddress = p.currentAddress
 	}
 	return p.currentAddress == p.initialAddress

@@ -96,7 +96,8 @@ func (p *proxySet) addSidecar(config *clientv3.Config) (*upstream.Cluster, error
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.clusters = append(p.clusters, sidecar); p.server == nil {
+	p.clusters = append(p.clusters, sidecar)
+	if p.server == nil {
 		p.server = proxy.NewSidecars()
 	}
 	config.Endpoints, config.TLS = []string{"http://localhost"}, nil

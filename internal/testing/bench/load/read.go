@@ -77,7 +77,8 @@ func (l *listChecker) checkPage(page *clientv3.GetResponse) error {
 	if err := l.checkKeys(page.Kvs); err != nil {
 		return err
 	}
-	if l.isComplete = !page.More; l.isComplete {
+	l.isComplete = !page.More
+	if l.isComplete {
 		return l.checkAbsentUntil(l.endIndex)
 	}
 	return nil

@@ -181,7 +181,8 @@ func (s *scheduler) runWorker(w *worker, next request) {
 	for isOpen := true; isOpen; s.idleCount.Add(-1) {
 		err := w.send(next)
 		s.recordResult(next, err, time.Now())
-		if isOpen = s.idleCount.Add(1) <= maxIdleWorkers; isOpen {
+		isOpen = s.idleCount.Add(1) <= maxIdleWorkers
+		if isOpen {
 			next, isOpen = <-s.idleWorkers
 		}
 	}

@@ -68,7 +68,8 @@ func (s *leaseSet) revokeUntil(ctx context.Context, deadline time.Time) (int, er
 			return nil
 		}
 		_, err := retryRejected(ctx, func() (*clientv3.LeaseRevokeResponse, error) { return s.getClient(i).Revoke(ctx, s.ids[i]) })
-		if s.ids[i] = clientv3.NoLease; errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		s.ids[i] = clientv3.NoLease
+		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
 			return nil
 		}
 		revokedCount.Add(1)

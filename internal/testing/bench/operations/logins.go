@@ -148,7 +148,8 @@ func (w *loginWave) startAgent(ctx context.Context, index int) error {
 	go func() {
 		for isAlive := true; isAlive; {
 			dueTime := time.Now().Add(renewalInterval)
-			if _, isAlive = <-renewals; w.isMeasuring.Load() {
+			_, isAlive = <-renewals
+			if w.isMeasuring.Load() {
 				w.mutex.Lock()
 				w.longestDelay = max(w.longestDelay, time.Since(dueTime))
 				w.mutex.Unlock()

@@ -41,7 +41,8 @@ func (t *trial) resumeWatches(ctx context.Context, streamIndex, keyIndex int, re
 			if err != nil {
 				return err
 			}
-			if isCreated = isCreated || response.Created; response.Canceled {
+			isCreated = isCreated || response.Created
+			if response.Canceled {
 				return newWrongAnswer("the server canceled a resumed watch: %v", response)
 			}
 			for _, event := range response.Events {

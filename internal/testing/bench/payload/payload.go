@@ -157,7 +157,8 @@ func (s *Source) VerifyValue(keyIndex int, value []byte) (Header, error) {
 	}
 	body, isEqual := value[headerBytes:], true
 	for _, part := range s.getBodyParts(header) {
-		if body, isEqual = bytes.CutPrefix(body, part); !isEqual {
+		body, isEqual = bytes.CutPrefix(body, part)
+		if !isEqual {
 			break
 		}
 	}

@@ -198,7 +198,8 @@ func (r *catchUpRun) awaitVoter(ctx context.Context) error {
 		return err
 	}
 	for nextDisruption := r.startTime.Add(r.DisruptionInterval); time.Since(r.startTime) < r.Timeout; {
-		if r.result.IsVoter = r.isVoter(ctx); r.result.IsVoter {
+		r.result.IsVoter = r.isVoter(ctx)
+		if r.result.IsVoter {
 			break
 		}
 		if count := len(r.result.Events); count < r.MaxDisruptions && time.Now().After(nextDisruption) {
@@ -291,7 +292,8 @@ func (r *catchUpRun) compareHashes(ctx context.Context) error {
 			actual, err = getHash(r.victim, expected.HashRevision)
 		}
 		if err == nil && actual.CompactRevision == expected.CompactRevision {
-			if r.result.IsHashEqual = actual.Hash == expected.Hash; !r.result.IsHashEqual {
+			r.result.IsHashEqual = actual.Hash == expected.Hash
+			if !r.result.IsHashEqual {
 				return fmt.Errorf("%w: HashKV at revision=%d is %x on the member that caught up and %x on another",
 					load.ErrWrongAnswer, expected.HashRevision, actual.Hash, expected.Hash)
 			}

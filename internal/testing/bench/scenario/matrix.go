@@ -118,7 +118,8 @@ func (m *Matrix) Run(ctx context.Context) ([]Run, error) {
 func (m *Matrix) runCells(ctx context.Context, session *Session, cells []matrixCell, runs *[]Run) error {
 	var scenarios []Scenario
 	for _, cell := range cells {
-		if scenarios = append(scenarios, cell.scenario); NeedsReset(scenarios) {
+		scenarios = append(scenarios, cell.scenario)
+		if NeedsReset(scenarios) {
 			if err := session.Reset(ctx, cell.scenario, session.Generator.RestoreStreams); err != nil {
 				return err
 			}

@@ -92,7 +92,8 @@ func parseSelection(catalog []Scenario, selection string) ([]Scenario, error) {
 		role, err = ParseRole(roleName)
 	}
 	for i := range scenarios {
-		if scenarios[i].Role = cmp.Or(role, scenarios[i].Role); err == nil && hasCycle {
+		scenarios[i].Role = cmp.Or(role, scenarios[i].Role)
+		if err == nil && hasCycle {
 			err = scenarios[i].addFluctuation(cycleText)
 		}
 	}

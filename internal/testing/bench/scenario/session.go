@@ -137,7 +137,8 @@ const maxLaterWarmup = 3 * time.Second
 
 // NewPhase returns the next phase of the session.
 func (s *Session) NewPhase(name string, timing Timing) load.Phase {
-	if s.phaseCount++; s.phaseCount > 1 {
+	s.phaseCount++
+	if s.phaseCount > 1 {
 		timing.Warmup = min(timing.Warmup, maxLaterWarmup)
 	}
 	return load.Phase{Name: s.target.Label + " " + name, Warmup: timing.Warmup, Duration: timing.Duration}
@@ -207,7 +208,8 @@ func (s *Session) selectVictims(ctx context.Context, role Role) (victims []int, 
 
 // selectVictim returns a member with the given role, and the leader.
 func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader int, err error) {
-	if leader, err = s.Generator.GetMonitor().WaitForLeader(ctx); err != nil || role == RoleLeader {
+	leader, err = s.Generator.GetMonitor().WaitForLeader(ctx)
+	if err != nil || role == RoleLeader {
 		return leader, leader, err
 	}
 	if len(s.getEndpoints()) < 2 {

@@ -24,10 +24,12 @@ func parseDuration(text string) (time.Duration, error) {
 // parseDutyCycle parses DURATION or DURATION/PERIOD.
 func parseDutyCycle(text string) (cycle dutyCycle, err error) {
 	durationText, periodText, hasPeriod := strings.Cut(text, "/")
-	if cycle.duration, err = parseDuration(durationText); err != nil || !hasPeriod {
+	cycle.duration, err = parseDuration(durationText)
+	if err != nil || !hasPeriod {
 		return cycle, err
 	}
-	if cycle.period, err = parseDuration(periodText); err == nil && cycle.period <= cycle.duration {
+	cycle.period, err = parseDuration(periodText)
+	if err == nil && cycle.period <= cycle.duration {
 		err = fmt.Errorf("period=%s, expected more than duration=%s", cycle.period, cycle.duration)
 	}
 	return cycle, err

@@ -79,7 +79,8 @@ func (m *Machines) Close() (err error) {
 	defer m.mutex.Unlock()
 	for _, machine := range m.machines {
 		machine.mutex.Lock()
-		if err = errors.Join(err, machine.clearProcessFault()); machine.disk != nil {
+		err = errors.Join(err, machine.clearProcessFault())
+		if machine.disk != nil {
 			err = errors.Join(err, machine.disk.close())
 		}
 		machine.mutex.Unlock()

@@ -14,7 +14,8 @@ func (t *Testbed) StartProxies(ctx context.Context, server Server, count int) (e
 		if err != nil {
 			return nil, err
 		}
-		if proxy.Binary, proxy.Environment = server.Binary, server.Environment; t.config.LogDirectory != "" {
+		proxy.Binary, proxy.Environment = server.Binary, server.Environment
+		if t.config.LogDirectory != "" {
 			proxy.LogPath = filepath.Join(t.config.LogDirectory, t.config.Server.Label+"-"+proxy.Name+".log")
 		}
 		if err := proxy.Start(); err != nil {

@@ -101,7 +101,8 @@ func (n *network) setShape(d *device, shape deviceShape) error {
 			return err
 		}
 	}
-	if d.shape = shape; shape.delay+d.zoneDelay.delay > 0 {
+	d.shape = shape
+	if shape.delay+d.zoneDelay.delay > 0 {
 		d.relay.delay.Store(int64(shape.delay))
 	}
 	return runScript(buildCommandPrefix(d.namespacePath), d.buildScript())
