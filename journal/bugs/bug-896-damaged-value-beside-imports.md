@@ -1,7 +1,10 @@
-# Bug 896: a value that is damaged on one member ends as lost on all (open)
+# Bug 896: a value that is damaged on one member ends as lost on all (fixed)
 
-- **Found by** the simulator, in one of about 19,000 seeds.
-- **Symptom.** A sole voter and three lagging learners have crashes, full disks and imports. The faults damage fewer than all copies of a value, yet every member reports it as damaged. No wrong value is served.
-- **Cause.** At the damage, all four members had the value, at revision 5. The version that is reported as lost is later than the damage, so a put with `ignore_value` must have repeated it. The learners never applied that put. They imported state instead, and discarded their intact copies, which belonged to the earlier version.
-- **Possible fix.** An import keeps a local value whose key, length and digest are those of a value that the source lacks. It is not built.
-- **Test.** None is scripted. At `873d5654`, `go test ./internal/testing/sim -run TestSeeds -seed 23280 -seeds 1 -trace-run` shows it. Later commits have another schedule.
+- **Found by** the simulator, in one of about 19,000 seeds: 23280 at `873d5654`.
+- **Symptom.** A sole voter's copy of a value is damaged, and a put with `ignore_value` repeats it. Three lagging learners have the earlier version intact, but import state. Every member then reports the value as lost.
+- **Cause.** That put stores no value, and nothing recorded that both versions are equal. The learners stored placeholders for the later version, and discarded the earlier one as compacted.
+- **Fix.** Each version counts the versions directly before it that have its value, in a spare byte of its record. Checkpoints and catch-up chunks carry the count in bits that release 0.4.0 ignores.
+  An import or a backfill replaces a placeholder by the member's own copy if the count covers that. The peers then repair their copies from it.
+- **Rejected.** Comparing digests serves a wrong value after a collision, and all values of one length that end in their own CRC32C collide. Comparing addresses on the source fails once it has compacted the earlier version.
+- **Bound.** The count covers any number of repetitions of a key's first value, and 254 of a later one. A member that lags further counts as having no copy.
+- **Tests.** `mvcc.TestImportKeepsOwnCopyOfRepeatedValue` and the two backfill tests beside it fail without the fix. `TestImportDoesNotKeepOtherValueWithEqualDigest` covers collisions.

@@ -22,6 +22,8 @@ import (
 //	version  uvarint mod revision, sequence and version; unless that is 0, uvarint
 //	         mod revision minus create revision, varint lease, uvarint stored
 //	         length and 4-byte digest
+//
+// Bits 32 to 39 of the sequence are the repeat count. Releases before 0.5.0 ignore them.
 const checkpointFormatVersion = 1
 
 const (
@@ -108,7 +110,9 @@ func readChangeID(reader *wire.Reader) changeID {
 }
 
 func appendVersion(destination []byte, version *versionRecord) []byte {
-	destination = binary.AppendUvarint(appendChangeID(destination, version.getChangeID()), uint64(version.version))
+	destination = binary.AppendUvarint(destination, uint64(version.modRevision))
+	destination = binary.AppendUvarint(destination, uint64(version.repeatCount)<<32|uint64(version.sequence))
+	destination = binary.AppendUvarint(destination, uint64(version.version))
 	if version.isTombstone() {
 		return destination
 	}
@@ -118,8 +122,8 @@ func appendVersion(destination []byte, version *versionRecord) []byte {
 }
 
 func readVersion(reader *wire.Reader) versionRecord {
-	change := readChangeID(reader)
-	record := versionRecord{modRevision: change.revision, sequence: change.sequence, version: readRevision(reader)}
+	revision, sequence := readRevision(reader), reader.Uvarint()
+	record := versionRecord{modRevision: revision, sequence: uint32(sequence), repeatCount: uint8(sequence >> 32), version: readRevision(reader)}
 	if !record.isTombstone() {
 		record.createRevision, record.lease = record.modRevision-readRevision(reader), reader.Varint()
 		record.length, record.digest = uint32(reader.Uvarint()), reader.Uint32()

@@ -188,7 +188,7 @@ func (c *checkpointScan) addCopy(version *versionRecord, keyStart uint32, isSupe
 	record := &c.versions[len(c.versions)-1].record
 	record.modRevision, record.sequence, record.previousID = version.modRevision, version.sequence, version.previousID
 	record.createRevision, record.version, record.lease = version.createRevision, version.version, version.lease
-	record.address, record.length, record.digest = version.address, version.length, version.digest
+	record.address, record.length, record.digest, record.repeatCount = version.address, version.length, version.digest, version.repeatCount
 }
 
 // copyValueLengths makes getValueLength of each copy return the uncompressed length. It requires Store.mutex.

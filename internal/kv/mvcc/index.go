@@ -52,6 +52,7 @@ type versionRecord struct {
 	skipID         uint32     // see chain.go
 	timelineNext   recordLink
 	condition      valueCondition
+	repeatCount    uint8  // see repeated_value.go
 	checksum       uint16 // see computeChecksum
 }
 

@@ -12,7 +12,7 @@ import (
 // computeChecksum covers the fields that never change. It is a parity, so it detects every single inverted bit.
 func (v *versionRecord) computeChecksum() uint16 {
 	return foldParity(uint64(v.modRevision^v.lease) ^ bits.RotateLeft64(uint64(v.createRevision), 5) ^ bits.RotateLeft64(uint64(v.version), 10) ^
-		uint64(v.length^v.digest^v.sequence^v.keyID))
+		uint64(v.length^v.digest^v.sequence^v.keyID^uint32(v.repeatCount)))
 }
 
 func (c *existenceChange) computeChecksum() uint16 {

@@ -168,8 +168,12 @@ func (x *session) importLatest(entry *chunkEntry, compactRevision int64, isAbove
 		return
 	}
 	keyID := x.findKey(entry.key)
-	if keyID != 0 && x.getLatest(keyID).getChangeID().compare(entry.record.getChangeID()) >= 0 {
-		return
+	if keyID != 0 {
+		latest := x.getLatest(keyID)
+		if latest.getChangeID().compare(entry.record.getChangeID()) >= 0 {
+			return
+		}
+		x.replacePlaceholder(entry, latest, nil)
 	}
 	version := x.pushVersion(keyID, entry.key, &entry.record)
 	x.setResidentValue(version, entry.stored)
@@ -268,6 +272,7 @@ func (x *session) backfillEntry(entry *chunkEntry, header *transferHeader) error
 	if entry.hasVersion() {
 		oldestRetained = entry.record.getChangeID()
 		if previous := x.getPrevious(newer); previous == nil || previous.getChangeID().compare(oldestRetained) < 0 {
+			x.replacePlaceholder(entry, previous, newer)
 			if version := x.insertPrevious(newer, &entry.record); x.config.Values == nil {
 				x.setResidentValue(version, entry.stored)
 			}

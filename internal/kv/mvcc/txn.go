@@ -400,10 +400,8 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 			record.lease = previous.lease
 		}
 		if step.flags&flagIgnoreValue != 0 {
-			record.address, record.length, record.digest = previous.address, previous.length, previous.digest
-			record.condition, record.resident.offset = previous.condition, previous.getValueLength()
-			// pushVersion may evict the previous value.
-			stored = bytes.Clone(t.getResidentValue(previous))
+			record.repeatCount = previous.getNextRepeatCount()
+			stored = t.shareValue(&record, previous)
 		}
 		if needsPrevious {
 			previousItems = []item{t.copyResponseItem(previous, true)}

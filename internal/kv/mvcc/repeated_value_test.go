@@ -1,0 +1,112 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// transferWithPlaceholders sends the one chunk of request to s, as a catch-up does if its sources lack values.
+func (s testStore) transferWithPlaceholders(t testing.TB, source testStore, request ChunkRequest) {
+	t.Helper()
+	view := source.OpenView()
+	defer view.Close()
+	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
+	requireNoError(t, err)
+	_, _, err = decodeChunk(chunk, 0)
+	if rejection, isRejected := errors.AsType[*ChunkValueError](err); isRejected {
+		chunk = rejection.InsertPlaceholders(chunk)
+	}
+	address, _ := s.log.write(chunk)
+	if request.IsHistory {
+		requireNoError(t, s.BackfillChunk(chunk, address))
+		return
+	}
+	requireNoError(t, s.ImportChunk(chunk, address, true))
+	requireNoError(t, s.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
+}
+
+func (s testStore) backfillWithPlaceholders(t testing.TB, source testStore) {
+	t.Helper()
+	request, _ := s.MakeHistoryRequest()
+	s.transferWithPlaceholders(t, source, request)
+}
+
+func (s testStore) compactAllHistory(t testing.TB) {
+	s.mustApply(t, makePut("other", ""))
+	requireNoError(t, s.Compact(s.Revision()))
+	s.trim()
+}
+
+func (s testStore) requireValueAt(t testing.TB, key string, revision int64, expected string) {
+	t.Helper()
+	response, err := s.Range(&pb.RangeRequest{Key: []byte(key), Revision: revision})
+	if err != nil || string(response.Kvs[0].Value) != expected {
+		t.Fatalf("key %q at revision %d has response %v and error %v, expected %q", key, revision, response, err, expected)
+	}
+}
+
+// Bug 896.
+func TestImportKeepsOwnCopyOfRepeatedValue(t *testing.T) {
+	for _, test := range []struct{ overwriteCount, repeatCount int }{{0, 1}, {0, 1000}, {1, 1}, {1, maxRepeatCount}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			source, receiver := newTestStore(t, Config{}), newTestStore(t, Config{})
+			for _, store := range []testStore{source, receiver} {
+				for range test.overwriteCount {
+					store.mustApply(t, makePut("a", "first"))
+				}
+				store.mustApply(t, makePut("a", "value-a"))
+			}
+			for range test.repeatCount {
+				source.mustApply(t, makeIgnoreValuePut("a"))
+			}
+			source.compactAllHistory(t)
+			source, receiver = source.restart(t).damageValue("value-a"), receiver.restart(t)
+			// The first importer has no copy, and passes on which versions are equal.
+			empty := newTestStore(t, Config{})
+			empty.transferWithPlaceholders(t, source, empty.MakeImportRequest())
+			receiver.transferWithPlaceholders(t, empty, receiver.MakeImportRequest())
+			receiver.restart(t).requireValue(t, "a", "value-a")
+			source.SetPeers(testPeers{empty.Store, receiver.Store})
+			source.requireValue(t, "a", "value-a")
+		})
+	}
+}
+
+func TestImportDoesNotKeepOtherValueWithEqualDigest(t *testing.T) {
+	first, second := appendOwnChecksum("first"), appendOwnChecksum("other")
+	for _, repeatCount := range []int{0, 1, maxRepeatCount, 1000} {
+		source, receiver := newTestStore(t, Config{}), newTestStore(t, Config{})
+		receiver.mustApply(t, makePut("a", first))
+		source.mustApply(t, makePut("a", first))
+		source.mustApply(t, makePut("a", second))
+		for range repeatCount {
+			source.mustApply(t, makeIgnoreValuePut("a"))
+		}
+		receiver.transferWithPlaceholders(t, source.restart(t).damageValue(second), receiver.MakeImportRequest())
+		_, err := receiver.getValue("a")
+		requireValueError(t, err, "a", false)
+	}
+}
+
+func TestBackfillKeepsOwnCopyOfRepeatedValue(t *testing.T) {
+	source, receiver := newRestartedStore(t), newRestartedStore(t)
+	source.mustApply(t, makeIgnoreValuePut("a"))
+	repeatedRevision := source.Revision()
+	source.mustApply(t, makePut("a", "new"))
+	source = source.restart(t).damageValue("value-a")
+	receiver.transferWithPlaceholders(t, source, receiver.MakeImportRequest())
+	receiver.backfillWithPlaceholders(t, source)
+	receiver.restart(t).requireValueAt(t, "a", repeatedRevision, "value-a")
+}
+
+func TestBackfillTakesRepeatedValueFromLaterVersion(t *testing.T) {
+	source, receiver := newRestartedStore(t), newTestStore(t, Config{})
+	firstRevision := source.Revision()
+	source.mustApply(t, makeIgnoreValuePut("a"))
+	receiver.transferWithPlaceholders(t, source, receiver.MakeImportRequest())
+	receiver.backfillWithPlaceholders(t, source.restart(t).damageValue("value-a"))
+	receiver.restart(t).requireValueAt(t, "a", firstRevision, "value-a")
+}
