@@ -10,6 +10,9 @@ const MaxTracingSamplingRate = 1_000_000
 
 // Tracing has etcd's settings for OpenTelemetry.
 type Tracing struct {
+	// IsEnabled exports a span of each sampled call, which ties a client's trace to the time that the call spent here.
+	// It is off by default, as in etcd, because it needs an OTLP collector, and each call then pays for the sampling decision.
+	// Turn it on where kube-apiserver or another client is traced. See journal/top.md.
 	IsEnabled                        bool
 	Address, ServiceName, InstanceID string
 	// SamplingRate applies to the calls that continue no trace.

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -30,7 +28,7 @@ func (m *Member) run() {
 	}
 	store, err := m.openStorage(storage.Config{
 		CheckMemory: m.newLoadingCheck(),
-		FS:          m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.openMarker, Logger: m.config.Logger,
+		FS:          m.config.FS, Directory: m.config.DataDirectory, OpenMarker: m.disk.openMarker, Logger: m.config.Logger,
 		SegmentBytes: m.config.SegmentBytes, Machine: state.Config{Store: mvcc.Config{MemoryBytes: m.config.Limits.StoreBytes}},
 		RestoredLogBytes: min(m.config.MaxLogBytes, storage.DefaultRestoredLogBytes),
 	})
@@ -50,22 +48,9 @@ func (m *Member) run() {
 	n.run()
 }
 
-func (m *Member) openMarker(encodedIdentity []byte) (storage.Marker, error) {
-	identity, err := formation.DecodeIdentity(encodedIdentity)
-	if err != nil || !identity.IsFormed {
-		return nil, err
-	}
-	marker, err := storage.OpenFileMarker(m.config.MarkerDirectory, identity.ClusterID, identity.ID)
-	m.markerError.Store(nil)
-	if err != nil {
-		m.markerError.Store(&err)
-	}
-	return marker, err
-}
-
 // prepareNode establishes the member's identity, forming or joining a cluster if necessary.
 func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
-	if err := m.loadLineage(store); err != nil {
+	if err := m.lineage.load(store); err != nil {
 		return nil, err
 	}
 	restored := store.TakeRestored()
@@ -91,7 +76,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		n.deferLearners()
 		return n, n.validateDirectory()
 	}
-	if err := selectLayout(store, m.getMaxVersion()); err != nil {
+	if err := selectLayout(store, m.config.getMaxVersion()); err != nil {
 		return nil, err
 	}
 	identity, err := m.formCluster(store, recorded)
@@ -116,7 +101,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 	}
-	if err := m.adoptSuccession(store, identity.Succession); err != nil {
+	if err := m.lineage.adoptSuccession(store, identity.Succession); err != nil {
 		return nil, err
 	}
 	if err := store.WriteInitialStatus(&restored); err != nil {
@@ -143,10 +128,6 @@ func (m *Member) recordIdentity(store *storage.Storage, stored, identity formati
 	return nil
 }
 
-func (m *Member) getMaxVersion() version.Cluster {
-	return cmp.Or(m.config.MaxClusterVersion, version.MaxCluster)
-}
-
 // describeSelf returns this member's identity with its current configuration, or nil before it has one.
 func (m *Member) describeSelf() *formation.Identity {
 	recorded := m.identity.Load()
@@ -155,9 +136,9 @@ func (m *Member) describeSelf() *formation.Identity {
 	}
 	identity := *recorded
 	identity.InitialCopyLimit = m.config.InitialCopyLimit
-	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
+	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.config.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
-	lineage := m.guard.lineage.Load()
+	lineage := m.lineage.current.Load()
 	identity.StopsIfReplaced, identity.Succession = true, lineage.Succession
 	identity.SuccessionAge, identity.ServingDuration = max(time.Since(lineage.AdoptedAt), 0), m.guard.serving.getDuration(time.Now())
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
@@ -186,20 +167,6 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 func (m *Member) answerDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
 
 func (m *Member) describeIdentity() []byte { return m.encodeIdentity(formation.AppendDescription) }
-
-// getOwnURLs returns this member's entry in --initial-cluster, which is empty if the flags give no peer URL.
-func (m *Member) getOwnURLs() []string {
-	for _, peer := range m.config.InitialCluster {
-		if peer.Name == m.config.Name {
-			return peer.PeerURLs
-		}
-	}
-	return nil
-}
-
-func (m *Member) listOthers(peers []formation.Peer) []formation.Peer {
-	return slices.DeleteFunc(slices.Clone(peers), func(peer formation.Peer) bool { return peer.Name == m.config.Name })
-}
 
 func (m *Member) newUnrepairableError(store *storage.Storage) error {
 	quarantine := store.ListQuarantines()[0]

@@ -1,10 +1,12 @@
 package member
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -87,4 +89,33 @@ type Config struct {
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+}
+
+func (c *Config) getMaxVersion() version.Cluster {
+	return cmp.Or(c.MaxClusterVersion, version.MaxCluster)
+}
+
+// getOwnURLs returns this member's entry in --initial-cluster, which is empty if the flags give no peer URL.
+func (c *Config) getOwnURLs() []string {
+	for _, peer := range c.InitialCluster {
+		if peer.Name == c.Name {
+			return peer.PeerURLs
+		}
+	}
+	return nil
+}
+
+func (c *Config) listOthers(peers []formation.Peer) []formation.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer formation.Peer) bool { return peer.Name == c.Name })
+}
+
+func (c *Config) listPeerAuthorities() []string {
+	if c.ListPeerAuthorities == nil {
+		return nil
+	}
+	return c.ListPeerAuthorities()
+}
+
+func (c *Config) describeFounder(listed []formation.Peer) formation.Founder {
+	return formation.Founder{Name: c.Name, Token: c.InitialClusterToken, Authorities: c.listPeerAuthorities(), Listed: listed}
 }

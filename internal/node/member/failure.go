@@ -8,11 +8,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
-	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/storage"
 )
@@ -37,35 +35,21 @@ func IsRecoverable(err error) bool {
 
 // DiskFailed is closed after a failed write or sync, which Err then returns. The member
 // acknowledges nothing more, but serves from memory while the caller drains its clients.
-func (m *Member) DiskFailed() <-chan struct{} { return m.diskCtx.Done() }
+func (m *Member) DiskFailed() <-chan struct{} { return m.disk.ctx.Done() }
 
 // fail handles the error with which a goroutine of the member has ended.
 func (n *node) fail(err error) {
 	if vfs.IsDeviceFailure(err) {
 		n.logger.Error("the disk failed; this member acknowledges nothing until it has restarted", "error", err)
-		n.failDisk(err)
+		n.disk.fail(err)
 		return
 	}
-	n.cancel(n.addRemedy(err))
+	n.cancel(n.disk.addRemedy(err))
 	if errors.Is(err, errHashOutvoted) || errors.Is(err, raft.ErrCommittedConflict) {
 		if err := n.storage.MarkDiverged(err.Error()); err != nil {
 			n.logger.Error("cannot record the divergence; do not start this member on the same data directory", "error", err)
 		}
 	}
-}
-
-// addRemedy adds the operator's next step to an error that stops the member.
-func (m *Member) addRemedy(err error) error {
-	directory := m.config.DataDirectory
-	switch {
-	case errors.Is(err, version.ErrUnsupported):
-		return fmt.Errorf("%w; the data in %q is unchanged; start a later release on it", err, directory)
-	case errors.Is(err, mvcc.ErrImportMismatch):
-		return fmt.Errorf("%w; the import has overwritten a part of the data; %s; otherwise %s", err, describeReplacement(directory), describeExport(directory))
-	case errors.Is(err, storage.ErrBrokenInvariant):
-		return fmt.Errorf("%w; the data is unchanged; %s; otherwise %s", err, describeReplacement(directory), describeExport(directory))
-	}
-	return err
 }
 
 func describeReplacement(directory string) string {
@@ -77,25 +61,6 @@ func describeExport(directory string) string {
 		"and pass the file with the highest term and index, or a backup if every export fails, to `steadykv snapshot restore`", directory)
 }
 
-// setRetriedError publishes the result of an operation that is repeated until it
-// succeeds, and reports whether it differs from the last one. One goroutine at a time calls it.
-func (m *Member) setRetriedError(err error) (hasChanged bool) {
-	previous := m.retriedError.Load()
-	if err == nil {
-		if previous != nil {
-			m.retriedError.Store(nil)
-			m.config.Logger.Info("the data directory works again")
-		}
-		return previous != nil
-	}
-	m.retriedError.Store(new(err))
-	if previous != nil && vfs.IsNoSpace(*previous) == vfs.IsNoSpace(err) {
-		return false
-	}
-	m.config.Logger.Warn("an operation on the data directory failed and is being repeated", "error", err)
-	return true
-}
-
 // openStorage repeats storage.Open while its error is recoverable.
 func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 	config.Machine.Store.PinsResults = true
@@ -105,9 +70,9 @@ func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 		// Stop does not wait for a hung disk, so the previous Member may still hold the lock.
 		isClosing := m.config.IsRestart && errors.Is(err, vfs.ErrLocked)
 		if err != nil && !IsRecoverable(err) && !isClosing {
-			return nil, m.addRemedy(err)
+			return nil, m.disk.addRemedy(err)
 		}
-		m.setRetriedError(err)
+		m.disk.setRetriedError(err)
 		if err == nil {
 			return store, nil
 		}
@@ -123,26 +88,12 @@ func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 	}
 }
 
-// describeDiskErrors returns the elements of Status.Errors about failing operations.
-func (m *Member) describeDiskErrors() []string {
-	switch retried := m.retriedError.Load(); {
-	case m.diskCtx.Err() != nil:
-		return []string{"a write or sync failed; the member is restarting"}
-	case retried == nil:
-		return nil
-	case vfs.IsDeviceFailure(*retried):
-		return []string{fmt.Sprintf("retrying: %v; repair the device, or, %s", *retried, describeReplacement(m.config.DataDirectory))}
-	default:
-		return []string{fmt.Sprintf("retrying: %v", *retried)}
-	}
-}
-
 // describeQuarantines returns the elements of Status.Errors about a repair or maintenance that cannot proceed.
 func (n *node) describeQuarantines(status raft.Status) (descriptions []string) {
 	if err := n.storage.GetMaintenanceError(); err != nil {
 		descriptions = append(descriptions, fmt.Sprintf("maintenance fails, so disk use can grow; retrying: %v", err))
 	}
-	retried := n.retriedError.Load()
+	retried := n.disk.retriedError.Load()
 	for _, quarantine := range n.storage.ListQuarantines() {
 		if status.Leader == 0 {
 			descriptions = append(descriptions, fmt.Sprintf("the data directory did not open (%s); if too few others open for a quorum, %s",

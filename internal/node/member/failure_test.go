@@ -131,7 +131,7 @@ func TestFailedMaintenanceSyncEndsAcknowledgements(t *testing.T) {
 }
 
 func TestImportMismatchSaysThatDataWasOverwritten(t *testing.T) {
-	text := new(Member).addRemedy(storage.ClassifyError(mvcc.ErrImportMismatch)).Error()
+	text := newDiskState(new(Config)).addRemedy(storage.ClassifyError(mvcc.ErrImportMismatch)).Error()
 	if strings.Contains(text, "unchanged") || !strings.Contains(text, "overwritten") {
 		t.Errorf("error = %q, expected it to report overwritten data", text)
 	}

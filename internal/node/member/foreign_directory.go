@@ -24,7 +24,7 @@ const maxUnaddedDialers = 64
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
 	identity := n.identity
 	identity.Succession = n.GetSuccession()
-	return formation.Directory{Identity: identity, Latest: status.Configuration, OwnURLs: n.getOwnURLs(), Others: n.listOthers(n.config.InitialCluster)}
+	return formation.Directory{Identity: identity, Latest: status.Configuration, OwnURLs: n.config.getOwnURLs(), Others: n.config.listOthers(n.config.InitialCluster)}
 }
 
 // confirmDirectory delays the start of a member that could serve without any member
@@ -54,7 +54,7 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 		if !mayBeForeign && !mayBeOutdated {
 			return nil
 		}
-		n.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster or has them only as learners, so it may be an old copy or another cluster's; "+
+		n.disk.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster or has them only as learners, so it may be an old copy or another cluster's; "+
 			"start those members, or correct --initial-cluster", n.config.DataDirectory, n.identity.ClusterID))
 		if err := wait.Sleep(n.ctx, directoryCheckInterval); err != nil {
 			return err
@@ -99,7 +99,7 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 			peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 		}
 	}
-	answers, _ := n.queryPeers(ctx, peers)
+	answers, _ := n.querier.queryPeers(ctx, peers)
 	// The status must not be older than the answers.
 	status := n.replica.GetRaftStatus()
 	directory = n.describeDirectory(status)

@@ -9,21 +9,17 @@ import (
 	"steadykv.example/steadykv/internal/consensus/formation"
 )
 
-func (m *Member) describeFounder(listed []formation.Peer) formation.Founder {
-	return formation.Founder{Name: m.config.Name, Token: m.config.InitialClusterToken, Authorities: m.listPeerAuthorities(), Listed: listed}
-}
-
 // queryFormerPeers returns the answers of the recorded peers that expect this empty member, which listed does not name.
 // While the error is not nil, this member must not form a cluster. The wait has no timeout, because those peers may have the only data.
 func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.Identity, err error) {
 	// The operator ends the wait by deleting the record.
-	record, paths := m.readMembershipRecord()
+	record, paths := m.hostRecords.readMembershipRecord()
 	var awaited []formation.Peer
-	for _, result := range m.queryEach(m.ctx, record.ListFormerPeers(m.describeFounder(listed)), nil) {
+	for _, result := range m.querier.queryEach(m.ctx, record.ListFormerPeers(m.config.describeFounder(listed)), nil) {
 		verdict := formation.PeerUnknown
 		if result.err == nil {
-			verdict = record.JudgeFormerPeer(result.answer, m.config.Name, m.getOwnURLs())
-		} else if config.AreLoopback(result.peer.PeerURLs) && m.getHostRecords().hasDeletedData(result.peer.PeerURLs, record.ClusterID) {
+			verdict = record.JudgeFormerPeer(result.answer, m.config.Name, m.config.getOwnURLs())
+		} else if config.AreLoopback(result.peer.PeerURLs) && m.hostRecords.hasDeletedData(result.peer.PeerURLs, record.ClusterID) {
 			verdict = formation.PeerWithoutData
 		}
 		switch verdict {
@@ -48,7 +44,7 @@ func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.
 func (m *Member) recordMissedRemoval(record formation.HostRecord, answer formation.Identity) {
 	if answer.Position.Configuration.IsRemoved(record.ID) && !m.isRemovedPredecessor(record.ClusterID, record.ID) {
 		// updateHostRecords reports a directory that cannot be used.
-		_ = m.getHostRecords().writeRecord(getRemovalRecordName(record.ClusterID, record.ID), formation.AppendHostRecord(nil, record))
+		_ = m.hostRecords.writeRecord(getRemovalRecordName(record.ClusterID, record.ID), formation.AppendHostRecord(nil, record))
 	}
 }
 

@@ -50,7 +50,7 @@ func (r *round) forbidForming(reason error) {
 // newForming fails if the flags and the directory allow neither to form nor to join a cluster.
 func (m *Member) newForming(store *storage.Storage, recorded formation.Identity) (*forming, error) {
 	// After a restore at other addresses, --initial-cluster may still list the former ones. One of another member is a mistake.
-	ownURLs := m.getOwnURLs()
+	ownURLs := m.config.getOwnURLs()
 	if restored := recorded.Position.Configuration; restored != nil && formation.FindByPeerURLs(restored, ownURLs) == nil {
 		ownURLs = slices.Concat(ownURLs, m.config.AdvertisePeerURLs)
 	}
@@ -72,15 +72,15 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 	if err := formation.CheckRestored(recorded, identity); err != nil {
 		return nil, err
 	}
-	identity.MaxVersion, identity.InitialCopyLimit = m.getMaxVersion(), m.config.InitialCopyLimit
+	identity.MaxVersion, identity.InitialCopyLimit = m.config.getMaxVersion(), m.config.InitialCopyLimit
 	// A restored directory is for a new cluster, whichever way its member joined the old one.
 	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
 	if joinsOnly && len(peers) == 1 {
 		return nil, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
 	}
 	// Without a host record, a sole founder has no peer to ask whether it was wiped after its cluster grew.
-	record, _ := m.readMembershipRecord()
-	if len(peers) == 1 && identity.StateDigest == 0 && len(record.ListFormerPeers(m.describeFounder(peers))) == 0 {
+	record, _ := m.hostRecords.readMembershipRecord()
+	if len(peers) == 1 && identity.StateDigest == 0 && len(record.ListFormerPeers(m.config.describeFounder(peers))) == 0 {
 		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
 			return nil, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
 				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
@@ -117,7 +117,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			return recorded, err
 		}
 		// The proposal is public before the cluster ID, so every founder merges all of them.
-		f.identity.Succession = m.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
+		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
 		f.identity, err = formation.Advance(f.identity, current.answers, !current.mayForm)
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.answers)
@@ -148,7 +148,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 
 // pollPeers returns an error only if the member must exit.
 func (f *forming) pollPeers() (current round, err error) {
-	current.answers, current.failures = f.queryPeers(f.ctx, f.listOthers(f.peers))
+	current.answers, current.failures = f.querier.queryPeers(f.ctx, f.config.listOthers(f.peers))
 	current.mayForm = !f.joinsOnly
 	hasFormedAnswer := slices.ContainsFunc(current.answers, func(answer formation.Identity) bool { return answer.IsFormed })
 	isRestored := f.identity.StateDigest != 0
@@ -162,8 +162,8 @@ func (f *forming) pollPeers() (current round, err error) {
 		} else if !hasFormedAnswer {
 			f.seekFormerCluster(&current)
 		}
-		record, _ := f.readMembershipRecord()
-		current.answers, err = formation.DropOtherTokens(f.describeFounder(f.peers), record, current.answers)
+		record, _ := f.hostRecords.readMembershipRecord()
+		current.answers, err = formation.DropOtherTokens(f.config.describeFounder(f.peers), record, current.answers)
 		current.mayForm, current.failures = current.mayForm && time.Since(f.expectedAt) > discoveryTimeout, errors.Join(current.failures, err)
 		if !isRestored {
 			current.answers, err = formation.DropReplacedClusters(f.identity, record.Identity, current.answers)

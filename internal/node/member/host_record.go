@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,13 +31,19 @@ const (
 // that had peers or has replaced a cluster. A removal record is of a member that was removed.
 //
 // Each is in both of the directories: the second outlasts a reboot, and the first a container without a mount for the second.
-type hostRecords struct{ directories []string }
+type hostRecords struct {
+	directories []string
+	// membershipName is that of the record for this member's peer URLs.
+	membershipName string
+	// membershipMutex is held from the read of that record to its replacement.
+	membershipMutex sync.Mutex
+}
 
-func (m *Member) getHostRecords() hostRecords {
-	if m.config.HostRecordDirectory == "" {
-		return hostRecords{[]string{m.config.MarkerDirectory}}
+func newHostRecords(config *Config) *hostRecords {
+	return &hostRecords{
+		directories:    slices.Compact([]string{config.MarkerDirectory, cmp.Or(config.HostRecordDirectory, config.MarkerDirectory)}),
+		membershipName: getMembershipRecordName(config.getOwnURLs()),
 	}
-	return hostRecords{slices.Compact([]string{m.config.MarkerDirectory, m.config.HostRecordDirectory})}
 }
 
 func getMembershipRecordName(peerURLs []string) string {
@@ -48,7 +55,7 @@ func getRemovalRecordName(clusterID, memberID uint64) string {
 }
 
 // readRecord returns the first valid copy of name, and the paths of all.
-func (h hostRecords) readRecord(name string) (record formation.HostRecord, paths []string) {
+func (h *hostRecords) readRecord(name string) (record formation.HostRecord, paths []string) {
 	for _, directory := range h.directories {
 		path := filepath.Join(directory, name)
 		// updateHostRecords reports a directory that cannot be used.
@@ -66,7 +73,7 @@ func (h hostRecords) readRecord(name string) (record formation.HostRecord, paths
 }
 
 // writeRecord deletes name if content is nil.
-func (h hostRecords) writeRecord(name string, content []byte) (err error) {
+func (h *hostRecords) writeRecord(name string, content []byte) (err error) {
 	for _, directory := range h.directories {
 		err = errors.Join(err, storage.WriteHostRecord(filepath.Join(directory, name), content))
 	}
@@ -74,7 +81,7 @@ func (h hostRecords) writeRecord(name string, content []byte) (err error) {
 }
 
 // hasDeletedData reports whether the member that ran last at peerURLs on this host has no data of clusterID any more.
-func (h hostRecords) hasDeletedData(peerURLs []string, clusterID uint64) bool {
+func (h *hostRecords) hasDeletedData(peerURLs []string, clusterID uint64) bool {
 	record, _ := h.readRecord(getMembershipRecordName(peerURLs))
 	if record.DataDirectory == "" {
 		return false
@@ -83,22 +90,15 @@ func (h hostRecords) hasDeletedData(peerURLs []string, clusterID uint64) bool {
 }
 
 // readMembershipRecord returns the record for this member's peer URLs, and the paths of its copies.
-func (m *Member) readMembershipRecord() (formation.HostRecord, []string) {
-	return m.getHostRecords().readRecord(getMembershipRecordName(m.getOwnURLs()))
-}
-
-func (m *Member) listPeerAuthorities() []string {
-	if m.config.ListPeerAuthorities == nil {
-		return nil
-	}
-	return m.config.ListPeerAuthorities()
+func (h *hostRecords) readMembershipRecord() (formation.HostRecord, []string) {
+	return h.readRecord(h.membershipName)
 }
 
 // newHostRecord describes this member with a commit index that its disk has.
 func (m *Member) newHostRecord(status raft.Status) formation.HostRecord {
 	// Without the path, a wiped peer on this host waits for this member.
 	directory, _ := filepath.Abs(m.config.DataDirectory)
-	record := formation.HostRecord{Identity: *m.describeSelf(), DataDirectory: directory, Authorities: m.listPeerAuthorities()}
+	record := formation.HostRecord{Identity: *m.describeSelf(), DataDirectory: directory, Authorities: m.config.listPeerAuthorities()}
 	record.CommitIndex = getDurableCommitIndex(status)
 	return record
 }
@@ -112,8 +112,8 @@ func getDurableCommitIndex(status raft.Status) uint64 {
 
 // updateHostRecords follows the configuration until ctx ends. No commit waits for it, and a failure only loses evidence.
 func (n *node) updateHostRecords(ctx context.Context) error {
-	records, failureLog := n.getHostRecords(), rate.Sometimes{First: 1}
-	membershipName, removalName := getMembershipRecordName(n.getOwnURLs()), getRemovalRecordName(n.identity.ClusterID, n.identity.ID)
+	records, failureLog := n.hostRecords, rate.Sometimes{First: 1}
+	membershipName, removalName := records.membershipName, getRemovalRecordName(n.identity.ClusterID, n.identity.ID)
 	writeRecord := func(name string, content []byte) error {
 		err := records.writeRecord(name, content)
 		if err != nil {
@@ -125,7 +125,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 	}
 	// The cluster may have gone back to directories from before a removal.
 	_ = writeRecord(removalName, nil)
-	written, _ := n.readMembershipRecord()
+	written, _ := n.hostRecords.readMembershipRecord()
 	var (
 		configuration *raft.Configuration
 		// neededIndex is at or above that of configuration.
@@ -141,7 +141,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		isDue := status.Configuration != configuration || written.CommitIndex < neededIndex && getDurableCommitIndex(status) >= neededIndex
 		if time.Since(refreshedAt) > hostRecordRefreshInterval {
 			refreshedAt = time.Now()
-			isDue = isDue || writeErr != nil || !slices.Equal(written.Authorities, n.listPeerAuthorities()) || n.hasRecordOfDrill()
+			isDue = isDue || writeErr != nil || !slices.Equal(written.Authorities, n.config.listPeerAuthorities()) || n.hasRecordOfDrill()
 		}
 		if !isDue {
 			continue
@@ -149,16 +149,16 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		if status.Configuration != configuration {
 			configuration, neededIndex = status.Configuration, status.LastIndex
 		}
-		n.guard.recordMutex.Lock()
-		previous, _ := n.readMembershipRecord()
+		n.hostRecords.membershipMutex.Lock()
+		previous, _ := n.hostRecords.readMembershipRecord()
 		written = n.newHostRecord(status)
 		written.KeepJoiners(previous, configuration)
 		var content []byte
-		if len(n.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.JoinerURLs) > 0 || len(written.Succession.Replaced) > 0) {
+		if len(n.config.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.JoinerURLs) > 0 || len(written.Succession.Replaced) > 0) {
 			content = formation.AppendHostRecord(nil, written)
 		}
 		writeErr = writeRecord(membershipName, content)
-		n.guard.recordMutex.Unlock()
+		n.hostRecords.membershipMutex.Unlock()
 	}
 	status := n.replica.GetRaftStatus()
 	isRemoved := errors.Is(n.Err(), ErrRemoved) || status.IsRemoved
@@ -174,7 +174,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 // hasRecordOfDrill reports whether a restored member has written the record while this one runs at its peer URLs.
 // It listens elsewhere, so it has replaced nothing, but its record would stop this member's next start.
 func (n *node) hasRecordOfDrill() bool {
-	record, _ := n.readMembershipRecord()
+	record, _ := n.hostRecords.readMembershipRecord()
 	return record.Replaces(*n.describeSelf())
 }
 
@@ -184,19 +184,19 @@ func (m *Member) isRemovedPredecessor(clusterID, memberID uint64) bool {
 	if own := m.identity.Load(); own != nil && own.ClusterID == clusterID {
 		return false
 	}
-	record, _ := m.getHostRecords().readRecord(getRemovalRecordName(clusterID, memberID))
+	record, _ := m.hostRecords.readRecord(getRemovalRecordName(clusterID, memberID))
 	return record.IsFormed
 }
 
 // markRolledBackDisk makes restored stale if the host record shows that the directory is from before its cluster grew.
 func (m *Member) markRolledBackDisk(store *storage.Storage, identity formation.Identity, restored *raft.Restored) error {
 	end := findLogEnd(identity.Position.Configuration, restored)
-	record, _ := m.readMembershipRecord()
+	record, _ := m.hostRecords.readMembershipRecord()
 	if !record.ShowsRollback(identity, end.Configuration, end.Index) {
 		return nil
 	}
 	reason := fmt.Sprintf("the data directory is a copy from before its cluster grew: its log ends at index %d, but this machine had committed %d; start %s, from which it catches up",
-		end.Index, record.CommitIndex, formatPeers(m.listOthers(record.ListPeers())))
+		end.Index, record.CommitIndex, formatPeers(m.config.listOthers(record.ListPeers())))
 	m.config.Logger.Warn("waiting for a leader", "reason", reason)
 	m.guard.rollbackWait.Store(&reason)
 	restored.DiskStatus = raft.DiskStale

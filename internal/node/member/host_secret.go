@@ -18,7 +18,7 @@ func (m *Member) getHostSecretName(kind string) string {
 
 // ReadHostSecret returns each readable copy of the last WriteHostSecret with kind. The member must belong to a cluster.
 func (m *Member) ReadHostSecret(kind string) (copies [][]byte) {
-	for _, directory := range m.getHostRecords().directories {
+	for _, directory := range m.hostRecords.directories {
 		// WriteHostSecret reports a directory that cannot be used.
 		if content, _ := storage.ReadHostRecord(filepath.Join(directory, m.getHostSecretName(kind))); content != nil {
 			copies = append(copies, content)
@@ -31,7 +31,7 @@ func (m *Member) ReadHostSecret(kind string) (copies [][]byte) {
 // It omits a directory inside the data directory, as the default is if that is the user's home.
 func (m *Member) WriteHostSecret(kind string, content []byte) (err error) {
 	var outside hostRecords
-	for _, directory := range m.getHostRecords().directories {
+	for _, directory := range m.hostRecords.directories {
 		if isInsideDirectory(directory, m.config.DataDirectory) {
 			err = errors.Join(err, fmt.Errorf("%q is inside the data directory %q", directory, m.config.DataDirectory))
 		} else {

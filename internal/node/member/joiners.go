@@ -17,25 +17,25 @@ func (m *Member) describeToJoiner() []byte {
 		return nil
 	}
 	urls := formation.ListUnstartedURLs(description.Position.Configuration)
-	if description.IsFormed && len(urls) > 0 && len(m.getOwnURLs()) > 0 {
+	if description.IsFormed && len(urls) > 0 && len(m.config.getOwnURLs()) > 0 {
 		// Queries must not accumulate behind a hung disk.
-		if !m.guard.recordMutex.TryLock() {
+		if !m.hostRecords.membershipMutex.TryLock() {
 			return nil
 		}
-		defer m.guard.recordMutex.Unlock()
+		defer m.hostRecords.membershipMutex.Unlock()
 		m.recordJoiners(*description, urls)
 	}
 	return formation.AppendDescription(nil, *description)
 }
 
-// recordJoiners requires recordMutex. It keeps the rest of the record, which may be evidence against the data directory.
+// recordJoiners requires hostRecords.membershipMutex. It keeps the rest of the record, which may be evidence against the data directory.
 func (m *Member) recordJoiners(own formation.Identity, urls []string) {
-	record, _ := m.readMembershipRecord()
+	record, _ := m.hostRecords.readMembershipRecord()
 	if record.ClusterID != own.ClusterID && !record.Replaces(own) {
 		record = m.newHostRecord(raft.Status{})
 	}
 	if record.AddJoiners(urls) {
 		// updateHostRecords reports a directory that cannot be used.
-		_ = m.getHostRecords().writeRecord(getMembershipRecordName(m.getOwnURLs()), formation.AppendHostRecord(nil, record))
+		_ = m.hostRecords.writeRecord(m.hostRecords.membershipName, formation.AppendHostRecord(nil, record))
 	}
 }

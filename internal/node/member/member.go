@@ -35,25 +35,22 @@ type Member struct {
 	requestGate processors.Gate
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
-	// diskCtx ends with the error of a failed write or sync.
-	diskCtx  context.Context
-	failDisk context.CancelCauseFunc
+	disk        *diskState
 	// readCtx ends when reads of values no longer wait for a slow disk.
 	readCtx     context.Context
 	cancelReads context.CancelFunc
-	// retriedError, unless nil, is that of an operation that is being repeated.
-	retriedError atomic.Pointer[error]
-	leaseLister  leaseLister
-	// markerError, unless nil, is why the restart marker did not open.
-	markerError atomic.Pointer[error]
+	leaseLister leaseLister
 	// maxVersions has the result of collectMaxVersions by member ID.
 	maxVersions atomic.Pointer[map[uint64]version.Cluster]
 	// finished is closed when run returns, and stopping by Stop.
 	finished, stopping chan struct{}
 
 	// identity is nil until the data directory is open.
-	identity atomic.Pointer[formation.Identity]
-	guard    identityGuard
+	identity    atomic.Pointer[formation.Identity]
+	guard       identityGuard
+	lineage     lineageState
+	hostRecords *hostRecords
+	querier     peerQuerier
 	// loadedNode is the node of a formed directory, also while that is being validated.
 	loadedNode atomic.Pointer[node]
 	// node is nil until the member belongs to a cluster. started is closed then.
@@ -66,6 +63,7 @@ type Member struct {
 func Start(config Config) (*Member, error) {
 	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
 	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
+	m.disk, m.hostRecords, m.lineage.config = newDiskState(&m.config), newHostRecords(&m.config), &m.config
 	m.leaseLister = newLeaseLister()
 	m.guard.foreignPeerFound = make(chan struct{}, 1)
 	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
@@ -79,8 +77,8 @@ func Start(config Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.querier = peerQuerier{transport: m.transport, identity: &m.identity}
 	m.ctx, m.cancel = context.WithCancelCause(context.Background())
-	m.diskCtx, m.failDisk = context.WithCancelCause(context.Background())
 	m.readCtx, m.cancelReads = context.WithCancel(m.ctx)
 	m.collector = newCollector(m)
 	config.Registerer.MustRegister(m.collector)
@@ -99,7 +97,7 @@ func (m *Member) Err() error {
 	if err := context.Cause(m.ctx); err != nil && !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return context.Cause(m.diskCtx)
+	return context.Cause(m.disk.ctx)
 }
 
 // Stop ends the member and releases its memory, so no call may be using Machine

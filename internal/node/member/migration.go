@@ -31,10 +31,10 @@ func (n *node) waitForMigratingPeer() error {
 	if directoryVersion >= version.MinCluster {
 		return nil
 	}
-	defer n.retriedError.Store(nil)
+	defer n.disk.retriedError.Store(nil)
 	peers, waitLog := listAllPeers(directory), rate.Sometimes{Interval: waitLogInterval}
 	for startedAt := time.Now(); ; {
-		answers, queryErr := n.queryPeers(n.ctx, peers)
+		answers, queryErr := n.querier.queryPeers(n.ctx, peers)
 		hasMigratingPeer, err := findMigratingPeer(n.identity.ClusterID, answers, queryErr)
 		switch {
 		case err == nil && (hasMigratingPeer || directory.IsSoleVoter()):
@@ -45,7 +45,7 @@ func (n *node) waitForMigratingPeer() error {
 			return fmt.Errorf("data directory %q is at cluster version %d, which has no rolling upgrade: %w; the data is unchanged, so either "+
 				"start the earlier release again, or stop all members and then start this release on each", n.config.DataDirectory, directoryVersion, err)
 		}
-		n.retriedError.Store(new(fmt.Errorf("waiting to migrate from cluster version %d: %w", directoryVersion, err)))
+		n.disk.retriedError.Store(new(fmt.Errorf("waiting to migrate from cluster version %d: %w", directoryVersion, err)))
 		waitLog.Do(func() { n.logger.Warn("waiting to migrate", "cluster_version", directoryVersion, "error", err) })
 		if err := wait.Sleep(n.ctx, migrationPollInterval); err != nil {
 			return err

@@ -90,7 +90,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
-			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.getReinstatementMicros,
+			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.lineage.getReinstatementMicros,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
@@ -228,7 +228,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 		if err != nil && !vfs.IsTransient(err) {
 			return err
 		}
-		if n.setRetriedError(err) {
+		if n.disk.setRetriedError(err) {
 			isFull := vfs.IsNoSpace(err)
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
 		}
@@ -240,7 +240,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 		default:
 			writeID, err := n.storage.SyncBatch()
 			// After a failure in maintenance too, no further commit may depend on this disk.
-			if err != nil || n.diskCtx.Err() != nil {
+			if err != nil || n.disk.ctx.Err() != nil {
 				return err
 			}
 			n.replica.ReportSynced(writeID)

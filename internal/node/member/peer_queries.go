@@ -5,9 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/peer/transport"
 )
+
+// peerQuerier asks other members to describe themselves.
+type peerQuerier struct {
+	transport *transport.Transport
+	// identity is that of this member.
+	identity *atomic.Pointer[formation.Identity]
+}
 
 // queryResult has the description of peer, or an error.
 type queryResult struct {
@@ -17,14 +26,14 @@ type queryResult struct {
 }
 
 // queryEach asks peers concurrently, for at most discoveryTimeout. An answer for which isDecisive holds ends the other queries.
-func (m *Member) queryEach(ctx context.Context, peers []formation.Peer, isDecisive func(formation.Identity) bool) []queryResult {
+func (q peerQuerier) queryEach(ctx context.Context, peers []formation.Peer, isDecisive func(formation.Identity) bool) []queryResult {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	results := make([]queryResult, len(peers))
 	var queries sync.WaitGroup
 	for i, peer := range peers {
 		queries.Go(func() {
-			answer, err := m.queryPeer(ctx, peer)
+			answer, err := q.queryPeer(ctx, peer)
 			results[i] = queryResult{peer, answer, err}
 			if err == nil && isDecisive != nil && isDecisive(answer) {
 				cancel()
@@ -46,14 +55,14 @@ func splitResults(results []queryResult) (answers []formation.Identity, err erro
 	return answers, err
 }
 
-func (m *Member) queryPeers(ctx context.Context, peers []formation.Peer) ([]formation.Identity, error) {
-	return splitResults(m.queryEach(ctx, peers, nil))
+func (q peerQuerier) queryPeers(ctx context.Context, peers []formation.Peer) ([]formation.Identity, error) {
+	return splitResults(q.queryEach(ctx, peers, nil))
 }
 
-func (m *Member) queryPeer(ctx context.Context, peer formation.Peer) (formation.Identity, error) {
-	query := m.transport.Query
-	if own := m.identity.Load(); own != nil && !own.IsFormed {
-		query = m.transport.QueryAsJoiner
+func (q peerQuerier) queryPeer(ctx context.Context, peer formation.Peer) (formation.Identity, error) {
+	query := q.transport.Query
+	if own := q.identity.Load(); own != nil && !own.IsFormed {
+		query = q.transport.QueryAsJoiner
 	}
 	var err error
 	for _, url := range peer.PeerURLs {

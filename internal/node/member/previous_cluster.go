@@ -104,7 +104,7 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 	}
 	// A stale disk may lack the entries that added members.
 	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder() && !n.describeSelf().HasServedSinceBefore(dialer)
-	if !mayBeWiped || !dialer.IsFormerClusterOf(n.describeFounder(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
+	if !mayBeWiped || !dialer.IsFormerClusterOf(n.config.describeFounder(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
 		return nil
 	}
 	// One forgotten machine must not stop a cluster of three or more.

@@ -48,7 +48,7 @@ func decodeQuotaAnswer(data []byte) (quotaAnswer, error) {
 
 func (q *quota) servePeers(ctx context.Context) error {
 	return q.node.servePeerCalls(ctx, transport.ServiceQuota, func([]byte) ([]byte, error) {
-		sample, retried := q.takeSample(), q.node.retriedError.Load()
+		sample, retried := q.takeSample(), q.node.disk.retriedError.Load()
 		return quotaAnswer{
 			level: sample.getLevel(q.toleratedFileBytes.Load()), isDiskFull: retried != nil && vfs.IsNoSpace(*retried), appliedIndex: sample.appliedIndex,
 		}.encode(), nil

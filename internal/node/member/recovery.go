@@ -22,7 +22,7 @@ func (n *node) stopConsensus() {
 	if n.Err() != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(n.diskCtx, stopTimeout)
+	ctx, cancel := context.WithTimeout(n.disk.ctx, stopTimeout)
 	defer cancel()
 	n.replica.BeginStop()
 	for !n.replica.GetRaftStatus().IsStopped {

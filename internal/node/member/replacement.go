@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 
 // identityGuard is the state of the checks against other clusters at this member's addresses.
 type identityGuard struct {
-	// lineage is nil until the data directory is open.
-	lineage atomic.Pointer[formation.Lineage]
 	serving servingPeriod
 	// foreignPeerFound holds a value once a peer URL has rejected this member's cluster ID.
 	foreignPeerFound chan struct{}
@@ -36,17 +33,10 @@ type identityGuard struct {
 	formationWait atomic.Pointer[string]
 	// rollbackWait, unless nil, is why the host record has made the disk stale.
 	rollbackWait atomic.Pointer[string]
-	// recordMutex is held from the read of the membership record to its replacement.
-	recordMutex sync.Mutex
 }
 
 // GetSuccession returns how the member's cluster relates to earlier ones.
-func (m *Member) GetSuccession() formation.Succession {
-	if lineage := m.guard.lineage.Load(); lineage != nil {
-		return lineage.Succession
-	}
-	return formation.Succession{}
-}
+func (m *Member) GetSuccession() formation.Succession { return m.lineage.getSuccession() }
 
 // IsRestored reports whether the member's cluster began with a restore, or was reinstated after one.
 func (m *Member) IsRestored() bool {
@@ -54,57 +44,12 @@ func (m *Member) IsRestored() bool {
 	return n != nil && (n.identity.StateDigest != 0 || m.GetSuccession().IsReinstated)
 }
 
-// getReinstatementMicros implements raft.Config.GetReinstatementMicros.
-func (m *Member) getReinstatementMicros() uint64 {
-	if succession := m.GetSuccession(); succession.IsReinstated {
-		return succession.Epoch * uint64(time.Millisecond/time.Microsecond)
-	}
-	return 0
-}
-
-// loadLineage fails if an earlier process has recorded a conflict.
-func (m *Member) loadLineage(store *storage.Storage) error {
-	reason, err := store.ReadConflict()
-	if err != nil {
-		return err
-	}
-	if reason != "" {
-		return m.newConflictError(store, reason)
-	}
-	var lineage formation.Lineage
-	encoded, err := store.ReadLineage()
-	if encoded != nil {
-		lineage, err = formation.DecodeLineage(encoded)
-	}
-	if err != nil {
-		m.config.Logger.Warn("cannot read which clusters this one has replaced; this member takes that from its peers", "error", err)
-	}
-	m.guard.lineage.Store(&lineage)
-	return nil
-}
-
-// publishSuccession makes succession visible to peers, and returns the lineage with it.
-func (m *Member) publishSuccession(succession formation.Succession) formation.Lineage {
-	lineage := formation.Lineage{Succession: succession, AdoptedAt: time.Now(), Source: m.guard.lineage.Load().Source}
-	m.guard.lineage.Store(&lineage)
-	return lineage
-}
-
-func (m *Member) adoptSuccession(store *storage.Storage, succession formation.Succession) error {
-	return store.WriteLineage(formation.AppendLineage(nil, m.publishSuccession(succession)))
-}
-
-func (m *Member) newConflictError(store *storage.Storage, reason string) error {
-	return fmt.Errorf("data directory %q is kept, but must not serve: %s; to use this directory instead, stop every member of that cluster and delete %q",
-		m.config.DataDirectory, reason, store.GetConflictPath())
-}
-
 // recordConflict stops the member, and every later one until the operator deletes a file. That one then adopts reinstatement.
 func (m *Member) recordConflict(store *storage.Storage, reason string, reinstatement formation.Succession) error {
-	cause := m.newConflictError(store, reason)
+	cause := m.lineage.newConflictError(store, reason)
 	// Serving ends now, however slow the disk is.
 	m.cancel(cause)
-	lineage := *m.guard.lineage.Load()
+	lineage := *m.lineage.current.Load()
 	lineage.Reinstatement = reinstatement
 	// In the other order, a crash would look like the deletion of the file.
 	err := store.MarkConflict(reason)
@@ -144,7 +89,7 @@ func (n *node) checkDialOfPredecessor(dialer formation.Identity) error {
 		return n.checkRestoreMistake(dialer)
 	}
 	peers := formation.ListPredecessorPeers(own, []formation.Identity{n.describeBackup()}, nil)
-	answers, _ := splitResults(n.queryEach(n.ctx, peers, own.IsUndoneBy))
+	answers, _ := splitResults(n.querier.queryEach(n.ctx, peers, own.IsUndoneBy))
 	if index := slices.IndexFunc(answers, own.IsUndoneBy); index >= 0 {
 		return n.stopAsReplaced(own, answers[index])
 	}
@@ -171,11 +116,11 @@ func (n *node) checkReplacementAtStart() error {
 	defer cancel()
 	peers, _ := n.listUnconnectedPeers()
 	// While the cluster serves, this member adds no risk, and detectReplacement decides.
-	answers, _ := splitResults(n.queryEach(ctx, peers, func(answer formation.Identity) bool {
+	answers, _ := splitResults(n.querier.queryEach(ctx, peers, func(answer formation.Identity) bool {
 		return answer.ClusterID == n.identity.ClusterID && answer.IsServing
 	}))
-	record, _ := n.readMembershipRecord()
-	own, reinstatement := *n.describeSelf(), n.guard.lineage.Load().Reinstatement
+	record, _ := n.hostRecords.readMembershipRecord()
+	own, reinstatement := *n.describeSelf(), n.lineage.current.Load().Reinstatement
 	survey := formation.Survey{Own: own, Answers: answers, HostRecord: record.Identity, IsStarting: true}
 	if reinstatement.Epoch != 0 {
 		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))
@@ -187,7 +132,7 @@ func (n *node) checkReplacementAtStart() error {
 	if succession.Equal(own.Succession) {
 		return nil
 	}
-	if err := n.adoptSuccession(n.storage, succession); err != nil {
+	if err := n.lineage.adoptSuccession(n.storage, succession); err != nil {
 		n.logger.Warn("cannot record which clusters this one has replaced", "error", err)
 	}
 	return nil
@@ -204,7 +149,7 @@ func (n *node) detectReplacement(ctx context.Context) error {
 			continue
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
-		survey.Answers, _ = n.queryPeers(ctx, n.describeSelf().ListPeers())
+		survey.Answers, _ = n.querier.queryPeers(ctx, n.describeSelf().ListPeers())
 		survey.Own = *n.describeSelf()
 		_, survey.ConnectedIDs = n.listUnconnectedPeers()
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {

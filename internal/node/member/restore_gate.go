@@ -40,11 +40,11 @@ type recentDialer struct {
 
 // describeBackup returns an identity with the membership in the backup, which is nil unless this directory was restored from one that has it.
 func (m *Member) describeBackup() formation.Identity {
-	return formation.Identity{Position: raft.Position{Configuration: m.guard.lineage.Load().Source}}
+	return formation.Identity{Position: raft.Position{Configuration: m.lineage.current.Load().Source}}
 }
 
 func (m *Member) newRestoreGate(store *storage.Storage) restoreGate {
-	record, _ := m.readMembershipRecord()
+	record, _ := m.hostRecords.readMembershipRecord()
 	recorded := slices.DeleteFunc([]formation.Identity{record.Identity, m.describeBackup()}, func(cluster formation.Identity) bool { return cluster.Position.Configuration == nil })
 	return restoreGate{member: m, store: store, recorded: recorded, dialers: map[uint64]recentDialer{}}
 }
@@ -83,7 +83,7 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasAllFounders b
 	}
 	found := formation.Predecessors{Own: own, Recorded: g.recorded}
 	peers := formation.ListPredecessorPeers(own, slices.Concat(g.recorded, dialers), m.config.InitialCluster)
-	for _, result := range m.queryEach(m.ctx, peers, nil) {
+	for _, result := range m.querier.queryEach(m.ctx, peers, nil) {
 		if result.err == nil && result.answer.IsFormed {
 			found.Running = append(found.Running, result.answer)
 		} else if errors.Is(result.err, transport.RejectionUnavailable) {

@@ -23,8 +23,8 @@ func (n *node) collectMaxVersions(ctx context.Context) error {
 				peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 			}
 		}
-		answers, _ := n.queryPeers(ctx, peers) // A peer without an answer is silent.
-		maxVersions := map[uint64]version.Cluster{n.identity.ID: n.getMaxVersion()}
+		answers, _ := n.querier.queryPeers(ctx, peers) // A peer without an answer is silent.
+		maxVersions := map[uint64]version.Cluster{n.identity.ID: n.config.getMaxVersion()}
 		for _, answer := range answers {
 			maxVersions[answer.ID] = answer.MaxVersion
 		}

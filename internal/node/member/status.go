@@ -97,7 +97,7 @@ func (m *Member) Status() Status {
 	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: routing.ModeUnavailable.String(), IsLearner: true, QuotaBytes: max(m.config.QuotaBytes, 0)}
 	n := m.node.Load()
 	if n == nil {
-		status.Errors = m.describeDiskErrors()
+		status.Errors = m.disk.describeErrors()
 		if shortage := m.config.MemoryShortage; shortage != nil {
 			status.Phase, status.Errors = "out of memory", []string{shortage.Error()}
 		}
@@ -137,11 +137,11 @@ func (m *Member) Status() Status {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
 	status.Errors = append(status.Errors, n.describeUnavailableValues()...)
-	status.Errors = slices.Concat(status.Errors, n.describeDiskErrors(), n.describeQuarantines(core), n.describeMigration(core))
+	status.Errors = slices.Concat(status.Errors, n.disk.describeErrors(), n.describeQuarantines(core), n.describeMigration(core))
 	if reason := m.guard.rollbackWait.Load(); reason != nil && core.Leader == 0 && core.DiskStatus == raft.DiskStale {
 		status.Errors = append(status.Errors, *reason)
 	}
-	if err := m.markerError.Load(); err != nil {
+	if err := m.disk.markerError.Load(); err != nil {
 		status.Errors = append(status.Errors, fmt.Sprintf("cannot open the restart marker in --marker-dir %q, so this disk is unverified after every restart: %v", m.config.MarkerDirectory, *err))
 	}
 	if err := checkCommits(current.Members); err != nil {

@@ -25,10 +25,10 @@ func (m *Member) canPeersReplaceData(encodedIdentity []byte, refusalLog *rate.So
 	if err != nil || !identity.IsFormed {
 		return false
 	}
-	answers, _ := m.queryPeers(m.ctx, slices.Concat(identity.ListPeers(), m.listOthers(m.config.InitialCluster)))
+	answers, _ := m.querier.queryPeers(m.ctx, slices.Concat(identity.ListPeers(), m.config.listOthers(m.config.InitialCluster)))
 	// The answers name the members that were added since.
 	if newest := identity.FindNewestAnswer(answers); newest != nil {
-		answers, _ = m.queryPeers(m.ctx, newest.ListPeers())
+		answers, _ = m.querier.queryPeers(m.ctx, newest.ListPeers())
 	}
 	hasQuorum := identity.HasServingQuorum(answers)
 	if !hasQuorum {

@@ -22,8 +22,8 @@ func isSyncBlocked(disk health.Disk) bool {
 
 // CheckDisk returns an error while this member's disk is full or fails. A slow disk is masked, and passes.
 func (m *Member) CheckDisk() error {
-	retried := m.retriedError.Load()
-	if m.diskCtx.Err() != nil || retried != nil && (vfs.IsNoSpace(*retried) || vfs.IsDeviceFailure(*retried)) {
+	retried := m.disk.retriedError.Load()
+	if m.disk.ctx.Err() != nil || retried != nil && (vfs.IsNoSpace(*retried) || vfs.IsDeviceFailure(*retried)) {
 		return errors.New("this member's disk is full or fails; run steadykv status")
 	}
 	return nil

@@ -1,0 +1,69 @@
+package member
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+// lineageState has the clusters that this member's cluster has replaced, as the data directory records them.
+type lineageState struct {
+	config *Config
+	// current is nil until the data directory is open.
+	current atomic.Pointer[formation.Lineage]
+}
+
+func (l *lineageState) getSuccession() formation.Succession {
+	if lineage := l.current.Load(); lineage != nil {
+		return lineage.Succession
+	}
+	return formation.Succession{}
+}
+
+// getReinstatementMicros implements raft.Config.GetReinstatementMicros.
+func (l *lineageState) getReinstatementMicros() uint64 {
+	if succession := l.getSuccession(); succession.IsReinstated {
+		return succession.Epoch * uint64(time.Millisecond/time.Microsecond)
+	}
+	return 0
+}
+
+// load fails if an earlier process has recorded a conflict.
+func (l *lineageState) load(store *storage.Storage) error {
+	reason, err := store.ReadConflict()
+	if err != nil {
+		return err
+	}
+	if reason != "" {
+		return l.newConflictError(store, reason)
+	}
+	var lineage formation.Lineage
+	encoded, err := store.ReadLineage()
+	if encoded != nil {
+		lineage, err = formation.DecodeLineage(encoded)
+	}
+	if err != nil {
+		l.config.Logger.Warn("cannot read which clusters this one has replaced; this member takes that from its peers", "error", err)
+	}
+	l.current.Store(&lineage)
+	return nil
+}
+
+// publishSuccession makes succession visible to peers, and returns the lineage with it.
+func (l *lineageState) publishSuccession(succession formation.Succession) formation.Lineage {
+	lineage := formation.Lineage{Succession: succession, AdoptedAt: time.Now(), Source: l.current.Load().Source}
+	l.current.Store(&lineage)
+	return lineage
+}
+
+func (l *lineageState) adoptSuccession(store *storage.Storage, succession formation.Succession) error {
+	return store.WriteLineage(formation.AppendLineage(nil, l.publishSuccession(succession)))
+}
+
+func (l *lineageState) newConflictError(store *storage.Storage, reason string) error {
+	return fmt.Errorf("data directory %q is kept, but must not serve: %s; to use this directory instead, stop every member of that cluster and delete %q",
+		l.config.DataDirectory, reason, store.GetConflictPath())
+}
