@@ -51,6 +51,7 @@ and reads. All windows of a server run on one connected fleet.
 		Example: `  steadykv-bench fleet --scale 0.05 --duration 10s
   steadykv-bench fleet --shape 40000x2 --windows none,disk-stall,loss --runs 3
   steadykv-bench fleet --auth --shared-keys 5000 --windows kill:follower,rolling-restart
+  steadykv-bench fleet --package --replicas 6 --update-interval 100ms --windows none,kill-replicas,freeze-replicas
   steadykv-bench fleet --endpoints $ENDPOINTS --authority ca --coordinator $FIRST_GENERATOR:2390 --shard-count 5 --shard-index $INDEX`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := o.resolveShape(command); err != nil {
@@ -75,6 +76,10 @@ and reads. All windows of a server run on one connected fleet.
 	flags.Float64Var(&o.memoryGigabytes, "generator-memory", 0, "GB that this machine's generators use before they collect garbage within a window (default 40% of the memory, or 75% with --endpoints)")
 	o.registerLocalCluster(flags)
 	flags.StringSliceVar(&o.workload.Endpoints, "endpoints", nil, "client URLs of all members of a running cluster; see fleet-member")
+	flags.IntVar(&o.replicaCount, "replicas", 0, "number of replicas to start, to which the agents connect")
+	o.registerReplicaCPUs(flags)
+	flags.StringSliceVar(&o.workload.ReplicaEndpoints, "replica-endpoints", nil, "with --endpoints, the client URLs of running replicas, to which the agents connect")
+	flags.StringSliceVar(&b.Zones, "agent-zones", nil, "with --package, the zones that this machine's processes prefer in rotation; --zones names them zone0, zone1, ...")
 	flags.StringVar(&b.AuthorityDirectory, "authority", "", "directory that fleet-authority wrote; required with --endpoints")
 	flags.IntVar(&p.MachineCount, "shard-count", 1, "number of generator machines, which all run this command with the same workload and windows")
 	flags.IntVar(&b.Index, "shard-index", 0, "this machine's index; machine 0 injects the faults and prints the merged results")
@@ -110,6 +115,10 @@ func (o *fleetOptions) resolveShape(command *cobra.Command) error {
 		return fmt.Errorf("--shard-index=%d, expected at least 0 and less than --shard-count=%d", b.Index, b.Plan.MachineCount)
 	case b.Plan.UseSidecars && o.workload.UsesPackage:
 		return errors.New("--sidecars excludes --package")
+	case isExternal && o.replicaCount > 0, !isExternal && len(o.workload.ReplicaEndpoints) > 0:
+		return errors.New("use --replica-endpoints with --endpoints, and --replicas without")
+	case len(b.Zones) > 0 && !o.workload.UsesPackage:
+		return errors.New("--agent-zones needs --package")
 	case isExternal && b.AuthorityDirectory == "":
 		return errors.New("--endpoints needs --authority")
 	case b.Plan.MachineCount > 1 && (!isExternal || !flags.Changed("coordinator")):
@@ -121,8 +130,10 @@ func (o *fleetOptions) resolveShape(command *cobra.Command) error {
 	if !flags.Changed("agents") {
 		o.workload.AgentCount = agentCount
 	}
-	for i, endpoint := range o.workload.Endpoints {
-		o.workload.Endpoints[i] = addScheme("https://", endpoint)
+	for _, endpoints := range [][]string{o.workload.Endpoints, o.workload.ReplicaEndpoints} {
+		for i, endpoint := range endpoints {
+			endpoints[i] = addScheme("https://", endpoint)
+		}
 	}
 	o.workload.RenewInterval = o.workload.LeaseTTL / 3 // As in clientv3.
 	b.Plan.EndpointsPerAgent, b.Plan.Workload = endpointCount, o.workload
@@ -158,7 +169,7 @@ func (o *fleetOptions) runFleet(command *cobra.Command, targets []scenario.Targe
 	}
 	b := &o.benchmark
 	if b.Index > 0 {
-		return b.RunWorkers(command.Context(), o.workload.Endpoints)
+		return b.RunWorkers(command.Context(), o.workload.Endpoints, o.workload.ReplicaEndpoints)
 	}
 	if b.AuthorityDirectory == "" {
 		if b.AuthorityDirectory, err = os.MkdirTemp(o.testbed.DataRoot, "steadykv-bench-"); err != nil {

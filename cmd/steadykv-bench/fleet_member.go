@@ -57,6 +57,7 @@ steadykv, give fleet --baseline-fsync=false: this command still adds the delay.`
 	flags.IntVar(&member.Index, "index", 0, "this member's index in --peer-addresses")
 	flags.StringVar(&member.ClientAddress, "client-address", "", "HOST:PORT at which clients reach this member")
 	flags.StringSliceVar(&member.PeerAddresses, "peer-addresses", nil, "peer HOST:PORT of all members")
+	flags.StringSliceVar(&member.JoinEndpoints, "join", nil, "https:// client URLs of a cluster that this member joins as a replica; --index and --peer-addresses then refer to the replicas")
 	flags.StringVar(&echoAddress, "echo-address", "", "[HOST]:PORT on which to serve TCP echo")
 	flags.BoolVar(&config.HasBaselineFsync, "baseline-fsync", true, "add p50 2 ms, p99 8 ms to the member's syncs")
 	flags.StringVar(&config.DataRoot, "data-root", os.TempDir(), "parent of the temporary data directory")

@@ -28,7 +28,6 @@ func newFloodCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	o.registerLocalCluster(flags)
-	flags.StringSliceVar(&o.testbed.MemberCPUs, "member-cpus", nil, "the CPU or range of CPUs of each member, such as 0-1,2-3,4-5; a shorter list repeats")
 	flags.StringSliceVar(&flood.Kinds, "kinds", scenario.ListFloodKinds(), "floods to run, each on a new cluster")
 	flags.IntSliceVar(&flood.ConnectionCounts, "connections", []int{5, 2000}, "numbers of connections of each flood")
 	flags.StringVar(&flood.Prefix, "flood-prefix", "/flood/", "prefix of the flood's keys")

@@ -40,8 +40,9 @@ type options struct {
 	network string
 	tlsInfo transport.TLSInfo
 
-	proxyCount int
-	proxy      string
+	proxyCount   int
+	proxy        string
+	replicaCount int
 
 	jsonPath        string
 	outputDirectory string
@@ -63,6 +64,8 @@ func newOptions() *options {
 func (o *options) registerLocalCluster(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&o.servers, "server", o.servers, `server to start, as "[KEY=VALUE ...] EXECUTABLE [FLAG ...]"; repeat to compare. etcd gets GOGC=400, its share of the CPUs and a large quota`)
 	flags.IntVar(&o.testbed.MemberCount, "members", o.testbed.MemberCount, "number of members to start")
+	flags.StringSliceVar(&o.testbed.MemberCPUs, "member-cpus", nil, "the CPU or range of CPUs of each member, such as 0-1,2-3,4-5; a shorter list repeats")
+	flags.BoolVar(&o.testbed.UsePeerTLS, "peer-tls", false, "encrypt the peer links; needs --network loopback")
 	flags.StringVar(&o.testbed.DataRoot, "data-root", o.testbed.DataRoot, "parent of the temporary data directories")
 	flags.StringVar(&o.testbed.LogDirectory, "log-dir", "", "directory that retains the members' logs")
 	flags.StringVar(&o.network, "network", o.network, "loopback, namespaces (real packet loss; needs root, iproute2 and nftables) or auto")
@@ -70,6 +73,10 @@ func (o *options) registerLocalCluster(flags *pflag.FlagSet) {
 	flags.DurationSliceVar(&o.testbed.ClientRoundTrips, "client-round-trips", nil, "the same for the client links")
 	flags.IntSliceVar(&o.testbed.Zones.Sizes, "zones", nil, "number of members in each zone, such as 2,2,1")
 	flags.DurationVar(&o.testbed.Zones.RoundTrip, "zone-round-trip", 0, "what is added to the round trip between members of different zones; needs namespaces")
+}
+
+func (o *options) registerReplicaCPUs(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&o.testbed.ReplicaCPUs, "replica-cpus", nil, "the CPUs of each replica, in the form of --member-cpus")
 }
 
 func (o *options) registerExternalCluster(flags *pflag.FlagSet) {
@@ -159,7 +166,7 @@ func (o *options) resolveWorkload(command *cobra.Command) error {
 
 func (o *options) buildTargets(command *cobra.Command) ([]scenario.Target, error) {
 	o.testbed.UseFaults = o.testbed.UseFaults || o.testbed.HasBaselineFsync
-	target := scenario.Target{Label: "cluster", Testbed: o.testbed, Load: o.workload, UseSingleEndpoint: o.useSingleEndpoint}
+	target := scenario.Target{Label: "cluster", Testbed: o.testbed, Load: o.workload, UseSingleEndpoint: o.useSingleEndpoint, ReplicaCount: o.replicaCount}
 	if err := o.resolveProxies(&target); err != nil {
 		return nil, err
 	}
@@ -224,7 +231,11 @@ func (o *options) resolveNetwork(command *cobra.Command) error {
 	if !slices.Contains([]string{networkLoopback, networkNamespaces, networkAuto}, o.network) {
 		return fmt.Errorf("--network=%q, expected loopback, namespaces or auto", o.network)
 	}
-	if o.network == networkLoopback || len(o.workload.Endpoints) > 0 {
+	needsLoopback := o.replicaCount > 0 || o.testbed.UsePeerTLS
+	if needsLoopback && o.network == networkNamespaces {
+		return errors.New("--replicas and --peer-tls need --network loopback")
+	}
+	if needsLoopback || o.network == networkLoopback || len(o.workload.Endpoints) > 0 {
 		return nil
 	}
 	err := testbed.CheckNamespaceSupport()

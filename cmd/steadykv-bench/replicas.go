@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,11 +13,10 @@ func newReplicasCommand() *cobra.Command {
 	o := newOptions()
 	o.scale = 0.05 // Every replica stores all keys.
 	var replicas scenario.Replicas
-	var wrapper string
 	command := &cobra.Command{
 		Use:     "replicas",
 		Short:   "Measure the leader's cost per write and the write latency as replicas join",
-		Example: `  steadykv-bench replicas --replicas 32 --joining 16 --replica-wrapper "taskset -c 16-31"`,
+		Example: `  steadykv-bench replicas --replicas 32 --joining 16 --member-cpus 0,1,2,3,4 --replica-cpus 16-31`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if replicas.JoinCount < 1 || replicas.Count < replicas.JoinCount {
@@ -27,7 +25,7 @@ func newReplicasCommand() *cobra.Command {
 			if o.network != networkLoopback || o.workload.WriteRate <= 0 {
 				return errors.New("replicas need --network loopback and a positive --write-rate")
 			}
-			replicas.Timing, replicas.CommandPrefix = o.timing, strings.Fields(wrapper)
+			replicas.Timing = o.timing
 			return runAndReport(o, command, scenario.FormatReplicasTable, replicas.Run)
 		},
 	}
@@ -35,7 +33,7 @@ func newReplicasCommand() *cobra.Command {
 	o.registerLocalCluster(flags)
 	flags.IntVar(&replicas.Count, "replicas", 32, "number of replicas in the last phase")
 	flags.IntVar(&replicas.JoinCount, "joining", 16, "number of them that join at once under load")
-	flags.StringVar(&wrapper, "replica-wrapper", "", `command that starts each replica, such as "taskset -c 16-31" to keep it off the voters' CPUs`)
+	o.registerReplicaCPUs(flags)
 	o.register(flags)
 	return command
 }

@@ -47,8 +47,8 @@ type Member struct {
 	CommandPrefix []string
 	Arguments     []string
 	Environment   []string
-	// JoinEndpoints is set only for a replica.
-	JoinEndpoints []string
+	// JoinEndpoints is set only for a replica. JoinArguments are its further client flags.
+	JoinEndpoints, JoinArguments []string
 
 	httpClient *http.Client
 	isProxy    bool
@@ -131,7 +131,7 @@ func (m *Member) buildCommand() *exec.Cmd {
 	case m.isProxy:
 		flags = []string{"proxy", "--listen-client-urls=" + m.ClientURL}
 	case len(m.JoinEndpoints) > 0:
-		flags = append([]string{"replica", "--endpoints=" + strings.Join(m.JoinEndpoints, ","), "--"}, flags...)
+		flags = slices.Concat([]string{"replica", "--endpoints=" + strings.Join(m.JoinEndpoints, ",")}, m.JoinArguments, []string{"--"}, flags)
 	default:
 		flags = append(flags, "--initial-cluster="+m.InitialCluster, "--initial-cluster-state="+m.InitialClusterState, "--initial-cluster-token="+m.InitialClusterToken)
 	}

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// NewReplica appends a stopped `steadykv replica` to Replicas. Its first start joins the cluster, without TLS or a user.
+// NewReplica appends a stopped `steadykv replica` to Replicas. Its first start joins the cluster.
 func (c *Cluster) NewReplica() (*Member, error) {
 	replica, err := c.createMember(fmt.Sprintf("replica%d", len(c.Replicas)), len(c.Replicas))
 	if err != nil {

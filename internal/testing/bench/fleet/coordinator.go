@@ -75,11 +75,11 @@ func (b Benchmark) Run(ctx context.Context, target scenario.Target, addResult fu
 	}
 	var processes errgroup.Group
 	c.target.Preload = func(sessionContext context.Context, session *scenario.Session) error {
-		endpoints := session.Generator.GetConfig().Endpoints
-		c.session, c.members = session, memberClient{load.NewHTTPClient(c.target.Load.TLS), endpoints}
+		endpoints, replicaEndpoints := session.Generator.GetConfig().Endpoints, session.Generator.GetConfig().ReplicaEndpoints
+		c.session, c.members = session, memberClient{load.NewHTTPClient(c.target.Load.TLS), slices.Concat(endpoints, replicaEndpoints)}
 		c.logf("%s: endpoints %v; %d workers, of which the first prints its progress", target.Label, endpoints, c.Plan.getWorkerCount())
 		processes.Go(func() error {
-			err := c.RunWorkers(ctx, endpoints)
+			err := c.RunWorkers(ctx, endpoints, replicaEndpoints)
 			if err != nil {
 				cancel(err)
 			}

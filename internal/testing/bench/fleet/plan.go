@@ -67,6 +67,10 @@ type window struct {
 	needsReset bool
 }
 
+func listFaults() []scenario.Scenario {
+	return append(scenario.ListScenarios(), scenario.ListReplicaScenarios()...)
+}
+
 func listTriggers(externalDuration time.Duration) []scenario.Scenario {
 	return append(scenario.ListTriggers(),
 		scenario.NewIdleScenario(connectWindow, "all agents replace their clients at once; it ends when all watches exist", 0),
@@ -76,12 +80,12 @@ func listTriggers(externalDuration time.Duration) []scenario.Scenario {
 
 // DescribeWindows returns one line per kind of window.
 func DescribeWindows() string {
-	return "Faults, which last for the whole window:\n" + scenario.DescribeScenarios(scenario.ListScenarios()) +
+	return "Faults, which last for the whole window:\n" + scenario.DescribeScenarios(listFaults()) +
 		"\nTriggers, after whose end the window lasts for --duration:\n" + scenario.DescribeScenarios(listTriggers(0)) + "\n" + scenario.DescribeSelection()
 }
 
 func (p *Plan) parseWindows() ([]window, error) {
-	scenarios, err := scenario.SelectScenarios(slices.Concat(scenario.ListScenarios(), listTriggers(p.ExternalDuration)), p.Windows)
+	scenarios, err := scenario.SelectScenarios(slices.Concat(listFaults(), listTriggers(p.ExternalDuration)), p.Windows)
 	var windows []window
 	for i, selected := range scenarios {
 		w := window{name: selected.Name, scenario: selected, role: scenario.RoleLeader, needsReset: scenario.NeedsReset(scenarios[:i+1])}

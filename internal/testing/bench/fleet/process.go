@@ -27,22 +27,24 @@ type Machine struct {
 	WorkerCommand []string
 	// MemoryBytes is what the workers may use together before they collect garbage during a window.
 	MemoryBytes int64
+	// Zones has the load.Config.Zone of the workers, in rotation.
+	Zones []string
 }
 
 // WorkerConfig is the standard input of a worker process, as JSON.
 type WorkerConfig struct {
 	Machine
-	WorkerIndex int
-	Endpoints   []string
+	WorkerIndex                 int
+	Endpoints, ReplicaEndpoints []string
 }
 
 // RunWorkers runs the machine's worker processes until the coordinator ends the run.
-func (m Machine) RunWorkers(ctx context.Context, endpoints []string) error {
+func (m Machine) RunWorkers(ctx context.Context, endpoints, replicaEndpoints []string) error {
 	count := m.Plan.getWorkerCount() / m.Plan.MachineCount
 	processorCount := min(max((runtime.NumCPU()+count-1)/count, 2), maxWorkerProcessors)
 	// One worker's failure does not kill the others, so that the coordinator receives its error first.
 	return load.RunParallel(ctx, count, count, func(_ context.Context, i int) error {
-		config := WorkerConfig{Machine: m, WorkerIndex: m.Index*count + i, Endpoints: endpoints}
+		config := WorkerConfig{Machine: m, WorkerIndex: m.Index*count + i, Endpoints: endpoints, ReplicaEndpoints: replicaEndpoints}
 		encoded, err := json.Marshal(config)
 		if err != nil {
 			return err

@@ -106,7 +106,10 @@ func (w *worker) preloadKeys(ctx context.Context, progress io.Writer) error {
 	if err != nil {
 		return err
 	}
-	config.Endpoints, config.Progress = w.Endpoints, progress
+	config.Endpoints, config.ReplicaEndpoints, config.Progress = w.Endpoints, w.ReplicaEndpoints, progress
+	if len(w.Zones) > 0 {
+		config.Zone = w.Zones[w.WorkerIndex%len(w.Zones)]
+	}
 	config.GetUsage = func() []load.MemberUsage { return nil } // The coordinator measures the members.
 	if config.TLS, err = w.authority.IssueTLSConfig(testbed.RootUser); err != nil {
 		return err
@@ -137,9 +140,9 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 			if w.Plan.UseAuth {
 				config.Username, config.Password = user, password
 			}
-			config.Endpoints = w.Endpoints
+			config.Endpoints = w.generator.GetLoadEndpoints()
 			if !w.Plan.UseSidecars && !w.Plan.Workload.UsesPackage {
-				config.Endpoints = selectEndpoints(w.Endpoints, w.Plan.EndpointsPerAgent, firstIndex+i)
+				config.Endpoints = selectEndpoints(config.Endpoints, w.Plan.EndpointsPerAgent, firstIndex+i)
 			}
 			config.TLS, err = w.authority.IssueTLSConfig(user)
 			return err

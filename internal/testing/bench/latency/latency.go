@@ -3,6 +3,7 @@
 package latency
 
 import (
+	"encoding/json"
 	"math"
 	"math/bits"
 	"strconv"
@@ -51,6 +52,15 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 		return strconv.AppendQuote(nil, m.String()), nil
 	}
 	return strconv.AppendFloat(nil, float64(m), 'f', 3, 64), nil
+}
+
+// UnmarshalJSON is the inverse of MarshalJSON.
+func (m *Milliseconds) UnmarshalJSON(encoded []byte) error {
+	if string(encoded) == strconv.Quote(Failed.String()) {
+		*m = Failed
+		return nil
+	}
+	return json.Unmarshal(encoded, (*float64)(m))
 }
 
 // Histogram is a latency distribution. The zero value is empty, and all methods

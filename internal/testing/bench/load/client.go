@@ -46,7 +46,7 @@ func newConnectedClient(config clientv3.Config) (*clientv3.Client, error) {
 
 func (g *Generator) newLoadClient(config clientv3.Config) (*clientv3.Client, error) {
 	if g.config.UsesPackage {
-		return g.proxies.newPackageClient(config)
+		return g.proxies.newPackageClient(config, g.config.Zone)
 	}
 	return newConnectedClient(config)
 }

@@ -29,6 +29,8 @@ type Config struct {
 	TLS            *tls.Config `json:"-"`
 	// ProxyEndpoints, if any, carry the load in place of the members. Each client uses one of them.
 	ProxyEndpoints []string `json:"-"`
+	// ReplicaEndpoints, if any, likewise carry it. Each client has all of them.
+	ReplicaEndpoints []string `json:"-"`
 	// Prefix contains every key that the generator writes, except compactionKey.
 	Prefix string `json:"prefix"`
 	Seed   uint64 `json:"seed"`
@@ -79,6 +81,8 @@ type Config struct {
 	UsesLeanClient bool `json:"lean_client,omitempty"`
 	// UsesPackage replaces clientv3.New by the constructor of package failover, for all clients that carry load.
 	UsesPackage bool `json:"package,omitempty"`
+	// Zone is the one that those clients prefer, if any.
+	Zone string `json:"-"`
 	// MaxInFlight bounds the writes in flight, and likewise the reads and the
 	// lists. A request beyond it fails without being sent.
 	MaxInFlight int `json:"max_in_flight"`

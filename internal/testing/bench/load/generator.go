@@ -206,6 +206,9 @@ func (g *Generator) GetLoadEndpoints() []string {
 	if g.config.SingleEndpoint != "" {
 		return []string{g.config.SingleEndpoint}
 	}
+	if len(g.config.ReplicaEndpoints) > 0 {
+		return g.config.ReplicaEndpoints
+	}
 	return g.config.Endpoints
 }
 

@@ -106,8 +106,8 @@ func (p *proxySet) addSidecar(config *clientv3.Config) (*upstream.Cluster, error
 }
 
 // newPackageClient is failover.New, and counts the client's copies.
-func (p *proxySet) newPackageClient(config clientv3.Config) (*clientv3.Client, error) {
-	client, cluster, err := embedded.NewClient(config, "")
+func (p *proxySet) newPackageClient(config clientv3.Config, zone string) (*clientv3.Client, error) {
+	client, cluster, err := embedded.NewClient(config, zone)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -19,8 +18,6 @@ import (
 type Replicas struct {
 	Count, JoinCount int
 	Timing           Timing
-	// CommandPrefix precedes the command of each replica.
-	CommandPrefix []string
 }
 
 // ReplicasResult is one phase of Replicas.
@@ -58,23 +55,13 @@ func (r Replicas) Run(ctx context.Context, target Target, addResult func(Replica
 		if err := measure(fmt.Sprintf("%d join", r.JoinCount), r.JoinCount); err != nil {
 			return err
 		}
-		if err := r.startReplicas(ctx, s, r.Count-r.JoinCount); err != nil {
+		if _, err := s.testbed.StartReplicas(ctx, r.Count-r.JoinCount); err != nil {
 			return err
 		}
 		if err := measure(fmt.Sprintf("%d replicas", r.Count), 0); err != nil {
 			return err
 		}
 		return verifyReplicas(ctx, s)
-	})
-}
-
-func (r Replicas) startReplicas(ctx context.Context, s *Session, count int) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
-	defer cancel()
-	voter := s.testbed.Cluster.Members[0]
-	return s.testbed.Cluster.StartReplicas(ctx, count, func(replica *localcluster.Member) {
-		replica.Arguments, replica.CommandPrefix = voter.Arguments, r.CommandPrefix
-		replica.LogPath = filepath.Join(filepath.Dir(voter.LogPath), s.target.Label+"-"+replica.Name+".log")
 	})
 }
 
@@ -95,7 +82,7 @@ func (r Replicas) measurePhase(ctx context.Context, s *Session, name string, joi
 		if err != nil || joinCount == 0 {
 			return err
 		}
-		err = r.startReplicas(ctx, s, joinCount)
+		_, err = s.testbed.StartReplicas(ctx, joinCount)
 		result.JoinSeconds = time.Since(start.time).Seconds()
 		return err
 	}

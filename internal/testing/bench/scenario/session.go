@@ -40,6 +40,8 @@ type Target struct {
 	// ProxyCount processes of Proxy carry the load to a cluster that the session starts.
 	ProxyCount int
 	Proxy      testbed.Server
+	// ReplicaCount replicas of such a cluster carry the load.
+	ReplicaCount int
 	// Preload, if set, writes further data before the baseline fsync latency applies.
 	Preload func(context.Context, *Session) error
 }
@@ -83,6 +85,9 @@ func RunSession(ctx context.Context, target Target, run func(context.Context, *S
 		})()
 		s.injector, config.Endpoints, config.GetUsage = s.testbed, s.testbed.Cluster.Endpoints(), s.getUsage
 		fmt.Fprintf(config.Progress, "endpoints: %v\n", config.Endpoints)
+		if config.ReplicaEndpoints, err = s.testbed.StartReplicas(ctx, target.ReplicaCount); err != nil {
+			return err
+		}
 		if config.ProxyEndpoints, err = s.testbed.StartProxies(ctx, target.Proxy, target.ProxyCount); err != nil {
 			return err
 		}

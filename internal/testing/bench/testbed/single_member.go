@@ -19,6 +19,8 @@ type SingleMember struct {
 	// ClientAddress is this member's HOST:PORT, and PeerAddresses has that of each member.
 	ClientAddress string
 	PeerAddresses []string
+	// JoinEndpoints, if any, make it a replica of that cluster. PeerAddresses then has those of the replicas.
+	JoinEndpoints []string
 	// PIDPath, if set, holds the server's process ID while it is ready.
 	PIDPath      string
 	RestartDelay time.Duration
@@ -35,6 +37,9 @@ func (s SingleMember) configure(member *localcluster.Member) error {
 	}
 	member.Name, member.PeerURL, member.ClientURL = members[s.Index].Name, members[s.Index].PeerURL, "https://"+s.ClientAddress
 	member.InitialCluster, member.InitialClusterToken = localcluster.FormatInitialCluster(members), "steadykv-bench"
+	if len(s.JoinEndpoints) > 0 {
+		member.Name, member.JoinEndpoints = fmt.Sprintf("replica%d", s.Index), s.JoinEndpoints
+	}
 	clientAddress, clientErr := getListenAddress(s.ClientAddress)
 	peerAddress, peerErr := getListenAddress(s.PeerAddresses[s.Index])
 	member.Arguments = append(member.Arguments, "--listen-client-urls=https://"+clientAddress, "--listen-peer-urls=http://"+peerAddress)

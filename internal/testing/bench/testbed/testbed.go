@@ -51,8 +51,10 @@ type Config struct {
 	DataRoot string
 	// LogDirectory, if set, retains the members' logs.
 	LogDirectory string
-	// MemberCPUs, if set, has the CPU lists of taskset that the members use in rotation.
-	MemberCPUs []string
+	// MemberCPUs, if set, has the CPU lists of taskset that the members use in rotation, and ReplicaCPUs those of the replicas.
+	MemberCPUs, ReplicaCPUs []string
+	// UsePeerTLS encrypts the peer links, with self-signed certificates.
+	UsePeerTLS bool
 	MachineConfig
 	// UseFaults prepares the members for SetFault.
 	UseFaults bool
@@ -69,11 +71,12 @@ type Config struct {
 type Testbed struct {
 	Cluster *localcluster.Cluster
 
-	config      Config
-	directories []string
-	machines    *Machines
-	syncDelays  []*syncDelayer // empty for steadykv
-	builtIn     HTTPInjector
+	config           Config
+	directories      []string
+	runtimeDirectory string
+	machines         *Machines
+	syncDelays       []*syncDelayer // empty for steadykv
+	builtIn          HTTPInjector
 
 	mutex sync.Mutex
 	// isKilled marks the members that are expected to be down.
@@ -110,7 +113,7 @@ func (t *Testbed) start(ctx context.Context) error {
 		}
 	}
 	t.Cluster, err = localcluster.New(localcluster.Config{
-		Binary: server.Binary, MemberCount: t.config.MemberCount, Directory: directory, ClientTLS: clientTLS,
+		Binary: server.Binary, MemberCount: t.config.MemberCount, Directory: directory, ClientTLS: clientTLS, UsePeerTLS: t.config.UsePeerTLS,
 		Arguments: server.Arguments, Environment: append([]string{"NO_PROXY=*"}, server.Environment...),
 	})
 	if err != nil {
@@ -138,7 +141,8 @@ func (t *Testbed) configureMembers() error {
 	if _, err := os.Stat(runtimeRoot); err != nil {
 		runtimeRoot = os.TempDir()
 	}
-	runtimeDirectory, err := t.createDirectory(runtimeRoot)
+	var err error
+	t.runtimeDirectory, err = t.createDirectory(runtimeRoot)
 	if err != nil {
 		return err
 	}
@@ -147,35 +151,46 @@ func (t *Testbed) configureMembers() error {
 			return err
 		}
 	}
-	server := t.config.Server
-	for index, member := range t.Cluster.Members {
+	for _, member := range t.Cluster.Members {
 		member.InitialCluster = localcluster.FormatInitialCluster(t.Cluster.Members)
-		if cpus := t.config.MemberCPUs; len(cpus) > 0 {
-			member.CommandPrefix = append(member.CommandPrefix, "taskset", "--cpu-list", cpus[index%len(cpus)])
+		if err := t.configureProcess(member, t.config.MemberCPUs); err != nil {
+			return err
 		}
-		if t.config.configureMember != nil {
-			if err := t.config.configureMember(member); err != nil {
-				return err
-			}
+	}
+	return nil
+}
+
+// configureProcess prepares a member or a replica, which uses the element of cpuLists at its index.
+func (t *Testbed) configureProcess(member *localcluster.Member, cpuLists []string) error {
+	server := t.config.Server
+	if len(cpuLists) > 0 {
+		member.CommandPrefix = append(member.CommandPrefix, "taskset", "--cpu-list", cpuLists[member.Index%len(cpuLists)])
+	}
+	if t.config.configureMember != nil {
+		if err := t.config.configureMember(member); err != nil {
+			return err
 		}
-		if t.config.LogDirectory != "" {
-			member.LogPath = filepath.Join(t.config.LogDirectory, server.Label+"-"+member.Name+".log")
+	}
+	if t.config.LogDirectory != "" {
+		member.LogPath = filepath.Join(t.config.LogDirectory, server.Label+"-"+member.Name+".log")
+	}
+	if t.config.Authority != nil {
+		if err := requireMutualTLS(member, t.config.Authority); err != nil {
+			return err
 		}
-		if t.config.Authority != nil {
-			if err := requireMutualTLS(member, t.config.Authority); err != nil {
-				return err
-			}
+	}
+	if t.config.UsePeerTLS {
+		member.Arguments = append(member.Arguments, "--peer-auto-tls")
+	}
+	if server.IsSteadykv {
+		member.Arguments = append(member.Arguments, "--marker-dir="+t.runtimeDirectory, fmt.Sprintf("--unsafe-fault-injection=%t", t.config.UseFaults))
+	} else if t.config.UseFaults {
+		delayer, err := startSyncDelayer(filepath.Join(t.runtimeDirectory, member.Name))
+		if err != nil {
+			return err
 		}
-		if server.IsSteadykv {
-			member.Arguments = append(member.Arguments, "--marker-dir="+runtimeDirectory, fmt.Sprintf("--unsafe-fault-injection=%t", t.config.UseFaults))
-		} else if t.config.UseFaults {
-			delayer, err := startSyncDelayer(filepath.Join(runtimeDirectory, member.Name))
-			if err != nil {
-				return err
-			}
-			t.syncDelays = append(t.syncDelays, delayer)
-			member.CommandPrefix = append(member.CommandPrefix, delayer.commandPrefix...)
-		}
+		t.syncDelays = append(t.syncDelays, delayer)
+		member.CommandPrefix = append(member.CommandPrefix, delayer.commandPrefix...)
 	}
 	return nil
 }
@@ -193,6 +208,7 @@ func requireMutualTLS(member *localcluster.Member, authority *localca.Identity) 
 	authorityPath, certificatePath, keyPath := member.DataDirectory+"-ca.crt", member.DataDirectory+".crt", member.DataDirectory+".key"
 	member.ClientURL = "https://" + clientURL.Host
 	member.Arguments = append(member.Arguments, "--client-cert-auth", "--trusted-ca-file="+authorityPath, "--cert-file="+certificatePath, "--key-file="+keyPath)
+	member.JoinArguments = []string{"--cacert=" + authorityPath, "--cert=" + certificatePath, "--key=" + keyPath}
 	return errors.Join(localca.WritePEM(authorityPath, "CERTIFICATE", authority.Parsed.Raw), identity.WriteFiles(certificatePath, keyPath))
 }
 

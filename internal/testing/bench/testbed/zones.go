@@ -30,6 +30,8 @@ func (z Zones) ListMembers() (indexesByZone [][]int) {
 	return indexesByZone
 }
 
+func formatZoneVariable(zoneIndex int) string { return fmt.Sprint("ETCD_ZONE=zone", zoneIndex) }
+
 // assignZones names the zone of each member in its environment, which other servers ignore, and sets the delays between zones.
 func (m *Machines) assignZones(members []*localcluster.Member) error {
 	zones := m.config.Zones
@@ -45,7 +47,7 @@ func (m *Machines) assignZones(members []*localcluster.Member) error {
 	for zoneIndex, indexes := range indexesByZone {
 		remoteIndexes := slices.Concat(slices.Delete(slices.Clone(indexesByZone), zoneIndex, zoneIndex+1)...)
 		for _, index := range indexes {
-			members[index].Environment = append(members[index].Environment, fmt.Sprint("ETCD_ZONE=zone", zoneIndex))
+			members[index].Environment = append(members[index].Environment, formatZoneVariable(zoneIndex))
 			if zones.RoundTrip > 0 {
 				m.network.hosts[index].peer.member.zoneDelay = zoneDelay{zones.RoundTrip / 2, remoteIndexes}
 			}

@@ -1,0 +1,180 @@
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/testing/bench/latency"
+	"steadykv.example/steadykv/internal/testing/bench/load"
+)
+
+// The kinds of load of a ReplicaCapacity.
+const (
+	CapacityReads      = "reads"
+	CapacityDeliveries = "deliveries"
+)
+
+const (
+	// eventsPerWatch is the mean rate of a watch, which has a connection of its own. A higher one would let a replica merge its writes to the socket.
+	eventsPerWatch = 10
+	// maxCapacityWatches keeps a replica and its generator below a limit of 20,000 descriptors.
+	maxCapacityWatches = 19_000
+	// capacityCooldown continues each generator's load until the others have ended their measurements.
+	capacityCooldown = time.Second
+)
+
+// ReplicaCapacity finds the highest rates of linearizable reads and of watch deliveries that a number of replicas serve.
+// Each replica has a generator process, and all of those share the writes of the workload.
+type ReplicaCapacity struct {
+	Search        RateSearch
+	ReplicaCounts []int
+	Kinds         []string
+	// StartRate is the rate for each replica at which a search starts.
+	StartRate float64
+	// LoadCommand is a command line that runs the subcommand load.
+	LoadCommand []string
+}
+
+// CapacityResult is the confirmed step of one search. Rate is 0 if there is none.
+type CapacityResult struct {
+	Server       string `json:"server"`
+	Kind         string `json:"kind"`
+	ReplicaCount int    `json:"replicas"`
+	// Rate is the sum over the replicas, per second. Growth is its ratio to that of the first of ReplicaCounts.
+	Rate   float64 `json:"rate"`
+	Growth float64 `json:"growth"`
+	// P99 and ScheduleLagP99 are those of the worst generator.
+	P99            latency.Milliseconds `json:"p99_ms"`
+	ScheduleLagP99 latency.Milliseconds `json:"schedule_lag_p99_ms"`
+	// ReplicaCores and GeneratorCores are means.
+	ReplicaCores   float64 `json:"replica_cores"`
+	GeneratorCores float64 `json:"generator_cores"`
+	StealShare     float64 `json:"machine_steal_share"`
+}
+
+// Run starts a cluster for each count of replicas.
+func (c ReplicaCapacity) Run(ctx context.Context, target Target, addResult func(CapacityResult) error) error {
+	workload, firstRates := target.Load, map[string]float64{}
+	target.Load.KeyCount, target.Load.WatchCount, target.Load.WideWatchCount, target.Load.LeaseCount = 1, 0, 0, 0
+	target.Load.ClientCount, target.Load.AgentCount = 1, 1
+	for _, target.ReplicaCount = range c.ReplicaCounts {
+		err := RunSession(ctx, target, func(ctx context.Context, s *Session) error {
+			for _, kind := range c.Kinds {
+				result, err := c.findCapacity(ctx, s, workload, kind)
+				if err != nil {
+					return err
+				}
+				if firstRates[kind] == 0 {
+					firstRates[kind] = result.Rate
+				}
+				result.Growth = result.Rate / max(firstRates[kind], 1)
+				if err := addResult(result); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c ReplicaCapacity) findCapacity(ctx context.Context, s *Session, workload load.Config, kind string) (CapacityResult, error) {
+	var result CapacityResult
+	search := c.Search
+	if kind == CapacityDeliveries {
+		search.MaxRate = min(search.MaxRate, maxCapacityWatches*eventsPerWatch)
+	}
+	passedRate, err := search.findRate(c.StartRate, func(rate float64, duration time.Duration) (bool, error) {
+		parts, err := c.runGenerators(ctx, s.Generator.GetLoadEndpoints(), buildCapacityFlags(workload, s.target.ReplicaCount, kind, rate, duration))
+		if err != nil {
+			return false, err
+		}
+		result = summarizeCapacity(kind, parts)
+		s.Generator.Logf("%d replicas, %.0f %s/s: p99 %s ms, schedule lag p99 %s ms, cores %.2f+%.2f",
+			len(parts), result.Rate, kind, result.P99, result.ScheduleLagP99, result.ReplicaCores, result.GeneratorCores)
+		return result.P99 < latency.FromDuration(search.LatencyLimit), nil
+	})
+	if passedRate == 0 {
+		result.Rate = 0
+	}
+	result.Server = s.target.Label
+	return result, err
+}
+
+// buildCapacityFlags returns the flags of one replica's generator, which offers rate.
+func buildCapacityFlags(workload load.Config, replicaCount int, kind string, rate float64, duration time.Duration) []string {
+	readRate, watchCount, writeRate := rate, 0.0, workload.WriteRate/float64(replicaCount)
+	if kind == CapacityDeliveries {
+		readRate, watchCount = 0, math.Ceil(rate/eventsPerWatch)
+	}
+	return []string{
+		"--lean-client", "--list-rate=0", "--watches=0", "--leases=0", "--agents=1", "--compaction-interval=0",
+		fmt.Sprint("--keys=", max(workload.KeyCount/replicaCount, 1)), fmt.Sprint("--value-size=", workload.Values.MeanBytes), fmt.Sprint("--clients=", workload.ClientCount),
+		fmt.Sprint("--write-rate=", writeRate), fmt.Sprint("--read-rate=", readRate), fmt.Sprint("--duration=", duration),
+		fmt.Sprint("--wide-watches=", int(watchCount)), fmt.Sprint("--wide-watch-share=", min(eventsPerWatch/writeRate, 1)),
+	}
+}
+
+// runGenerators returns the result of each endpoint. A wrong answer is an error.
+func (c ReplicaCapacity) runGenerators(ctx context.Context, endpoints, flags []string) ([]*load.Result, error) {
+	directory, err := os.MkdirTemp("", "steadykv-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	results := make([]*load.Result, len(endpoints))
+	return results, load.RunParallel(ctx, len(endpoints), len(endpoints), func(ctx context.Context, i int) error {
+		path := filepath.Join(directory, fmt.Sprint(i))
+		command := exec.CommandContext(ctx, c.LoadCommand[0], slices.Concat(c.LoadCommand[1:], flags)...)
+		command.Args = append(command.Args, "--endpoints="+endpoints[i], fmt.Sprintf("--prefix=/capacity-%d/", i), fmt.Sprint("--seed=", i+1),
+			fmt.Sprint("--warmup=", c.Search.Warmup), fmt.Sprint("--cooldown=", capacityCooldown), "--json="+path)
+		command.Env = append(os.Environ(), "GOMAXPROCS=2") // One lean loop.
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("the generator of %s: %w\n%s", endpoints[i], err, output)
+		}
+		var report struct {
+			Results [1]struct{ Result *load.Result }
+		}
+		encoded, err := os.ReadFile(path)
+		err = errors.Join(err, json.Unmarshal(encoded, &report))
+		results[i] = report.Results[0].Result
+		return err
+	})
+}
+
+func summarizeCapacity(kind string, parts []*load.Result) CapacityResult {
+	result := CapacityResult{Kind: kind, ReplicaCount: len(parts)}
+	for _, part := range parts {
+		summary := part.Reads
+		if kind == CapacityDeliveries {
+			summary = part.WatchDelivery
+		}
+		result.Rate += float64(summary.Count-summary.FailedCount) / part.Seconds
+		result.P99, result.ScheduleLagP99 = max(result.P99, summary.P99), max(result.ScheduleLagP99, part.ScheduleLag.P99)
+		result.ReplicaCores += part.ServerCores / float64(len(parts))
+		result.GeneratorCores += part.GeneratorCores / float64(len(parts))
+		result.StealShare = max(result.StealShare, part.StealShare)
+	}
+	return result
+}
+
+// FormatCapacityTable returns one row for each search.
+func FormatCapacityTable(results []CapacityResult) string {
+	table := NewTable("Server", "Kind", "Replicas", "Per second", "Growth", "p99 ms", "Cores of a replica", "Of its generator", "Schedule lag p99", "Steal")
+	for _, r := range results {
+		table.AddRow(r.Server, r.Kind, r.ReplicaCount, fmt.Sprintf("%.0f", r.Rate), fmt.Sprintf("%.2f", r.Growth), r.P99,
+			fmt.Sprintf("%.2f", r.ReplicaCores), fmt.Sprintf("%.2f", r.GeneratorCores), r.ScheduleLagP99, fmt.Sprintf("%.0f%%", 100*r.StealShare))
+	}
+	return table.String()
+}
