@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -79,7 +80,7 @@ func findProxiedMember(t *testing.T, cluster *harness.Cluster, client *clientv3.
 	t.Helper()
 	response, err := client.Put(harness.NewContext(t), "probe", "")
 	harness.RequireNoError(t, err)
-	for _, member := range cluster.Members {
+	for _, member := range slices.Concat(cluster.Members, cluster.Replicas) {
 		status, err := cluster.GetStatus(member)
 		harness.RequireNoError(t, err)
 		if status.Header.MemberId == response.Header.MemberId {

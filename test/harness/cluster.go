@@ -105,6 +105,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		}
 		if options.Authority != nil {
 			member.Arguments = append(member.Arguments, formatTLSFlags(options.Authority, options.Authority.Issue(t, member.Name, "127.0.0.1", "localhost"))...)
+			member.JoinArguments = c.formatClientTLSFlags()
 		}
 		member.Arguments = append(member.Arguments, options.Arguments...)
 		if options.ConfigureMember != nil {
@@ -131,6 +132,10 @@ func formatTLSFlags(authority, identity *testcert.Certificate) []string {
 			prefix+"trusted-ca-file="+authority.CertFile, prefix+"client-cert-auth")
 	}
 	return flags
+}
+
+func (c *Cluster) formatClientTLSFlags() []string {
+	return []string{"--cacert=" + c.authority.CertFile, "--cert=" + c.clientCertificate.CertFile, "--key=" + c.clientCertificate.KeyFile}
 }
 
 func getMarkerDirectory(member *Member) string {
@@ -253,7 +258,7 @@ func (c *Cluster) WaitForLeader(members ...*Member) (leader *Member) {
 	return leader
 }
 
-// SetFault replaces the fault of a running member. It skips the test if the machine
+// SetFault replaces the fault of a running member or replica. It skips the test if the machine
 // cannot limit a process. etcd takes only the faults that are injected from outside.
 func (c *Cluster) SetFault(member *Member, fault Fault) {
 	c.t.Helper()
@@ -264,8 +269,8 @@ func (c *Cluster) SetFault(member *Member, fault Fault) {
 		if c.isEtcd && reflect.ValueOf(internal).IsZero() {
 			return nil
 		}
-		injector := testbed.HTTPInjector{Client: load.NewHTTPClient(c.ClientTLS), Endpoints: c.Endpoints()}
-		return injector.SetFault(c.t.Context(), member.Index, internal, nil)
+		injector := testbed.HTTPInjector{Client: load.NewHTTPClient(c.ClientTLS), Endpoints: []string{member.ClientURL}}
+		return injector.SetFault(c.t.Context(), 0, internal, nil)
 	}))
 }
 
@@ -284,8 +289,8 @@ func (c *Cluster) NewEtcdctl(arguments ...string) *exec.Cmd {
 	if !slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, "--endpoints") }) {
 		flags = append(flags, "--endpoints="+strings.Join(c.Endpoints(), ","))
 	}
-	if certificate := c.clientCertificate; c.ClientTLS != nil {
-		flags = append(flags, "--cacert="+c.authority.CertFile, "--cert="+certificate.CertFile, "--key="+certificate.KeyFile)
+	if c.ClientTLS != nil {
+		flags = append(flags, c.formatClientTLSFlags()...)
 	}
 	binary := BuildEtcdctl(c.t)
 	return exec.CommandContext(NewContext(c.t), binary, append(flags, arguments...)...)
