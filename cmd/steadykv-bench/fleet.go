@@ -71,7 +71,7 @@ and reads. All windows of a server run on one connected fleet.
 	flags.DurationVar(&p.ExternalDuration, "external-duration", 0, "length of the trigger in an external window")
 	flags.BoolVar(&p.ReadBack, "read-back", true, "verify every key after the last window")
 	flags.BoolVar(&b.MeasureIdleMemory, "idle-memory", false, "measure the members' memory per idle connection; running members need --enable-pprof")
-	flags.StringVar(&b.ProfileDirectory, "profile-dir", "", "directory for CPU, allocation and heap profiles of each member and window; running members need --enable-pprof")
+	flags.StringVar(&b.ProfileDirectory, "profile-dir", "", "directory for CPU, allocation and heap profiles of each member and window, and CPU profiles of one generator; running members need --enable-pprof")
 	flags.IntVar(&p.MinWorkersPerMachine, "processes", 1, "least number of generator processes on each machine")
 	flags.Float64Var(&o.memoryGigabytes, "generator-memory", 0, "GB that this machine's generators use before they collect garbage within a window (default 40% of the memory, or 75% with --endpoints)")
 	o.registerLocalCluster(flags)

@@ -30,8 +30,6 @@ type Benchmark struct {
 	EchoAddresses []string
 	// MeasureIdleMemory adds a result with the members' memory per idle connection.
 	MeasureIdleMemory bool
-	// ProfileDirectory, if set, receives profiles of each member and window.
-	ProfileDirectory string
 	// If StartTime is set, each window is measured from the next StartTime+n*WindowInterval at which the fleet is ready.
 	StartTime      time.Time
 	WindowInterval time.Duration

@@ -27,6 +27,8 @@ type Machine struct {
 	WorkerCommand []string
 	// MemoryBytes is what the workers may use together before they collect garbage during a window.
 	MemoryBytes int64
+	// ProfileDirectory, if set on machine 0, receives profiles of each member and of the first worker, for each window.
+	ProfileDirectory string
 	// Zones has the load.Config.Zone of the workers, in rotation.
 	Zones []string
 }

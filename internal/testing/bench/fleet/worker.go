@@ -4,8 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -22,6 +26,9 @@ const userWorkerCount = 16
 
 // allocatedBytesPerRequest is about what a request with a 4 KB value and its watch event allocate in a worker.
 const allocatedBytesPerRequest = 21_000
+
+// allocatedBytesPerDelivery is the same for one agent's event of a broadcast.
+const allocatedBytesPerDelivery = 1200
 
 // workerReport holds one worker's measurements of a window.
 type workerReport struct {
@@ -80,10 +87,10 @@ func (w *worker) runSteps(ctx context.Context, progress io.Writer) error {
 		func(release) error { return w.preloadKeys(ctx, progress) },
 		func(release) error { return w.connectAgents(ctx) },
 	}
-	for _, current := range windows {
+	for index, current := range windows {
 		steps = append(steps,
 			func(release) error { return w.prepareWindow(ctx, current) },
-			func(start release) error { return w.runWindow(ctx, current, start.Time.Add(-w.clockOffset)) })
+			func(start release) error { return w.runWindow(ctx, index, current, start.Time.Add(-w.clockOffset)) })
 	}
 	steps = append(steps,
 		func(release) error { w.generator.DisconnectAgents(); return nil },
@@ -152,7 +159,10 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 
 func (w *worker) prepareWindow(ctx context.Context, current window) error {
 	config := w.generator.GetConfig()
-	defer prepareHeap(int64((config.WriteRate + config.ReadRate) * (w.Plan.Warmup + w.Plan.Duration).Seconds() * allocatedBytesPerRequest))
+	_, agentCount := w.Plan.getShare(w.Plan.Workload.AgentCount, w.WorkerIndex)
+	deliveryRate := float64(agentCount*len(w.broadcasts)) / w.Plan.UpdateInterval.Seconds()
+	allocationRate := (config.WriteRate+config.ReadRate)*allocatedBytesPerRequest + deliveryRate*allocatedBytesPerDelivery
+	defer prepareHeap(int64(allocationRate * (w.Plan.Warmup + w.Plan.Duration).Seconds()))
 	if current.needsReset {
 		if err := w.generator.RestoreStreams(ctx); err != nil {
 			return err
@@ -161,7 +171,7 @@ func (w *worker) prepareWindow(ctx context.Context, current window) error {
 	return w.generator.ReplaceLostLeases(ctx)
 }
 
-func (w *worker) runWindow(ctx context.Context, current window, startTime time.Time) (err error) {
+func (w *worker) runWindow(ctx context.Context, index int, current window, startTime time.Time) (err error) {
 	var report workerReport
 	var end release
 	phase := load.Phase{Name: current.name, StartTime: startTime, Warmup: time.Until(startTime).Round(time.Second), Duration: w.Plan.Duration}
@@ -170,6 +180,11 @@ func (w *worker) runWindow(ctx context.Context, current window, startTime time.T
 		phase.SurplusDuration = overloadDuration
 	}
 	phase.OnStart = func(ctx context.Context) error {
+		stopProfile, err := w.startProfile(index)
+		if err != nil {
+			return err
+		}
+		defer stopProfile()
 		before := readHostCounters()
 		if current.scenario.Name == connectWindow {
 			if err := w.generator.ReconnectAgents(ctx); err != nil {
@@ -203,6 +218,20 @@ func (w *worker) runWindow(ctx context.Context, current window, startTime time.T
 	report.Histograms = w.generator.GetHistograms()
 	_, err = w.coordinator.passBarrier(arrival{Report: &report})
 	return err
+}
+
+func (w *worker) startProfile(windowIndex int) (stop func(), err error) {
+	if w.WorkerIndex > 0 || w.ProfileDirectory == "" {
+		return func() {}, nil
+	}
+	file, err := os.Create(filepath.Join(w.ProfileDirectory, fmt.Sprintf("worker-%d-cpu.pprof", windowIndex)))
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		file.Close()
+	}, pprof.StartCPUProfile(file)
 }
 
 func (w *worker) verifyRun(ctx context.Context) error {
