@@ -110,9 +110,11 @@ func (p *peer) isPromotedVoter() bool {
 }
 
 // canReplaceLeader reports whether peer could be part of a quorum if this leader resigned. An unhealthy
-// peer counts once it has long had nothing to sync, because its condition then does not explain the stall.
+// peer counts once it has long had nothing to sync, or has synced an entry that has long
+// been uncommitted, because its condition then does not explain the stall.
 func (c *Core) canReplaceLeader(peer *peer) bool {
-	isWaiting := c.clock-peer.waitStartTime > c.getPeerTimeout(peer, entryWaitTimeouts)
+	timeout := c.getPeerTimeout(peer, entryWaitTimeouts)
+	isWaiting := c.clock-peer.waitStartTime > timeout || peer.durableIndex > c.log.commitIndex && c.clock-c.leader.commitTime > timeout
 	return peer.isUsableVoter() && c.isActive(peer) && (isWaiting || !peer.flags.has(FlagUnhealthy))
 }
 

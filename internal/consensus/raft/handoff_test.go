@@ -109,6 +109,23 @@ func TestDegradedFollowersDoNotKeepStuckLeader(t *testing.T) {
 	}
 }
 
+// Bug 897. Without the degraded follower, the others are no quorum.
+func TestDegradedFollowerWithWholeLogDoesNotKeepStuckLeader(t *testing.T) {
+	for seed := range uint64(20) {
+		c, leader := newRunningCluster(t, 5, seed, Config{})
+		others := c.getOtherNodes(leader)
+		dead, degraded := others[0], others[1]
+		c.crash(dead)
+		degraded.core.SetDegraded(true)
+		c.block(func(m *Message) bool { return m.From == leader.id && m.To != degraded.id && !m.IsDatagram() })
+		if err := c.propose(leader, 1); err != nil {
+			c.failf("propose: %v", err)
+		}
+		c.runUntil("another member leads", 5*time.Second, func() bool { return c.getLeader() != nil && c.getLeader() != leader })
+		c.commitCommand()
+	}
+}
+
 func TestDegradedMembersCampaignBeforeFailedLeaders(t *testing.T) {
 	for seed := range uint64(50) {
 		c, leader := newRunningCluster(t, 5, seed, Config{})

@@ -20,6 +20,8 @@ type leaderState struct {
 	// progressTime is the last time at which the commit index advanced, a voter
 	// advanced toward it, or no other leader could have done better.
 	progressTime time.Duration
+	// commitTime is the last time at which the commit index advanced or was the last index.
+	commitTime time.Duration
 	// unblockedTime is the last time at which no commit was waiting only because of unverified disks.
 	unblockedTime time.Duration
 	// backlogIndex was the last index at backlogTime. isBacklogDelayingPromotions sets both.
@@ -39,7 +41,7 @@ func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
 func (c *Core) becomeLeader() {
 	c.becomeFollower()
 	c.role, c.leaderID, c.changeReason, c.recoveryAction = RoleLeader, c.config.ID, c.election.reason, RecoveryNone
-	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
+	c.leader = leaderState{firstIndex: c.log.getLastIndex() + 1, startTime: c.clock, progressTime: c.clock, commitTime: c.clock, unblockedTime: c.clock, confirmedRound: c.round}
 	c.leader.quorumTime, c.leader.quorumConnectedTime = c.clock, c.detector.connected.now
 	c.election.firstOwnEntry = LogEnd{c.leader.firstIndex, c.term}
 	c.observeLeader(c.config.Incarnation)
@@ -102,7 +104,7 @@ func (c *Core) checkCanAppend() error {
 func (c *Core) advanceLeaderCommit() {
 	index := c.getQuorumValue(c.log.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
 	if index > c.log.commitIndex && index >= c.leader.firstIndex {
-		c.leader.progressTime, c.leader.unblockedTime = c.clock, c.clock
+		c.leader.progressTime, c.leader.commitTime, c.leader.unblockedTime = c.clock, c.clock, c.clock
 		// The operator's command has had its effect. It does not cover the disks of a later outage.
 		c.acceptance.forwardedAction = RecoveryNone
 		c.commitTo(index)
@@ -171,7 +173,7 @@ func (c *Core) findDemotionReason() LeaderChangeReason {
 		return ReasonLeaderRemoved
 	}
 	if c.log.commitIndex == c.log.getLastIndex() {
-		c.leader.progressTime = c.clock
+		c.leader.progressTime, c.leader.commitTime = c.clock, c.clock
 	}
 	delaysPromotions := c.isBacklogDelayingPromotions()
 	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
