@@ -106,4 +106,5 @@ Through the proxy, the client resumes only if the proxy ends the stream.
 
 **Compacted although idle (bug 130).** If no running member has the record, a history with a compacted creation and deletion of the key leaves the same store as one without.
 That remains for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member or reached its file.
-The file is not synced, so a power loss of all machines also loses what the kernel has not written back. A compaction could wait for every member's records, but one slow member would then block it, and `compacted` is etcd's answer in all these cases.
+The file is synced by its own goroutine, every 256 KiB, because all voters save at once and the log's syncs would queue behind 24 MB. A failed sync restarts the member, like one of the log.
+A compaction could wait for every member's records, but one slow member would then block it, and `compacted` is etcd's answer in all these cases.

@@ -89,7 +89,7 @@ func (s *Server) saveIdleRecords() (fileBytes int, err error) {
 	if data == nil || s.member.Err() != nil {
 		return 0, nil
 	}
-	return len(data), s.member.AccessStateFile(storage.IdleRecordsName, func(path string) error { return writeOptionalFile(path, data) })
+	return len(data), s.member.ReplaceStateFile(storage.IdleRecordsName, data)
 }
 
 // waitForClose returns once channel is closed or ctx ends.

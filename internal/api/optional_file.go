@@ -8,8 +8,6 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 )
 
-// An optional file in the data directory may be lost. It is not synced, because a sync could consume an I/O error that the log must see.
-
 // readOptionalFile returns the first maxBytes of the file at path, or nil if it is missing.
 func readOptionalFile(path string, maxBytes int64) ([]byte, error) {
 	file, err := os.Open(path)
@@ -23,6 +21,7 @@ func readOptionalFile(path string, maxBytes int64) ([]byte, error) {
 }
 
 // writeOptionalFile replaces the file at path, or removes it if data is nil.
+// It does not sync, because that could consume an I/O error that the log must see.
 func writeOptionalFile(path string, data []byte) error {
 	if data != nil {
 		temporaryPath := path + vfs.TemporarySuffix

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -9,8 +10,12 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 )
 
-// moveRetryInterval follows a move into member that failed without an effect.
-const moveRetryInterval = time.Minute
+const (
+	// moveRetryInterval follows a move into member that failed without an effect.
+	moveRetryInterval = time.Minute
+	// fileStepBytes bounds the data of ReplaceFile that a sync of the log can queue behind.
+	fileStepBytes = 256 << 10
+)
 
 // stateLocation holds the locks of a data directory, and moves its state while that is in use.
 // layout.go has the protocol. It implements vfs.DirectoryLock.
@@ -160,6 +165,16 @@ func (s *Storage) setQuarantineParent(parent string) {
 // That path is valid only until access returns, and access must not call s.
 func (s *Storage) AccessFile(name string, access func(path string) error) error {
 	return s.location.files.Access(s.directory.getPath(name), access)
+}
+
+// ReplaceFile durably sets the content of the file name, which must be in stateNames.
+func (s *Storage) ReplaceFile(name string, data []byte) error {
+	path := s.directory.getPath(name)
+	err := vfs.ReplaceFileInSteps(s.config.FS, path, data, fileStepBytes)
+	if vfs.IsNoSpace(err) {
+		return errors.Join(err, vfs.RemoveIfPresent(s.config.FS, path+vfs.TemporarySuffix))
+	}
+	return err
 }
 
 // GetFilePath returns the current path of the file name, for a message.

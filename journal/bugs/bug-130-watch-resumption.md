@@ -4,6 +4,7 @@ Both come from the project's own documents, and etcd has both. [Resuming idle wa
 
 - **Compacted.** An idle watch resumes at an old revision when its member or proxy dies. The members now share idle records, from which it continues.
   `clients.TestIdleWatchesResumeSilentlyAfterACompaction` fails without them in all seven cases. They also save them after each compaction, without which `clients.TestIdleWatchesResumeAfterAKillOfAllMembers` fails.
+  That file is synced, so it outlasts a power loss: `clients.TestIdleWatchesResumeAfterAPowerLossOfAllMembers` and `vfs.TestReplaceFileInStepsIsDurable`.
   A compaction whose records no member has received or saved still gives etcd's answer.
 - **Repeated event.** clientv3 up to 3.5.7 resumes at the revision of requested progress, not after it. That request equals the one of a new watch from that revision, which must get the event. Progress cannot be withheld at an event's revision, because kube-apiserver's consistent lists wait for it. Nor can it name the next revision, whose events the program would then take for delivered.
   `clients.TestClient357RepeatsNoEventAfterRequestedProgress` is expected to fail. The proxy hides a member's kill: `clients.TestClient357ThroughTheProxyRepeatsNoEventAfterAKillOfItsMember`.

@@ -92,13 +92,21 @@ func TestIdleWatchesResumeAfterAKillOfAllMembers(t *testing.T) {
 	})
 }
 
+// With that flag, a kill drops all unsynced writes.
+func TestIdleWatchesResumeAfterAPowerLossOfAllMembers(t *testing.T) {
+	checkResumptionAfterOutage(t, func(_ *testing.T, cluster *harness.Cluster) {
+		time.Sleep(2 * recordingDelay)
+		cluster.Kill()
+	}, "--unsafe-drop-unsynced-writes")
+}
+
 // After stopMembers, no process knows the watches, and the store is the same as after a compacted creation and deletion of their keys.
-func checkResumptionAfterOutage(t *testing.T, stopMembers func(*testing.T, *harness.Cluster)) {
+func checkResumptionAfterOutage(t *testing.T, stopMembers func(*testing.T, *harness.Cluster), arguments ...string) {
 	t.Parallel()
 	for name, memberCount := range map[string]int{"sole member": 1, "three members": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount})
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: memberCount, Arguments: arguments})
 			f := startResumeFixture(t, cluster.NewClient(), cluster.Endpoints()...)
 			for range 2 {
 				f.compactAtEvent()

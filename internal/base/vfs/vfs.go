@@ -144,12 +144,20 @@ func RemoveIfPresent(fileSystem FS, path string) error {
 
 // ReplaceFile atomically and durably sets the contents of path to data.
 func ReplaceFile(fileSystem FS, path string, data []byte) error {
+	return ReplaceFileInSteps(fileSystem, path, data, len(data))
+}
+
+// ReplaceFileInSteps is ReplaceFile with a sync after each stepBytes, so that no sync of another file waits for more.
+func ReplaceFileInSteps(fileSystem FS, path string, data []byte, stepBytes int) error {
 	file, err := CreateEmpty(fileSystem, path+TemporarySuffix, 0)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(data, 0); err == nil {
-		err = file.Sync()
+	for offset, isDone := 0, false; err == nil && !isDone; offset += stepBytes {
+		isDone = offset+stepBytes >= len(data)
+		if _, err = file.WriteAt(data[offset:min(offset+stepBytes, len(data))], int64(offset)); err == nil {
+			err = file.Sync()
+		}
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err

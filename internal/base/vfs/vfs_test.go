@@ -226,3 +226,21 @@ func TestSyncDelayHasConfiguredPercentiles(t *testing.T) {
 		t.Fatalf("median %v and p99 %v", median, p99)
 	}
 }
+
+func TestReplaceFileInStepsIsDurable(t *testing.T) {
+	for _, data := range []string{"", "abc", "abcd", "abcdefgh", "abcdefghi"} {
+		disk, syncCount := NewMemory(), 0
+		disk.SetHook(func(operation Operation, _ string) error {
+			if operation == OperationSync {
+				syncCount++
+			}
+			return nil
+		})
+		err := errors.Join(disk.MakeDirectory("/data"), ReplaceFileInSteps(disk, "/data/file", []byte(data), 4))
+		disk.LosePower(rand.New(rand.NewPCG(1, 1)))
+		content, readErr := ReadFile(disk, "/data/file")
+		if expectedCount := max((len(data)+3)/4, 1); err != nil || readErr != nil || string(content) != data || syncCount != expectedCount {
+			t.Errorf("content=%q after %d syncs with errors %v and %v, expected %q after %d", content, syncCount, err, readErr, data, expectedCount)
+		}
+	}
+}

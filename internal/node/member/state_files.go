@@ -2,6 +2,7 @@ package member
 
 import (
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -23,4 +24,18 @@ func (m *Member) AccessStateFile(name string, access func(path string) error) er
 		return n.storage.AccessFile(name, access)
 	}
 	return nil
+}
+
+// ReplaceStateFile is storage.Storage.ReplaceFile. It does nothing before the member belongs to a cluster.
+func (m *Member) ReplaceStateFile(name string, data []byte) error {
+	n := m.node.Load()
+	if n == nil {
+		return nil
+	}
+	err := n.storage.ReplaceFile(name, data)
+	// The sync may have consumed an error that concerns the log too.
+	if vfs.IsDeviceFailure(err) {
+		n.fail(err)
+	}
+	return err
 }
