@@ -108,7 +108,7 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 	s.mutex.Lock()
 	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendReplayStart(c.scan.Position().Index)}
 	s.unapplied.discardThrough(c.scan.Position().Index)
-	c.manifest.unapplied = slices.Clone(s.unapplied.Items())
+	c.manifest.unapplied = slices.Collect(s.unapplied.IterateFrom(0))
 	s.mutex.Unlock()
 
 	for _, entry := range c.manifest.unapplied {

@@ -65,18 +65,13 @@ func (s *Storage) trackEntry(entry *raft.Entry) {
 	s.diskLog.addReference(reference, maxBytes)
 }
 
-func countReferencedBytes(references []entryReference) (byteCount int64) {
-	for _, reference := range references {
-		byteCount += int64(reference.length)
-	}
-	return byteCount
-}
-
 func (d *DiskLog) addReference(reference entryReference, maxBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	overwritten := d.references.Items()[d.references.countBefore(reference.index):]
-	d.byteCount += int64(reference.length) - countReferencedBytes(overwritten)
+	for overwritten := range d.references.IterateFrom(d.references.countBefore(reference.index)) {
+		d.byteCount -= int64(overwritten.length)
+	}
+	d.byteCount += int64(reference.length)
 	d.references.add(reference)
 	for d.byteCount > maxBytes || d.references.Len() > maxDiskLogEntries {
 		d.dropFirst(1)
@@ -84,7 +79,9 @@ func (d *DiskLog) addReference(reference entryReference, maxBytes int64) {
 }
 
 func (d *DiskLog) dropFirst(count int) {
-	d.byteCount -= countReferencedBytes(d.references.Items()[:count])
+	for offset := range count {
+		d.byteCount -= int64(d.references.Get(offset).length)
+	}
 	d.references.DropFirst(count)
 }
 
@@ -96,21 +93,18 @@ func (d *DiskLog) discardAll() {
 	d.reads = nil
 }
 
-// getReferencesFrom returns the references from index on, or none if that one is absent.
-func (d *DiskLog) getReferencesFrom(index uint64) []entryReference {
-	references := d.references.Items()[d.references.countBefore(index):]
-	if len(references) == 0 || references[0].index != index {
-		return nil
-	}
-	return references
+// findReference returns the offset of the entry at index in references.
+func (d *DiskLog) findReference(index uint64) (offset int, isFound bool) {
+	offset = d.references.countBefore(index)
+	return offset, offset < d.references.Len() && d.references.Get(offset).index == index
 }
 
 // FindTerm implements raft.DiskLog.
 func (d *DiskLog) FindTerm(index uint64) (term uint64, isFound bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if references := d.getReferencesFrom(index); references != nil {
-		return references[0].term, true
+	if offset, isFound := d.findReference(index); isFound {
+		return d.references.Get(offset).term, true
 	}
 	return 0, false
 }
@@ -133,24 +127,25 @@ func (d *DiskLog) TakeEntries(readerID, afterIndex, lastIndex uint64, maxBytes i
 	d.reads = slices.DeleteFunc(d.reads, func(read *entryRead) bool {
 		return read.readerID == readerID || now-read.requestTime > entryReadTimeout
 	})
-	if references := d.getReferencesFrom(afterIndex + 1); references != nil && len(d.reads) < maxEntryReads {
-		d.reads = append(d.reads, &entryRead{readerID: readerID, references: selectSpan(references, lastIndex, maxBytes), requestTime: now})
+	if offset, isFound := d.findReference(afterIndex + 1); isFound && len(d.reads) < maxEntryReads {
+		d.reads = append(d.reads, &entryRead{readerID: readerID, references: d.selectSpan(offset, lastIndex, maxBytes), requestTime: now})
 		wait.Notify(d.readNeeded)
 	}
 	return nil
 }
 
-// selectSpan copies the first of references, and its successors up to lastIndex that one read of maxBytes covers.
-func selectSpan(references []entryReference, lastIndex uint64, maxBytes int) []entryReference {
-	start, count := references[0].address, 1
-	for _, next := range references[1:] {
+// selectSpan copies the reference at offset, and its successors up to lastIndex that one read of maxBytes covers.
+func (d *DiskLog) selectSpan(offset int, lastIndex uint64, maxBytes int) []entryReference {
+	span := []entryReference{d.references.Get(offset)}
+	start := span[0].address
+	for next := range d.references.IterateFrom(offset + 1) {
 		isInSegment := wal.GetSegmentNumber(next.address) == wal.GetSegmentNumber(start)
 		if next.index > lastIndex || !isInSegment || next.address+uint64(next.length)-start > uint64(maxBytes) {
 			break
 		}
-		count++
+		span = append(span, next)
 	}
-	return slices.Clone(references[:count])
+	return span
 }
 
 // ReadNeeded receives a value when ReadNext has work.

@@ -144,7 +144,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	if s.restored.ImportRecoveries, err = s.restoreRecoveries(ImportRecoveryFile); err != nil {
 		return end, err
 	}
-	for _, entry := range replay.entries.Items() {
+	for entry := range replay.entries.IterateFrom(0) {
 		s.restored.Entries = append(s.restored.Entries, entry.Entry)
 		s.trackEntry(entry.Entry)
 	}

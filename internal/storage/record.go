@@ -76,7 +76,7 @@ type recordLocation struct {
 }
 
 // logSuffix is a contiguous run of entries that ends where the log ends.
-type logSuffix[E interface{ getID() (index, term uint64) }] struct{ pool.Queue[E] }
+type logSuffix[E interface{ getID() (index, term uint64) }] struct{ pool.ChunkedQueue[E] }
 
 // loadedEntry is an entry with its data.
 type loadedEntry struct{ *raft.Entry }
@@ -90,7 +90,7 @@ func (l *logSuffix[E]) countBefore(index uint64) int {
 	if l.Len() == 0 {
 		return 0
 	}
-	firstIndex, _ := l.Items()[0].getID()
+	firstIndex, _ := l.Get(0).getID()
 	return int(min(max(index, firstIndex)-firstIndex, uint64(l.Len())))
 }
 
@@ -107,7 +107,7 @@ func (l *logSuffix[E]) discardThrough(index uint64) { l.DropFirst(l.countBefore(
 // is kept only if it has the entry at position.
 func (l *logSuffix[E]) discardUnlessContains(position raft.Position) {
 	if offset := l.countBefore(position.Index); offset < l.Len() {
-		if index, term := l.Items()[offset].getID(); index == position.Index && term == position.Term {
+		if index, term := l.Get(offset).getID(); index == position.Index && term == position.Term {
 			return
 		}
 	}

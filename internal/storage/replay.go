@@ -107,7 +107,7 @@ func (r *replay) getNextIndex() uint64 {
 	if r.entries.Len() == 0 {
 		return r.machine.Applied().Index + 1
 	}
-	return r.entries.Items()[0].Index + uint64(r.entries.Len())
+	return r.entries.Get(0).Index + uint64(r.entries.Len())
 }
 
 func (r *replay) addEntry(entry raft.Entry) error {
@@ -124,7 +124,7 @@ func (r *replay) applyThrough(index uint64) error {
 		return fmt.Errorf("index %d was applied, but the log ends at index %d", index, nextIndex-1)
 	}
 	for next := r.machine.Applied().Index + 1; next <= index; next++ {
-		entry := r.entries.Items()[r.entries.countBefore(next)].Entry
+		entry := r.entries.Get(r.entries.countBefore(next)).Entry
 		if _, err := r.machine.Apply(entry, 0); err != nil {
 			return fmt.Errorf("apply index %d: %w", next, err)
 		}
@@ -133,8 +133,8 @@ func (r *replay) applyThrough(index uint64) error {
 			return err
 		}
 		for r.appliedBytes += getEntryBytes(entry); r.appliedBytes > r.config.RestoredLogBytes; {
-			r.appliedBytes -= getEntryBytes(r.entries.Items()[0].Entry)
-			r.entries.discardThrough(r.entries.Items()[0].Index)
+			r.appliedBytes -= getEntryBytes(r.entries.Get(0).Entry)
+			r.entries.discardThrough(r.entries.Get(0).Index)
 		}
 	}
 	return nil

@@ -16,7 +16,6 @@ func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previo
 	if needsPrevious {
 		previousItems = make([]item, 0, count)
 	}
-	t.recentValues.Grow(int(count))
 	err = t.yieldIfDue()
 	for remainingCount := count; remainingCount > 0 && err == nil; remainingCount -= deleteGroupKeys {
 		group := buffer[:min(remainingCount, deleteGroupKeys)]
@@ -46,7 +45,6 @@ func (s *Store) DeleteLeaseKeys(leaseID int64) int {
 	if err != nil || len(keyIDs) == 0 {
 		return 0
 	}
-	x.recentValues.Grow(len(keyIDs))
 	for group := range slices.Chunk(keyIDs, deleteGroupKeys) {
 		x.prefetchDeletes(group)
 		for _, keyID := range group {

@@ -118,7 +118,7 @@ type index struct {
 	// unlinkedIDs are the versions from insertPrevious that await a skip link, by ascending rank.
 	unlinkedIDs []uint32
 
-	recentValues pool.Queue[recentValue]
+	recentValues pool.ChunkedQueue[recentValue]
 	recentBytes  int64
 	// maxRecentBytes is negative if values must never be evicted.
 	maxRecentBytes int64
@@ -409,7 +409,7 @@ func (x *index) queueEviction(versionID, length uint32) {
 }
 
 func (x *index) evictOldestRecentValue() {
-	oldest := x.recentValues.Items()[0]
+	oldest := x.recentValues.Get(0)
 	x.recentValues.DropFirst(1)
 	x.recentBytes -= int64(oldest.cost)
 	// The ID may have been trimmed and reused since it was queued.

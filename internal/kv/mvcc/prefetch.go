@@ -235,7 +235,10 @@ func (x *index) prefetchNewVersions(count int) (sum uint32) {
 	for i := range uint32(count) {
 		splitIDs = append(splitIDs, x.timeline.getFirstToSplit(i))
 	}
-	evicted := x.recentValues.Items()[:min(count, x.recentValues.Len())]
+	evicted := make([]recentValue, 0, deleteGroupKeys)
+	for index := range min(count, x.recentValues.Len()) {
+		evicted = append(evicted, x.recentValues.Get(index))
+	}
 	for _, value := range evicted {
 		sum += x.versions.get(value.versionID).prefetch()
 	}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -139,23 +140,39 @@ func (h *Hub) RecordIdleWatches() {
 // would end before minThroughRevision to a later Hub.RecordIdleWatches. The caller holds no lock.
 func (s *Stream) recordIdleWatches(minThroughRevision int64) {
 	compactRevision := s.hub.config.Source.CompactRevision()
-	for references := range slices.Chunk(s.listUnrecordedWatchers(compactRevision), maxLockedWatchers) {
-		s.mutex.Lock()
-		for _, reference := range references {
-			// A finished stream queues no events, so its watchers only seem idle.
-			w := s.resolveReference(reference)
-			if s.isFinished || w == nil || w.state == stateEnded {
-				continue
-			}
-			// A watch that starts in the future is complete up to its start, but those revisions are no history yet.
-			if throughRevision := min(s.getQueuedRevision(w), s.getLiveRevision()); throughRevision >= minThroughRevision {
-				s.recordIdleInterval(w, w.lastRevision, throughRevision)
-			} else {
-				s.hub.isRecordingDue.Store(true)
-			}
+	references := s.listUnrecordedWatchers(compactRevision)
+	for group := range slices.Chunk(references, resume.GroupLength) {
+		s.recordIdleGroup(group, minThroughRevision)
+		if len(group) == resume.GroupLength {
+			runtime.Gosched() // All members record at once, and the scheduler would preempt this only after 10 ms.
 		}
-		s.mutex.Unlock()
 	}
+}
+
+// recordIdleGroup is recordIdleWatches for at most resume.GroupLength watchers.
+func (s *Stream) recordIdleGroup(references []watcherReference, minThroughRevision int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A finished stream queues no events, so its watchers only seem idle.
+	if s.isFinished {
+		return
+	}
+	watchers, records := make([]*watcher, 0, resume.GroupLength), make([]resume.Record, 0, resume.GroupLength)
+	for _, reference := range references {
+		if w := s.resolveReference(reference); w != nil && w.state != stateEnded {
+			watchers = append(watchers, w)
+		}
+	}
+	s.hub.prefetchRanges(watchers)
+	for _, w := range watchers {
+		// A watch that starts in the future is complete up to its start, but those revisions are no history yet.
+		if throughRevision := min(s.getQueuedRevision(w), s.getLiveRevision()); throughRevision >= minThroughRevision {
+			records = s.appendIdleRecord(records, w, w.lastRevision, throughRevision)
+		} else {
+			s.hub.isRecordingDue.Store(true)
+		}
+	}
+	s.hub.idleRecords.AddGroup(records)
 }
 
 func (s *Stream) listUnrecordedWatchers(compactRevision int64) (references []watcherReference) {
@@ -180,10 +197,18 @@ func (s *Stream) getQueuedRevision(w *watcher) int64 {
 // recordIdleInterval records that w has no event after eventRevision, which is 0 before its
 // first one, up to throughRevision. It does nothing unless the client needs that. The caller holds mutex.
 func (s *Stream) recordIdleInterval(w *watcher, eventRevision, throughRevision int64) {
-	fromRevision := max(w.idleRevision, eventRevision+1)
-	if w.idleRevision != 0 && fromRevision < s.hub.config.Source.CompactRevision() {
-		key := resume.ComputeKey(s.user, s.hub.buckets.getRange(w.bucket), w.skipsPuts, w.skipsDeletes)
-		s.hub.idleRecords.Add(key, resume.Interval{From: fromRevision, Through: throughRevision})
-		w.recordedRevision = throughRevision
+	if records := s.appendIdleRecord(make([]resume.Record, 0, 1), w, eventRevision, throughRevision); len(records) > 0 {
+		s.hub.idleRecords.AddGroup(records)
 	}
+}
+
+// appendIdleRecord appends the record of recordIdleInterval, if any, which the caller must add before it releases mutex.
+func (s *Stream) appendIdleRecord(records []resume.Record, w *watcher, eventRevision, throughRevision int64) []resume.Record {
+	fromRevision := max(w.idleRevision, eventRevision+1)
+	if w.idleRevision == 0 || fromRevision >= s.hub.config.Source.CompactRevision() {
+		return records
+	}
+	w.recordedRevision = throughRevision
+	key := resume.ComputeKey(s.user, s.hub.buckets.getRange(w.bucket), w.skipsPuts, w.skipsDeletes)
+	return append(records, resume.Record{Key: key, Interval: resume.Interval{From: fromRevision, Through: throughRevision}})
 }

@@ -9,6 +9,8 @@ import "steadykv.example/steadykv/internal/kv/mvcc"
 const (
 	// maxPrefetchedBuckets covers a key, two prefixes and a range for each key of a group.
 	maxPrefetchedBuckets = 4 * mvcc.PrefetchGroupKeys
+	// prefetchGroupSlots is the number of slots for one prefetchSlots.
+	prefetchGroupSlots = 64
 	// abbreviationsPerCacheLine is the number of abbreviations values in 64 bytes.
 	abbreviationsPerCacheLine = 4
 )
@@ -111,4 +113,37 @@ func (n *rangeNode) findCandidate(key []byte) *rangeEntry {
 		return nil
 	}
 	return &n.entries[count-1]
+}
+
+// prefetchRanges loads the ranges of watchers. The caller holds the mutex of their stream.
+//
+//go:noinline
+func (h *Hub) prefetchRanges(watchers []*watcher) (sum uint32) {
+	for _, w := range watchers {
+		sum += h.buckets.get(w.bucket).keyLength
+	}
+	for _, w := range watchers {
+		if bounds := h.buckets.getBounds(h.buckets.get(w.bucket)); len(bounds) > 0 {
+			sum += uint32(bounds[0]) + uint32(bounds[len(bounds)-1])
+		}
+	}
+	return sum
+}
+
+// prefetchSlots loads the first two watchers of each of slots, which are from a watcherSet.
+//
+//go:noinline
+func (h *Hub) prefetchSlots(slots []watcherID) (sum int64) {
+	for _, row := range slots {
+		if row != 0 {
+			sum += h.getWatcher(row).idleRevision + int64(h.getWatcher(row).nextInSlot)
+		}
+	}
+	for _, row := range slots {
+		if row != 0 && h.getWatcher(row).nextInSlot != 0 {
+			next := h.getWatcher(h.getWatcher(row).nextInSlot)
+			sum += next.idleRevision + int64(next.nextInSlot)
+		}
+	}
+	return sum
 }

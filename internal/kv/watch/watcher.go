@@ -228,7 +228,11 @@ func (t *watcherSet) resize(h *Hub, slotCount int) {
 // iterate yields the watchers in an arbitrary order. It does not use one after it has yielded it.
 func (t *watcherSet) iterate(h *Hub) iter.Seq[*watcher] {
 	return func(yield func(*watcher) bool) {
-		for _, row := range t.getSlots() {
+		slots := t.getSlots()
+		for index, row := range slots {
+			if index%prefetchGroupSlots == 0 {
+				h.prefetchSlots(slots[index:min(index+prefetchGroupSlots, len(slots))])
+			}
 			for row != 0 {
 				w := h.getWatcher(row)
 				row = w.nextInSlot

@@ -2,6 +2,7 @@ package resume
 
 import (
 	"crypto/sha256"
+	"runtime"
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
@@ -23,6 +24,9 @@ import (
 // RecordBytes estimates the memory of a record and its index.
 const RecordBytes = 40
 
+// GroupLength is the largest number of records for one AddGroup.
+const GroupLength = 128
+
 // Key identifies the watches of one user that get the same events.
 type Key [12]byte
 
@@ -41,6 +45,9 @@ type Interval struct{ From, Through int64 }
 type Records struct {
 	processID uint64
 	maxCount  int
+
+	// importMutex keeps the imports from all peers, which follow each compaction, on one processor.
+	importMutex sync.Mutex
 
 	mutex sync.Mutex
 	table table
@@ -77,13 +84,29 @@ func (r *Records) Find(key Key, revision int64) (throughRevision int64, isFound 
 	return interval.Through, interval.From <= revision && revision <= interval.Through
 }
 
-// Add records that interval has no change that matches key.
-func (r *Records) Add(key Key, interval Interval) { r.addRecord(key, interval, false) }
+// Record states that Interval has no change that matches Key.
+type Record struct {
+	Key      Key
+	Interval Interval
+}
 
-// addRecord joins adjacent or overlapping intervals. Of two others, it keeps the later one.
-func (r *Records) addRecord(key Key, added Interval, isImported bool) {
+// Add records that interval has no change that matches key.
+func (r *Records) Add(key Key, interval Interval) { r.AddGroup([]Record{{key, interval}}) }
+
+// AddGroup is Add for at most GroupLength records, whose cache misses overlap.
+func (r *Records) AddGroup(group []Record) { r.addRecords(group, false) }
+
+func (r *Records) addRecords(group []Record, isImported bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.table.prefetchChains(group)
+	for _, record := range group {
+		r.addRecord(record.Key, record.Interval, isImported)
+	}
+}
+
+// addRecord joins adjacent or overlapping intervals. Of two others, it keeps the later one. The caller holds mutex.
+func (r *Records) addRecord(key Key, added Interval, isImported bool) {
 	position := r.table.findSlot(key)
 	isKnown := position != 0
 	if added.From < 1 || added.From > added.Through || !isKnown && r.table.count >= r.maxCount {
@@ -113,6 +136,9 @@ func (r *Records) addRecord(key Key, added Interval, isImported bool) {
 
 // visitChunk calls visit for the records of a chunk, if it has had minEpoch. It returns false after the last chunk.
 func (r *Records) visitChunk(chunkIndex uint64, minEpoch uint32, visit func(*entry)) bool {
+	if chunkIndex%chunksPerYield == chunksPerYield-1 {
+		runtime.Gosched()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if chunkIndex >= uint64(len(r.table.chunks)) {

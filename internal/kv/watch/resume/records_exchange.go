@@ -2,6 +2,7 @@ package resume
 
 import (
 	"encoding/binary"
+	"runtime"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -39,9 +40,11 @@ func (c *recordEncoder) appendRecord(e *entry) {
 
 // ImportRecords adds the records of EncodeNeighbors, up to the first invalid one.
 func (r *Records) ImportRecords(data []byte) error {
-	reader := wire.NewReader(data)
+	r.importMutex.Lock()
+	defer r.importMutex.Unlock()
+	reader, group := wire.NewReader(data), make([]Record, 0, GroupLength)
 	reader.Version("idle records", recordsVersion)
-	for throughRevision := int64(0); reader.Remaining() > 0 && reader.Err() == nil; {
+	for throughRevision, count := int64(0), 1; reader.Remaining() > 0; count++ {
 		var key Key
 		copy(key[:], reader.Raw(len(key)))
 		throughRevision += reader.Varint()
@@ -50,7 +53,14 @@ func (r *Records) ImportRecords(data []byte) error {
 			reader.Fail("invalid interval of revisions")
 		}
 		if reader.Err() == nil {
-			r.addRecord(key, Interval{throughRevision - int64(length), throughRevision}, true)
+			group = append(group, Record{key, Interval{throughRevision - int64(length), throughRevision}})
+		}
+		if len(group) == GroupLength || reader.Remaining() == 0 {
+			r.addRecords(group, true)
+			group = group[:0]
+		}
+		if count%(chunksPerYield*GroupLength) == 0 {
+			runtime.Gosched()
 		}
 	}
 	return reader.Finish()

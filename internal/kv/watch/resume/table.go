@@ -7,6 +7,8 @@ const (
 	chunkLength = 900
 	// maxBucketCount keeps the chains short up to a few million records. It is fixed, so no growth pauses the callers.
 	maxBucketCount = 1 << 20
+	// A pass over the table yields its processor after chunksPerYield chunks, because the scheduler preempts only after 10 ms.
+	chunksPerYield = 8
 )
 
 // entry is free if its interval is zero.
@@ -44,9 +46,49 @@ func (t *table) getChunk(s slot) *chunk { return t.chunks[(s-1)/chunkLength] }
 func (t *table) getEntry(s slot) *entry { return &t.getChunk(s).entries[(s-1)%chunkLength] }
 func (t *table) getLink(s slot) *slot   { return &t.getChunk(s).nextSlots[(s-1)%chunkLength] }
 
+func (t *table) getBucket(key Key) *slot {
+	return &t.buckets[maphash.Bytes(t.seed, key[:])%uint64(len(t.buckets))]
+}
+
+// prefetchChains loads what findLink accesses for each of group, one level of the chains at a time, so that the
+// cache misses overlap. It returns a sum of its loads and is not inlined, so that the compiler keeps them.
+//
+//go:noinline
+func (t *table) prefetchChains(group []Record) (sum uint32) {
+	if t.count == 0 || len(group) == 1 {
+		return 0
+	}
+	type search struct {
+		key  *Key
+		link *slot
+	}
+	searches := make([]search, 0, GroupLength)
+	for i := range group {
+		searches = append(searches, search{&group[i].Key, t.getBucket(group[i].Key)})
+	}
+	for _, s := range searches {
+		sum += uint32(*s.link)
+	}
+	for len(searches) > 0 {
+		for _, s := range searches {
+			if position := *s.link; position != 0 {
+				sum += t.getEntry(position).epoch + uint32(*t.getLink(position))
+			}
+		}
+		unfinished := searches[:0]
+		for _, s := range searches {
+			if position := *s.link; position != 0 && t.getEntry(position).key != *s.key {
+				unfinished = append(unfinished, search{s.key, t.getLink(position)})
+			}
+		}
+		searches = unfinished
+	}
+	return sum
+}
+
 // findLink returns the link to the entry of key, or the end of its chain.
 func (t *table) findLink(key Key) *slot {
-	link := &t.buckets[maphash.Comparable(t.seed, key)%uint64(len(t.buckets))]
+	link := t.getBucket(key)
 	for *link != 0 && t.getEntry(*link).key != key {
 		link = t.getLink(*link)
 	}
