@@ -42,6 +42,9 @@ type checkpoint struct {
 	usage map[uint32]*segmentUsage
 	// hasTransferred is true if catch-up ran since the previous checkpoint.
 	hasTransferred bool
+	// lastUsage, unless nil, is usage[lastSegment].
+	lastSegment uint32
+	lastUsage   *segmentUsage
 }
 
 // segmentUsage is what a checkpoint needs of a segment.
@@ -55,11 +58,15 @@ type segmentUsage struct {
 
 func (c *checkpoint) getUsage(address uint64) *segmentUsage {
 	number := wal.GetSegmentNumber(address)
+	if number == c.lastSegment && c.lastUsage != nil {
+		return c.lastUsage
+	}
 	usage := c.usage[number]
 	if usage == nil {
 		usage = &segmentUsage{}
 		c.usage[number] = usage
 	}
+	c.lastSegment, c.lastUsage = number, usage
 	return usage
 }
 
@@ -119,7 +126,7 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 
 // scanCheckpoint writes about Config.StepBytes of the machine's state.
 func (s *Storage) scanCheckpoint(shouldSync bool) error {
-	c := s.maintenance.checkpoint
+	c, scanStart := s.maintenance.checkpoint, s.config.Now()
 	for limit := len(c.blocks.unwritten) + s.config.StepBytes; c.scan != nil && len(c.blocks.unwritten) < limit; {
 		c.blocks.addBlock(func(destination []byte) []byte {
 			destination, isLast := c.scan.AppendChunk(destination)
@@ -138,7 +145,8 @@ func (s *Storage) scanCheckpoint(shouldSync bool) error {
 		now := s.config.Now()
 		c.nextSyncTime = now + syncSpacingFactor*(now-syncStart)
 	}
-	s.maintenance.writeDuration += s.config.Now() - started
+	// The log had the disk to itself during the scan, which so replaces a part of the pause.
+	s.maintenance.writeDuration += max(s.config.Now()-started-(started-scanStart), 0)
 	return err
 }
 

@@ -111,9 +111,11 @@ func (r *Reader) Raw(length int) []byte {
 
 // Byte reads one byte.
 func (r *Reader) Byte() byte {
-	if value := r.Raw(1); value != nil {
-		return value[0]
+	if r.offset < len(r.data) {
+		r.offset++
+		return r.data[r.offset-1]
 	}
+	r.Fail("truncated field")
 	return 0
 }
 
@@ -144,6 +146,10 @@ func (r *Reader) Uint64() uint64 {
 
 // Uvarint reads a value written by binary.AppendUvarint.
 func (r *Reader) Uvarint() uint64 {
+	if r.offset < len(r.data) && r.data[r.offset] < 0x80 {
+		r.offset++
+		return uint64(r.data[r.offset-1])
+	}
 	value, length := binary.Uvarint(r.data[r.offset:])
 	if length <= 0 {
 		r.Fail("invalid varint")
@@ -171,7 +177,15 @@ func (r *Reader) Count() int {
 }
 
 // Bytes reads a value written by AppendBytes. The result aliases the input.
-func (r *Reader) Bytes() []byte { return r.Raw(r.Count()) }
+func (r *Reader) Bytes() []byte {
+	// A length of one byte needs no call.
+	if rest := r.data[r.offset:]; len(rest) > 0 && int(rest[0]) < min(len(rest), 0x80) {
+		end := 1 + int(rest[0])
+		r.offset += end
+		return rest[1:end:end]
+	}
+	return r.Raw(r.Count())
+}
 
 // Text reads a value written by AppendString.
 func (r *Reader) Text() string { return string(r.Bytes()) }

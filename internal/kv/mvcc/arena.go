@@ -19,6 +19,11 @@ const (
 	minSlabsForHugePages = 32
 	// maxSlotBytes is the largest size class. A larger block has its own mapping.
 	maxSlotBytes = 128 << 10
+	// Each size class is a multiple of slotAlignment.
+	slotAlignment = 16
+	maxSlabSlots  = slabBytes / slotAlignment
+	// maxSlabs, which hold at least a terabyte, keeps a block within the 40 bits of versionRecord.
+	maxSlabs = 1 << 40 / maxSlabSlots
 	// maxHeapBytes of blocks come from the Go heap, so a small store maps nothing.
 	maxHeapBytes = 1 << 20
 	// maxSpareSlabs bounds the empty slabs that stay mapped for reuse.
@@ -220,6 +225,9 @@ func (a *arena) addSlab(s slab) uint32 {
 	}
 	if a.slabs == nil {
 		a.slabs = make([]slab, 1, 16)
+	}
+	if len(a.slabs) == maxSlabs {
+		panic("mvcc: the slabs of an arena exceed maxSlabs")
 	}
 	a.slabs = append(a.slabs, s)
 	return uint32(len(a.slabs) - 1)

@@ -125,12 +125,12 @@ func (c *changeRing) allocateEntry(byteCount uint64) *ringEntry {
 }
 
 // recordChange copies version, the applier's latest change. If the ring lacks room, it omits the whole revision.
-func (x *session) recordChange(version *versionRecord, stored []byte) {
+func (x *session) recordChange(version *versionRecord, key, stored []byte) {
 	ring := x.changeRing.Load()
 	if ring == nil || !ring.acceptsChange(version.sequence) {
 		return
 	}
-	key, previous := x.getVerifiedKey(version.keyID), x.findEventPrevious(version)
+	previous := x.findEventPrevious(version)
 	if previous == nil {
 		previous = &versionRecord{}
 	}

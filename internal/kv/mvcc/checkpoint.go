@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -54,10 +55,13 @@ type keyCodec struct {
 
 // countSharedBytes returns the length of the longest common prefix of a and b.
 func countSharedBytes(a, b []byte) (count int) {
-	if bytes.HasPrefix(b, a) {
-		return len(a)
+	limit := min(len(a), len(b))
+	for ; count+8 <= limit; count += 8 {
+		if difference := littleEndian.Uint64(a[count:]) ^ littleEndian.Uint64(b[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
 	}
-	for limit := min(len(a), len(b)); count < limit && a[count] == b[count]; {
+	for count < limit && a[count] == b[count] {
 		count++
 	}
 	return count
@@ -142,7 +146,7 @@ func readCheckpointVersion(reader *wire.Reader, hasLengths bool) versionRecord {
 	}
 	record.address = reader.Uvarint()
 	if hasLengths {
-		record.resident.offset = uint32(min(reader.Uvarint(), maxValueBytes))
+		record.valueLength = packLength(uint32(min(reader.Uvarint(), maxValueBytes)))
 	}
 	return record
 }
@@ -154,6 +158,7 @@ type ValueVisitor func(address uint64, length int, isSuperseded bool)
 type CheckpointWriter struct {
 	visitValue    ValueVisitor
 	hasHeader     bool
+	needsLengths  bool
 	unwrittenData []byte
 	scan          checkpointScan
 	keys          keyCodec
@@ -173,7 +178,7 @@ func (v *View) NewCheckpointWriter(visitValue ValueVisitor) *CheckpointWriter {
 }
 
 // IncludeValueLengths adds the uncompressed lengths, which only cluster version 4 can load. It must precede AppendChunk.
-func (w *CheckpointWriter) IncludeValueLengths() { w.scan.needsLengths = true }
+func (w *CheckpointWriter) IncludeValueLengths() { w.needsLengths = true }
 
 // AppendChunk appends the next chunk, of about Config.StepBytes and one key at most. The
 // caller frames and checksums it. If the store is closed before all versions
@@ -195,7 +200,7 @@ func (w *CheckpointWriter) AppendChunk(destination []byte) (chunk []byte, isLast
 }
 
 func (w *CheckpointWriter) appendVersionChunk(destination []byte, maxBytes int) (chunk []byte, isLast bool) {
-	start, kindFlags := len(destination), getFlag(w.scan.needsLengths, chunkHasLengths)
+	start, kindFlags := len(destination), getFlag(w.needsLengths, chunkHasLengths)
 	w.keys.key = w.keys.key[:0] // Each chunk can be decoded without the others.
 	destination = append(destination, chunkVersions|kindFlags)
 	for chunkBytes := 0; chunkBytes < maxBytes; {
@@ -227,7 +232,7 @@ func (w *CheckpointWriter) appendEntry(destination, key []byte, version *version
 		return destination
 	}
 	destination = binary.AppendUvarint(destination, version.address)
-	if w.scan.needsLengths {
+	if w.needsLengths {
 		destination = binary.AppendUvarint(destination, uint64(version.getValueLength()))
 	}
 	return destination

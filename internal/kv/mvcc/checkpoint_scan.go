@@ -3,14 +3,17 @@ package mvcc
 import (
 	"hash/maphash"
 	"runtime"
-	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 const (
-	// A batch ends after Config.BatchKeys keys, batchVersionsPerKey times as many versions, or maxBatchKeyBytes of keys.
-	// By default that bounds one hold of Store.mutex to about 0.1 ms, and one of Store.layoutMutex to a few milliseconds.
-	batchVersionsPerKey = 8
-	maxBatchKeyBytes    = 256 << 10
+	// A batch ends after batchKeysFactor times Config.BatchKeys keys, batchVersionsPerKey times as many versions, or maxBatchKeyBytes
+	// of keys. By default that bounds one hold of Store.mutex to about 30 µs, and one of Store.layoutMutex to a few milliseconds.
+	batchKeysFactor     = 4
+	batchVersionsPerKey = 4
+	maxBatchKeyBytes    = 512 << 10
 	// The cache misses of chainGroupKeys chains overlap, for their first maxPrefetchedLevels versions.
 	chainGroupKeys      = 128
 	maxPrefetchedLevels = 32
@@ -34,17 +37,18 @@ type scannedVersion struct {
 
 // checkpointScan yields the same versions as scanVersions, but copies them beside the applier.
 //
-// It holds Store.layoutMutex for a batch, and Store.mutex only to list the batch's keys and to read
-// the lengths of its values. In between it relies on these invariants:
-//   - Only a holder of layoutMutex frees or moves a key or a version, or changes the address or previousID of a version.
-//   - Of an existing version, the applier changes only resident, condition and timelineNext. The scan does
-//     not access those without Store.mutex. Nor does it follow skipID, whose target may be free.
-//   - The applier replaces only the pages of the version table that have no allocated record.
+// It holds Store.layoutMutex for a batch, and Store.mutex only for a short read that lists the IDs of the
+// batch's keys. Afterwards it relies on these invariants:
+//   - Only a holder of layoutMutex frees or moves a key or a version, or changes the address, valueLength or previousID of a published version.
+//   - Of an existing version, the applier changes only the resident block, condition and timelineNext. The scan does
+//     not access those. Nor does it follow skipID, whose target may be free.
+//   - Of the fields of a key that the applier changes, the scan reads only latestID. Both access it atomically,
+//     and the applier stores it after the page and the fields by which the scan passes over a new version.
+//   - The applier replaces only the pages of a table that have no allocated record, and appends a page only if there is no such page.
 type checkpointScan struct {
 	view *View
 	// The scan has the versions up to revision that are retained at the compact revision floor.
 	revision, floor int64
-	needsLengths    bool
 
 	// cursor follows the batch, and isDone means that nothing does.
 	cursor scanCursor
@@ -55,12 +59,16 @@ type checkpointScan struct {
 	keyBytes  []byte
 	nextIndex int
 
-	// The other fields are valid during copyBatch. sources has the original of each element of versions.
-	versionTable      table[versionRecord]
-	keySeed           maphash.Seed
-	keyIDs            []uint32
-	heads             []chainHead
-	sources, frontier []*versionRecord
+	// The other fields are valid during copyBatch. The tables and the arena share their memory with those of the store.
+	versionTable table[versionRecord]
+	keyTable     table[keyRecord]
+	keyArena     arena
+	keySeed      maphash.Seed
+	keyIDs       []uint32
+	// firstVersion is the first one of keyIDs[0] that the scan has not passed, or nil.
+	firstVersion *versionRecord
+	heads        [chainGroupKeys]chainHead
+	frontier     []*versionRecord
 }
 
 // getNext returns the next version and its key, which are valid until the next call, or nil at the end.
@@ -85,37 +93,61 @@ func (c *checkpointScan) copyBatch() error {
 	s := c.view.store
 	s.layoutMutex.Lock()
 	defer s.layoutMutex.Unlock()
-	x, err := c.view.beginSession(modeInspect)
-	defer x.end()
-	if err != nil {
-		return err
+	keyCount := batchKeysFactor * s.config.BatchKeys
+	if c.keyIDs == nil {
+		c.keyIDs = make([]uint32, keyCount)
 	}
-	hasLastKey := c.listHeads(&x)
-	x.unlock()
-	c.isDone = c.copyChains(batchVersionsPerKey*s.config.BatchKeys) && hasLastKey
-	if c.needsLengths {
-		x.lock()
-		c.copyValueLengths(&x.index)
+	var err error
+	s.mutex.runShortRead(func() { err = c.listKeys() })
+	if err == nil {
+		c.isDone = c.copyChains(batchVersionsPerKey*keyCount) && len(c.keyIDs) < keyCount
+	}
+	return err
+}
+
+// listKeys fills c.keyIDs to its capacity with the keys from the cursor on. It requires Store.mutex.
+func (c *checkpointScan) listKeys() error {
+	x := session{Store: c.view.store}
+	// The view may be closed later, but layoutMutex excludes a trim until the end of the batch.
+	if c.view.isClosed.Load() {
+		return ErrViewRevoked
+	}
+	if x.isClosed {
+		return rpctypes.ErrGRPCStopped
+	}
+	c.keyIDs = c.keyIDs[:x.tree.listKeys(&x.tree.root, c.cursor.key, false, c.keyIDs[:cap(c.keyIDs)])]
+	c.keyTable, c.keyArena, c.keySeed = table[keyRecord]{pages: x.keys.pages}, arena{slabs: x.keyBytes.slabs}, x.keySeed
+	c.copyVersionTable()
+	if len(c.keyIDs) > 0 {
+		c.firstVersion = x.getFirstVersion(&c.cursor, c.keyIDs[0], c.revision, c.floor)
 	}
 	return nil
 }
 
-// listHeads sets c.heads to the Config.BatchKeys keys from the cursor on. It loads only their key records.
-func (c *checkpointScan) listHeads(x *session) (hasLastKey bool) {
-	if c.keyIDs == nil {
-		c.keyIDs = make([]uint32, x.config.BatchKeys)
+// copyVersionTable includes the pages that the applier can append without a new array. It requires Store.mutex.
+func (c *checkpointScan) copyVersionTable() {
+	pages := c.view.store.versions.pages
+	c.versionTable.pages = pages[:cap(pages)]
+}
+
+// loadHeads returns the heads of at most chainGroupKeys keys.
+func (c *checkpointScan) loadHeads(keyIDs []uint32) []chainHead {
+	prefetchKeyRecords(&c.keyTable, keyIDs)
+	heads := c.heads[:len(keyIDs)]
+	for i, keyID := range keyIDs {
+		record := c.keyTable.get(keyID)
+		latestID := recordLink(atomic.LoadUint32((*uint32)(&record.latestID))).getID()
+		if int(latestID/pageRecords) >= len(c.versionTable.pages) {
+			c.view.store.mutex.runShortRead(c.copyVersionTable)
+		}
+		latest := c.versionTable.get(latestID)
+		heads[i] = chainHead{c.keyArena.getBytes(record.bytes, record.length), keyID, record.hash, latest, latest}
 	}
-	keyIDs := c.keyIDs[:x.tree.listKeys(&x.tree.root, c.cursor.key, false, c.keyIDs)]
-	x.prefetchKeyRecords(keyIDs)
-	c.versionTable, c.keySeed, c.heads = table[versionRecord]{pages: x.versions.pages}, x.keySeed, c.heads[:0]
-	for _, keyID := range keyIDs {
-		latest := x.getLatest(keyID)
-		c.heads = append(c.heads, chainHead{x.getKey(keyID), keyID, x.keys.get(keyID).hash, latest, latest})
+	if keyIDs[0] == c.keyIDs[0] {
+		heads[0].version = c.firstVersion
 	}
-	if len(keyIDs) > 0 {
-		c.heads[0].version = x.getFirstVersion(&c.cursor, keyIDs[0], c.revision, c.floor)
-	}
-	return len(keyIDs) < len(c.keyIDs)
+	c.prefetchChains(heads)
+	return heads
 }
 
 // getRetainedPrevious returns the next older version of the same key, unless there is none or version is the oldest at c.floor.
@@ -152,13 +184,15 @@ func (c *checkpointScan) prefetchChains(heads []chainHead) (sum uint32) {
 	return sum
 }
 
-// copyChains visits at most versionLimit versions of c.heads, advances the cursor, and reports whether it has visited all.
+// copyChains visits at most versionLimit versions of c.keyIDs, advances the cursor, and reports whether it has visited all.
 func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
-	c.versions, c.sources, c.keyBytes, c.nextIndex = c.versions[:0], c.sources[:0], c.keyBytes[:0], 0
-	for i, head := range c.heads {
+	c.versions, c.keyBytes, c.nextIndex = c.versions[:0], c.keyBytes[:0], 0
+	var heads []chainHead
+	for i := range c.keyIDs {
 		if i%chainGroupKeys == 0 {
-			c.prefetchChains(c.heads[i:min(i+chainGroupKeys, len(c.heads))])
+			heads = c.loadHeads(c.keyIDs[i:min(i+chainGroupKeys, len(c.keyIDs))])
 		}
+		head := &heads[i%chainGroupKeys]
 		verifyKeyHash(c.keySeed, head.keyID, head.key, head.hash)
 		keyStart := uint32(len(c.keyBytes))
 		c.keyBytes = append(c.keyBytes, head.key...)
@@ -173,7 +207,7 @@ func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
 				return false
 			}
 		}
-		if isLast := i == len(c.heads)-1; isLast || len(c.keyBytes) >= maxBatchKeyBytes {
+		if isLast := i == len(c.keyIDs)-1; isLast || len(c.keyBytes) >= maxBatchKeyBytes {
 			c.cursor = scanCursor{key: appendSuccessor(c.cursor.key[:0], head.key)}
 			return isLast
 		}
@@ -183,29 +217,9 @@ func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
 
 // addCopy adds version, whose key is the end of c.keyBytes from keyStart on.
 func (c *checkpointScan) addCopy(version *versionRecord, keyStart uint32, isSuperseded bool) {
-	c.sources = append(c.sources, version)
 	c.versions = append(c.versions, scannedVersion{keyStart: keyStart, keyEnd: uint32(len(c.keyBytes)), isSuperseded: isSuperseded})
 	record := &c.versions[len(c.versions)-1].record
-	record.modRevision, record.sequence, record.previousID = version.modRevision, version.sequence, version.previousID
+	record.modRevision, record.sequence, record.previousID, record.valueLength = version.modRevision, version.sequence, version.previousID, version.valueLength
 	record.createRevision, record.version, record.lease = version.createRevision, version.version, version.lease
 	record.address, record.length, record.digest, record.repeatCount = version.address, version.length, version.digest, version.repeatCount
-}
-
-// copyValueLengths makes getValueLength of each copy return the uncompressed length. It requires Store.mutex.
-func (c *checkpointScan) copyValueLengths(x *index) {
-	residentCopies := c.frontier[:0]
-	for i, source := range c.sources {
-		record := &c.versions[i].record
-		record.resident = source.resident
-		if record.isResident() {
-			residentCopies = append(residentCopies, record)
-		}
-	}
-	for group := range slices.Chunk(residentCopies, chainGroupKeys) {
-		x.prefetchValueHeaders(group)
-		for _, record := range group {
-			record.setValueLength(x.getResidentValue(record))
-		}
-	}
-	c.frontier = residentCopies
 }

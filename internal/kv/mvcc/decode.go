@@ -148,7 +148,7 @@ func (s *Store) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.Ke
 func (s *Store) copyResidentValues(items []item, compressed, raw *byteBuffer) {
 	rawBytes := 0
 	for i := range items {
-		if it := &items[i]; it.needsFetch() && it.valueBytes <= it.record.length {
+		if it := &items[i]; it.needsFetch() && it.estimateValueBytes() <= int(it.record.length) {
 			rawBytes += int(it.record.length)
 		}
 	}

@@ -79,7 +79,12 @@ func (s *Store) DefragmentStep() bool {
 	defer x.end()
 	moveValue := func(id uint32) int {
 		version := x.versions.get(id)
-		return x.values.evacuateBlock(&version.resident, version.length)
+		resident := version.getResidentBlock()
+		copiedBytes := x.values.evacuateBlock(&resident, version.length)
+		if copiedBytes > 0 {
+			version.setResidentBlock(resident)
+		}
+		return copiedBytes
 	}
 	moveKey := func(id uint32) int {
 		key := x.keys.get(id)
@@ -89,10 +94,11 @@ func (s *Store) DefragmentStep() bool {
 		x.stepEvacuation(&x.keyEvacuation, &x.keyBytes, x.keys.length, moveKey))
 }
 
-func (s *Store) needsDefragmentation() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.valueEvacuation.isActive || s.keyEvacuation.isActive || s.values.isFragmented(s.versions.length) || s.keyBytes.isFragmented(s.keys.length)
+func (s *Store) needsDefragmentation() (isNeeded bool) {
+	s.mutex.runShortRead(func() {
+		isNeeded = s.valueEvacuation.isActive || s.keyEvacuation.isActive || s.values.isFragmented(s.versions.length) || s.keyBytes.isFragmented(s.keys.length)
+	})
+	return isNeeded
 }
 
 // stepEvacuation starts or continues pass, which calls moveBlock for the IDs below recordCount.

@@ -10,7 +10,7 @@ func (t *transaction) executeDelete(step *operation, needsPrevious bool) (previo
 	keys := step.query.keys
 	if !keys.IsSingleKey() {
 		count = t.countLatest(keys)
-	} else if buffer[0] = t.findKey(keys.Key); t.findLiveVersion(buffer[0], latestRevision) != nil {
+	} else if buffer[0] = t.findKeyAgain(keys.Key); t.findLiveVersion(buffer[0], latestRevision) != nil {
 		count = 1
 	}
 	if needsPrevious {
@@ -93,7 +93,7 @@ func (x *session) deleteKey(keyID uint32) error {
 	record := x.makeChange()
 	version := x.supersedeLatest(keyID, &record)
 	x.logExistence(version)
-	x.recordChange(version, nil)
+	x.recordChange(version, x.getVerifiedKey(keyID), nil)
 	return x.yieldIfDue()
 }
 

@@ -43,7 +43,6 @@ type versionRecord struct {
 	version        int64 // 0 in a tombstone
 	lease          int64
 	address        uint64
-	resident       block  // without a slab, its offset holds the length that getValueLength returns
 	length         uint32 // of the stored value; 0 if the value is empty
 	digest         uint32 // CRC32C of the uncompressed value
 	sequence       uint32
@@ -51,14 +50,29 @@ type versionRecord struct {
 	previousID     recordLink // the next older version of the key
 	skipID         uint32     // see chain.go
 	timelineNext   recordLink
+	residentHigh   uint32 // see getResidentBlock
+	residentLow    uint8
+	valueLength    packedLength // uncompressed; 0 if that is unknown
 	condition      valueCondition
 	repeatCount    uint8  // see repeated_value.go
 	checksum       uint16 // see computeChecksum
 }
 
 func (v *versionRecord) isTombstone() bool     { return v.version == 0 }
-func (v *versionRecord) isResident() bool      { return v.resident.slab != 0 }
+func (v *versionRecord) isResident() bool      { return v.residentHigh != 0 }
 func (v *versionRecord) getChangeID() changeID { return changeID{v.modRevision, v.sequence} }
+
+// getResidentBlock returns the block of the resident value, or the zero block. It takes 40 bits,
+// the slab and then the offset in units of slotAlignment, so that a record has 80 bytes.
+func (v *versionRecord) getResidentBlock() block {
+	packed := uint64(v.residentHigh)<<8 | uint64(v.residentLow)
+	return block{slab: uint32(packed / maxSlabSlots), offset: uint32(packed % maxSlabSlots * slotAlignment)}
+}
+
+func (v *versionRecord) setResidentBlock(resident block) {
+	packed := uint64(resident.slab)*maxSlabSlots + uint64(resident.offset/slotAlignment)
+	v.residentHigh, v.residentLow = uint32(packed>>8), uint8(packed)
+}
 
 func (v *versionRecord) needsLoad() bool { return v.length > 0 && !v.isResident() }
 
@@ -71,8 +85,10 @@ func (v *versionRecord) sharesValue(other *versionRecord) bool {
 }
 
 // computeHash covers everything that a client can observe of v.
-func (v *versionRecord) computeHash(key []byte) uint64 {
-	hash := xxhash.Sum64(key)
+func (v *versionRecord) computeHash(key []byte) uint64 { return v.extendHash(xxhash.Sum64(key)) }
+
+// extendHash is computeHash, given the xxHash of the key.
+func (v *versionRecord) extendHash(hash uint64) uint64 {
 	for _, field := range [...]int64{v.modRevision, v.createRevision, v.version, v.lease, int64(v.digest)<<32 | int64(v.sequence)} {
 		high, low := bits.Mul64(hash^uint64(field), 0x9E3779B97F4A7C15)
 		hash = high ^ low
@@ -236,7 +252,8 @@ func (x *index) addVersion(record *versionRecord) (uint32, *versionRecord) {
 	id := x.versions.allocate(&x.memory)
 	version := x.versions.get(id)
 	*version = *record
-	version.resident, version.skipID, version.checksum = block{offset: record.getValueLength()}, 0, version.computeChecksum()
+	version.setResidentBlock(block{})
+	version.skipID, version.checksum = 0, version.computeChecksum()
 	x.timeline.insert(&x.memory, id)
 	x.countCondition(version.condition, 1)
 	x.stats.Versions++
@@ -254,7 +271,7 @@ func (x *index) addKey(key []byte, record *versionRecord, isLargest bool) *versi
 	id, version := x.addVersion(record)
 	head.latestID = makeRecordLink(id)
 	x.moveLease(keyID, 0, version.lease)
-	x.tree.insert(keyID, x.addLive(version), isLargest)
+	x.tree.insert(keyID, x.countLive(version, xxhash.Sum64(key), 1), isLargest)
 	if version.isTombstone() {
 		x.tree.recordTombstone(keyID, version.modRevision)
 	}
@@ -278,10 +295,10 @@ func (x *index) supersedeLatest(keyID uint32, record *versionRecord) *versionRec
 	superseded.verifyChecksum()
 	record.keyID, record.previousID = keyID, head.latestID
 	id, version := x.addVersion(record)
-	head.latestID = makeRecordLink(id)
+	atomic.StoreUint32((*uint32)(&head.latestID), uint32(makeRecordLink(id))) // for checkpointScan
 	x.linkLatest(version)
-	removed := x.removeLive(superseded)
-	if delta := x.addLive(version) - removed; delta != 0 {
+	keyHash := xxhash.Sum64(x.getKey(keyID))
+	if delta := x.countLive(superseded, keyHash, -1) + x.countLive(version, keyHash, 1); delta != 0 {
 		x.tree.addLiveCount(keyID, delta)
 	}
 	if version.isTombstone() {
@@ -316,7 +333,7 @@ func (x *index) removeKey(keyID uint32) {
 		x.removePrevious(latest)
 	}
 	x.moveLease(keyID, latest.lease, 0)
-	x.removeLive(latest)
+	x.countLive(latest, xxhash.Sum64(x.getKey(keyID)), -1)
 	x.freeVersion(head.latestID.getID())
 	x.tree.remove(keyID)
 	x.keyIndex.remove(keyID)
@@ -336,28 +353,13 @@ func (x *index) freeVersion(id uint32) {
 	x.versions.free(&x.memory, id)
 }
 
-// addLive accounts for a new latest version and returns its live count, 0 or 1.
-func (x *index) addLive(version *versionRecord) int32 {
+// countLive adds a latest version to the live keys if sign is 1, and removes it if sign is -1.
+// keyHash is the xxHash of its key. It returns sign, or 0 for a tombstone.
+func (x *index) countLive(version *versionRecord, keyHash uint64, sign int64) (delta int32) {
 	if version.isTombstone() {
 		return 0
 	}
-	x.countLive(version, 1)
-	x.liveHash += version.computeHash(x.getKey(version.keyID))
-	return 1
-}
-
-// removeLive reverses addLive.
-func (x *index) removeLive(version *versionRecord) int32 {
-	if version.isTombstone() {
-		return 0
-	}
-	x.countLive(version, -1)
-	x.liveHash -= version.computeHash(x.getKey(version.keyID))
-	return 1
-}
-
-// countLive adds version to the sizes of the live keys if sign is 1, and removes it if sign is -1.
-func (x *index) countLive(version *versionRecord, sign int64) {
+	x.liveHash += uint64(sign) * version.extendHash(keyHash)
 	x.stats.Keys += sign
 	x.stats.CurrentBytes += sign * x.getVersionBytes(version)
 	x.stats.CurrentIndexBytes += sign * (x.getKeyIndexBytes(version.keyID) + versionIndexBytes)
@@ -365,6 +367,7 @@ func (x *index) countLive(version *versionRecord, sign int64) {
 	if !x.prefixCounters.IsEmpty() {
 		x.countPrefixBytes(version, sign)
 	}
+	return int32(sign)
 }
 
 // getResidentValue returns the stored value in arena memory, or nil.
@@ -372,12 +375,13 @@ func (x *index) getResidentValue(version *versionRecord) []byte {
 	if !version.isResident() {
 		return nil
 	}
-	return x.values.getBytes(version.resident, version.length)
+	return x.values.getBytes(version.getResidentBlock(), version.length)
 }
 
 func (x *index) setResidentValue(version *versionRecord, stored []byte) {
 	if len(stored) > 0 {
-		version.resident = x.values.store(stored)
+		version.setResidentBlock(x.values.store(stored))
+		version.setValueLength(stored)
 		x.stats.ResidentBytes += int64(version.length)
 		if x.getExcessBytes() > 0 {
 			x.limit.isExceeded.Store(true)
@@ -387,9 +391,8 @@ func (x *index) setResidentValue(version *versionRecord, stored []byte) {
 
 func (x *index) evictValue(version *versionRecord) {
 	if version.isResident() {
-		evicted := version.resident
-		version.setValueLength(x.getResidentValue(version))
-		x.values.free(evicted)
+		x.values.free(version.getResidentBlock())
+		version.setResidentBlock(block{})
 		x.stats.ResidentBytes -= int64(version.length)
 	}
 }

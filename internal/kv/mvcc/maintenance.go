@@ -105,13 +105,14 @@ func (s *Store) TrimStep() bool {
 }
 
 // NeedsTrim reports whether TrimStep has work.
-func (s *Store) NeedsTrim() bool {
+func (s *Store) NeedsTrim() (needsTrim bool) {
 	if s.isTrimming.Load() {
 		return true
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
+	s.mutex.runShortRead(func() {
+		needsTrim = s.trimmer.isRequested || s.retention.claimFloor(s.CompactRevision()) > s.stats.TrimmedRevision
+	})
+	return needsTrim
 }
 
 // valueLoader lists the keys whose current values are not resident, then reads

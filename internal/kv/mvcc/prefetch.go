@@ -32,20 +32,12 @@ func prefetchVersions(versions []*versionRecord) (sum uint32) {
 	return sum
 }
 
-//go:noinline
-func (x *index) prefetchValueHeaders(versions []*versionRecord) (sum uint32) {
-	for _, version := range versions {
-		sum += x.prefetchValueHeader(version)
-	}
-	return sum
-}
-
 // prefetchValueHeader loads the start of the value of version, if that is resident. Its caller must not be inlined.
 func (x *index) prefetchValueHeader(version *versionRecord) uint32 {
 	if !version.isResident() {
 		return 0
 	}
-	return uint32(x.values.slabs[version.resident.slab].data[version.resident.offset])
+	return uint32(x.values.getBytes(version.getResidentBlock(), 1)[0])
 }
 
 // readFirstKey returns the key of the first compare of encoded or, without one, of its first operation.
@@ -99,7 +91,7 @@ func (x *index) prefetchPuts(keys [][]byte, copiesPrevious bool) (sum uint32) {
 		keyIDs[i] = bucket.getID()
 	}
 	for range maxPrefetchedBucketKeys {
-		sum += x.prefetchKeyRecords(keyIDs)
+		sum += prefetchKeyRecords(&x.keys, keyIDs)
 		for i, keyID := range keyIDs {
 			if record := x.keys.get(keyID); record.hash != hashes[i] {
 				keyIDs[i] = record.hashNext.getID()
@@ -128,9 +120,9 @@ func (x *index) prefetchPuts(keys [][]byte, copiesPrevious bool) (sum uint32) {
 }
 
 //go:noinline
-func (x *index) prefetchKeyRecords(keyIDs []uint32) (sum uint32) {
+func prefetchKeyRecords(keys *table[keyRecord], keyIDs []uint32) (sum uint32) {
 	for _, keyID := range keyIDs {
-		sum += x.keys.get(keyID).length
+		sum += keys.get(keyID).length
 	}
 	return sum
 }
@@ -170,7 +162,7 @@ func (x *index) prefetchInserts(keys [][]byte) (sum uint32) {
 		for i := range searches {
 			keyIDs = append(keyIDs, searches[i].node.entries[searches[i].getMiddle()].keyID)
 		}
-		sum += x.prefetchKeyRecords(keyIDs) + x.prefetchKeyBytes(keyIDs)
+		sum += prefetchKeyRecords(&x.keys, keyIDs) + x.prefetchKeyBytes(keyIDs)
 		unfinished := searches[:0]
 		for i, search := range searches {
 			if bytes.Compare(x.getKey(keyIDs[i]), search.key) < 0 {
@@ -203,7 +195,7 @@ func (x *index) prefetchSplitKeys(count int) (sum uint32) {
 		}
 	}
 	for level := 0; level < maxPrefetchedBucketKeys && len(keyIDs) > 0; level++ {
-		sum += x.prefetchKeyRecords(keyIDs) + x.prefetchKeyBytes(keyIDs)
+		sum += prefetchKeyRecords(&x.keys, keyIDs) + x.prefetchKeyBytes(keyIDs)
 		nextIDs := keyIDs[:0]
 		for _, keyID := range keyIDs {
 			if nextID := x.keys.get(keyID).hashNext.getID(); nextID != 0 {

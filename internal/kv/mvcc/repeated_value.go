@@ -32,7 +32,7 @@ func (v *versionRecord) repeatsValue(earlier *versionRecord) bool {
 // shareValue points record, which is not in the index yet, to the value of version. It returns a copy of that if it is resident.
 func (x *index) shareValue(record, version *versionRecord) (stored []byte) {
 	record.address, record.length, record.digest = version.address, version.length, version.digest
-	record.condition, record.resident.offset = version.condition, version.getValueLength()
+	record.condition, record.valueLength = version.condition, version.valueLength
 	// The insertion of record may evict the value.
 	return bytes.Clone(x.getResidentValue(version))
 }

@@ -155,10 +155,8 @@ func (o *RevisionOrder) copyBatch(cursor *orderCursor, items []item, count int, 
 			return nil, err
 		}
 		it := x.copyItem(version, includesValues)
-		if version.isResident() && !includesValues {
-			it.valueBytes = uint32(getDecodedLength(x.getResidentValue(version)))
-		} else if !version.isMissing() {
-			// The length of a missing value can be that of its placeholder.
+		// The length of a missing value can be that of its placeholder.
+		if !version.isMissing() && version.getValueLength() < minRoundedLength {
 			it.valueBytes = version.getValueLength()
 		}
 		items = append(items, it)

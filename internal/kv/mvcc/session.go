@@ -60,6 +60,8 @@ type session struct {
 	hasUncopiedValues bool
 	// firstHidden, unless it is zero, hides that change and the later ones of its revision.
 	firstHidden changeID
+	// foundKeyID is the last result of findKeyAgain. The key may have been freed since.
+	foundKeyID uint32
 }
 
 // beginSession locks the store. The caller must call end, even after an error.
@@ -173,11 +175,19 @@ func (x *session) yieldIfDue() error {
 	return nil
 }
 
+// findKeyAgain is findKey, and needs no lookup for the key of its last call, as in a compare-and-swap.
+func (x *session) findKeyAgain(key []byte) uint32 {
+	if id := x.foundKeyID; id == 0 || x.isClosed || x.keys.get(id).latestID == 0 || !bytes.Equal(x.getKey(id), key) {
+		x.foundKeyID = x.findKey(key)
+	}
+	return x.foundKeyID
+}
+
 // scanKeys calls visit for the keys in keys, live or not, until it returns false. It omits most of those
 // whose latest version is a tombstone at or below revision. visit must not yield or change the tree.
 func (x *session) scanKeys(keys keyrange.Range, revision int64, visit func(keyID uint32, key []byte) bool) error {
 	if keys.IsSingleKey() {
-		if keyID := x.findKey(keys.Key); keyID != 0 {
+		if keyID := x.findKeyAgain(keys.Key); keyID != 0 {
 			visit(keyID, keys.Key)
 		}
 		return x.yieldIfDue()
@@ -285,7 +295,7 @@ type item struct {
 	key    []byte
 	// stored is nil if the value is empty or has not been fetched.
 	stored []byte
-	// valueBytes is the uncompressed size of a decoded value, or of a resident one that was not copied.
+	// valueBytes is the uncompressed size if that is known exactly, as after decoding.
 	valueBytes uint32
 	// isDecoded means that the value is in a response. stored is then nil.
 	isDecoded bool
@@ -321,9 +331,6 @@ func (x *session) copyResponseItem(version *versionRecord, includeValue bool) it
 	x.hasUncopiedValues = true
 	if x.mode != modeApply {
 		x.pin()
-	}
-	if version.isResident() && !canCopy {
-		result.valueBytes = uint32(getDecodedLength(x.getResidentValue(version)))
 	}
 	return result
 }

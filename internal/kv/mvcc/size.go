@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"cmp"
 	"unsafe"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -130,15 +131,14 @@ func (m *meter) measureCompare(request *pb.Compare) {
 		m.work++
 		version := x.findLiveVersion(keyID, x.baseRevision)
 		if version != nil && comparesValues {
-			m.work += valueCompareWork + x.estimateValueBytes(version)/bytesPerWork
+			m.work += valueCompareWork + version.estimateValueBytes()/bytesPerWork
 		}
 		return !m.isExcessive() && (version == nil || comparesValues || compare.acceptsVersion(version))
 	})
 }
 
-func (x *session) estimateValueBytes(version *versionRecord) int64 {
-	measured := item{record: *version, stored: x.getResidentValue(version)}
-	return int64(measured.estimateValueBytes())
+func (v *versionRecord) estimateValueBytes() int64 {
+	return int64(cmp.Or(v.getValueLength(), v.length))
 }
 
 func (v *versionRecord) countReadBytes() int64 { return int64((&item{record: *v}).countReadBytes()) }
@@ -197,7 +197,7 @@ func (x *session) findMaxItemBytes(query *rangeQuery, revision int64) (maxBytes 
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
 			itemBytes := int64(len(key) + responseItemBytes)
 			if query.needsValues() {
-				itemBytes += x.estimateValueBytes(version)
+				itemBytes += version.estimateValueBytes()
 			}
 			maxBytes = max(maxBytes, itemBytes)
 		}
@@ -222,7 +222,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 			}
 			var length int64
 			if query.needsValues() {
-				length, readBytes = x.estimateValueBytes(version), readBytes+version.countReadBytes()
+				length, readBytes = version.estimateValueBytes(), readBytes+version.countReadBytes()
 			}
 			count, keyBytes, valueBytes = count+1, keyBytes+int64(len(key)), valueBytes+length
 			maxItemBytes = max(maxItemBytes, length+responseItemBytes)

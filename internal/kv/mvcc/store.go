@@ -210,9 +210,12 @@ func (s *Store) CompactRevision() int64 { return s.compactRevision.Load() }
 func (s *Store) EstimateVersionCount() int64 { return s.versionCount.Load() }
 
 // Stats returns the store's size in constant time.
-func (s *Store) Stats() Stats {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+func (s *Store) Stats() (stats Stats) {
+	s.mutex.runShortRead(func() { stats = s.computeStats() })
+	return stats
+}
+
+func (s *Store) computeStats() Stats {
 	stats := s.stats
 	stats.IsLoadingValues, stats.DamagedValues = s.loader != nil, s.damagedCount.Load()
 	stats.IndexBytes = stats.Versions*versionIndexBytes + int64(s.keyIndex.count)*keyIndexBytes + s.keyBytes.getUsedBytes()

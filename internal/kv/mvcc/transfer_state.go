@@ -191,10 +191,9 @@ func readTransferState(reader *wire.Reader) transferState {
 }
 
 // HasCompleteHistory reports whether no import or backfill is pending.
-func (s *Store) HasCompleteHistory() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return !s.transfer.isImporting && s.transfer.hasChangesFrom(max(s.CompactRevision(), 1))
+func (s *Store) HasCompleteHistory() (isComplete bool) {
+	s.mutex.runShortRead(func() { isComplete = !s.transfer.isImporting && s.transfer.hasChangesFrom(max(s.CompactRevision(), 1)) })
+	return isComplete
 }
 
 // GetHistoryGap returns the first and last revision of the lowest gap of a pending
@@ -209,8 +208,7 @@ func (s *Store) GetHistoryGap() (first, last int64) {
 }
 
 // IsImporting reports whether the content is between two consistent states.
-func (s *Store) IsImporting() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.transfer.isImporting
+func (s *Store) IsImporting() (isImporting bool) {
+	s.mutex.runShortRead(func() { isImporting = s.transfer.isImporting })
+	return isImporting
 }

@@ -258,7 +258,7 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 			}
 			if !isDecided {
 				holds, items = true, append(items, item{record: *version})
-				t.work += valueCompareWork + int(t.estimateValueBytes(version)/bytesPerWork)
+				t.work += valueCompareWork + int(version.estimateValueBytes()/bytesPerWork)
 			}
 			return holds
 		})
@@ -317,7 +317,7 @@ func (t *transaction) checkStep(step *operation) error {
 		if step.lease != 0 && t.options.HasLease != nil && !t.options.HasLease(step.lease) {
 			return rpctypes.ErrGRPCLeaseNotFound
 		}
-		if step.flags&(flagIgnoreValue|flagIgnoreLease) != 0 && t.findLiveVersion(t.findKey(step.query.keys.Key), latestRevision) == nil {
+		if step.flags&(flagIgnoreValue|flagIgnoreLease) != 0 && t.findLiveVersion(t.findKeyAgain(step.query.keys.Key), latestRevision) == nil {
 			return rpctypes.ErrGRPCKeyNotFound
 		}
 	}
@@ -393,7 +393,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 		t.keepLoggedValue(record.address, stored)
 		record.condition, stored = conditionDamaged, nil
 	}
-	keyID := t.findKey(key)
+	keyID := t.findKeyAgain(key)
 	if previous := t.findLiveVersion(keyID, latestRevision); previous != nil {
 		record.createRevision, record.version = previous.createRevision, previous.version+1
 		if step.flags&flagIgnoreLease != 0 {
@@ -410,6 +410,6 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 	version := t.pushVersion(keyID, key, &record)
 	t.setResidentValue(version, stored)
 	t.logExistence(version)
-	t.recordChange(version, stored)
+	t.recordChange(version, key, stored)
 	return previousItems, t.yieldIfDue()
 }

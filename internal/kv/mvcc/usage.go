@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"cmp"
 	"unsafe"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
@@ -113,11 +112,7 @@ func (s *Store) GetKeySize(key []byte) (size KeySize, isLive bool) {
 	if version == nil {
 		return KeySize{}, false
 	}
-	size = KeySize{StoredBytes: s.getVersionBytes(version), ValueBytes: int64(cmp.Or(version.getValueLength(), version.length))}
-	if version.isResident() && version.length > storedHeaderBytes {
-		size.ValueBytes = int64(getDecodedLength(s.getResidentValue(version)))
-	}
-	return size, true
+	return KeySize{StoredBytes: s.getVersionBytes(version), ValueBytes: version.estimateValueBytes()}, true
 }
 
 // CountPrefixKeys returns the number of live keys with prefix, in logarithmic time.

@@ -5,25 +5,38 @@ import (
 	"slices"
 )
 
-// Memory is reserved, and pages are sized, by the uncompressed length of values. A version keeps that
-// length while its value is only on the disk. Checkpoints before cluster version 4 lack it, so the first
+// Memory is reserved, and pages are sized, by the uncompressed length of values. A version has that
+// length, wherever its value is. Checkpoints before cluster version 4 lack it, so the first
 // read of such a value is planned with the stored length. It checks its size again before it decompresses anything.
 
-// getValueLength returns the uncompressed length of a value that is not resident, or 0 if that is unknown.
-func (v *versionRecord) getValueLength() uint32 {
-	if v.isResident() {
-		return 0
+// packedLength is a length of at most maxValueBytes. From minRoundedLength on, it is rounded up to a multiple of 256.
+type packedLength [3]byte
+
+const minRoundedLength = 1 << 23
+
+func packLength(length uint32) packedLength {
+	if length >= minRoundedLength {
+		length = minRoundedLength + (min(length, maxValueBytes)+255)/256
 	}
-	return v.resident.offset
+	return packedLength{byte(length), byte(length >> 8), byte(length >> 16)}
+}
+
+// getValueLength returns the uncompressed length of the value as a packedLength has it, or 0 if that is unknown.
+func (v *versionRecord) getValueLength() uint32 {
+	length := uint32(v.valueLength[0]) | uint32(v.valueLength[1])<<8 | uint32(v.valueLength[2])<<16
+	if length >= minRoundedLength {
+		return (length - minRoundedLength) * 256
+	}
+	return length
 }
 
 func (v *versionRecord) isValueLengthUnknown() bool { return v.needsLoad() && v.getValueLength() == 0 }
 
-// setValueLength records the length of the value in stored. v must own no block.
+// setValueLength records the length of the value in stored.
 func (v *versionRecord) setValueLength(stored []byte) {
-	v.resident = (block{})
+	v.valueLength = packedLength{}
 	if len(stored) > storedHeaderBytes {
-		v.resident.offset = uint32(getDecodedLength(stored))
+		v.valueLength = packLength(uint32(getDecodedLength(stored)))
 	}
 }
 

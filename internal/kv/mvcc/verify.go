@@ -20,7 +20,6 @@ func (s *Store) evictWrongValue(change changeID) {
 	defer x.end()
 	if version := x.findChange(change); version != nil && version.isResident() && !isStoredValueValid(x.getResidentValue(version), version.digest) {
 		x.evictValue(version)
-		version.setValueLength(nil) // The damage may be in the length.
 		x.setCondition(version, conditionDamaged)
 		address := version.address
 		x.unlock()
