@@ -53,10 +53,10 @@ func (r *changeReader) makeEvents(waitsForDisk bool, onLostValue func(*mvccpb.Ke
 	if waitsForDisk {
 		timeouts = clientReadTimeouts
 	}
-	if err = r.fetchValuesWithin(r.items, &r.buffer, timeouts); err != nil {
+	if err = r.fetcher.fetchValuesWithin(r.items, &r.buffer, timeouts); err != nil {
 		return nil, err
 	}
-	if r.recordValueLengths(r.items) {
+	if r.fetcher.recordValueLengths(r.items) {
 		r.truncateItems()
 	}
 	r.keyValues = slices.Grow(r.keyValues, len(r.items))[:len(r.items)]
@@ -65,7 +65,7 @@ func (r *changeReader) makeEvents(waitsForDisk bool, onLostValue func(*mvccpb.Ke
 		message.Key, message.Version, message.Lease = it.key, it.record.version, it.record.lease
 		message.CreateRevision, message.ModRevision = it.record.createRevision, it.record.modRevision
 		if it.needsFetch() {
-			valueError := r.newValueError(it, ErrDamaged)
+			valueError := r.fetcher.newValueError(it, ErrDamaged)
 			if !valueError.IsLost || onLostValue == nil {
 				return nil, valueError
 			}

@@ -185,6 +185,6 @@ func (s *Store) finishLoading(revision, compactRevision int64) {
 	s.compactRevision.Store(compactRevision)
 	s.retention.markDiscarded(compactRevision)
 	if s.config.Values != nil && s.stats.Keys > 0 {
-		s.setLoader(&valueLoader{})
+		s.loader.setPass(&loadPass{})
 	}
 }

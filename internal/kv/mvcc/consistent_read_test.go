@@ -15,7 +15,7 @@ func compactAwayValue(t *testing.T, store testStore) {
 	store.mustApply(t, makePut("key", "third"))
 	requireNoError(t, store.Compact(store.Revision()))
 	store.trim()
-	if store.isDiscarded(changeID{revision: 2}) {
+	if store.fetcher.isDiscarded(changeID{revision: 2}) {
 		clear(store.log.data)
 	}
 }
@@ -32,7 +32,7 @@ func TestCompactionKeepsTheValuesOfARunningRead(t *testing.T) {
 	requireNoError(t, err)
 	x.unlock()
 	compactAwayValue(t, store)
-	_, err = store.makeKeyValues(items, true)
+	_, err = store.fetcher.makeKeyValues(items, true)
 	requireNoError(t, err)
 }
 
@@ -48,7 +48,7 @@ func TestCompactionKeepsThePreviousValuesOfAResult(t *testing.T) {
 	_, err = result.Response()
 	requireNoError(t, err)
 	store.trim()
-	if !store.isDiscarded(changeID{revision: 2}) {
+	if !store.fetcher.isDiscarded(changeID{revision: 2}) {
 		t.Error("the value is still pinned after Response")
 	}
 }
@@ -66,7 +66,7 @@ func TestAbandonedResultPinsNoHistoryForLong(t *testing.T) {
 			compactAwayValue(t, store)
 			abandon(result)
 			store.trim()
-			if !store.isDiscarded(changeID{revision: 2}) {
+			if !store.fetcher.isDiscarded(changeID{revision: 2}) {
 				t.Errorf("the value is still pinned after %s", name)
 			}
 			result.Release()

@@ -97,8 +97,8 @@ func (x *index) countCondition(condition valueCondition, delta int64) {
 
 // recordConditions copies the conditions of damaged to their versions, unless
 // those were rewritten meanwhile. The caller holds no lock.
-func (s *Store) recordConditions(damaged []*item) {
-	x, err := s.beginSession(modeMaintain)
+func (f *valueFetcher) recordConditions(damaged []*item) {
+	x, err := f.store.beginSession(modeMaintain)
 	defer x.end()
 	for i := 0; i < len(damaged) && err == nil; i++ {
 		record := &damaged[i].record
@@ -113,12 +113,12 @@ func (s *Store) recordConditions(damaged []*item) {
 }
 
 // newValueError describes the value of it. The caller holds no lock.
-func (s *Store) newValueError(it *item, cause error) *ValueError {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+func (f *valueFetcher) newValueError(it *item, cause error) *ValueError {
+	f.store.mutex.RLock()
+	defer f.store.mutex.RUnlock()
 	valueError := &ValueError{Key: bytes.Clone(it.key), Revision: it.record.modRevision}
-	if version := s.findChange(it.record.getChangeID()); version != nil {
-		valueError = s.describeValue(version)
+	if version := f.store.findChange(it.record.getChangeID()); version != nil {
+		valueError = f.store.describeValue(version)
 	}
 	valueError.IsLost, valueError.Cause = it.record.condition == conditionLost && errors.Is(cause, ErrDamaged), cause
 	return valueError
@@ -146,8 +146,8 @@ func (s *Store) ListUnavailableValues() (values []*ValueError) {
 
 // fetchTransferValues is fetchValues for a catch-up chunk, in which a value that
 // no peer supplies fails its checksum. See ChunkValueError.
-func (s *Store) fetchTransferValues(items []item) error {
-	err := s.fetchInParallel(items)
+func (f *valueFetcher) fetchTransferValues(items []item) error {
+	err := f.fetchInParallel(items)
 	for i := 0; i < len(items) && err == nil; i++ {
 		if it := &items[i]; it.needsFetch() {
 			it.stored = make([]byte, it.record.length)

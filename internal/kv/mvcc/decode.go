@@ -25,12 +25,12 @@ var groupBuffers = sync.Pool{New: func() any { return new([2 * decodeGroupBytes]
 
 // makeKeyValues converts items, fetching and decompressing their values if
 // includeValues. The caller holds no lock.
-func (s *Store) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
-	return s.makeKeyValuesInto(nil, items, includeValues)
+func (f *valueFetcher) makeKeyValues(items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
+	return f.makeKeyValuesInto(nil, items, includeValues)
 }
 
 // makeKeyValuesInto is makeKeyValues in the memory of scratch.
-func (s *Store) makeKeyValuesInto(scratch *Scratch, items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
+func (f *valueFetcher) makeKeyValuesInto(scratch *Scratch, items []item, includeValues bool) ([]*mvccpb.KeyValue, error) {
 	if len(items) == 0 {
 		return nil, nil
 	}
@@ -46,18 +46,18 @@ func (s *Store) makeKeyValuesInto(scratch *Scratch, items []item, includeValues 
 		return keyValues, nil
 	}
 	// Only the caller reads the disk, so the order of disk reads is deterministic.
-	err := s.decodeValues(scratch, items, messages)
+	err := f.decodeValues(scratch, items, messages)
 	if err == nil && !areDecoded(items) {
-		if err = s.fetchAvailableValues(items, &byteBuffer{scratch: scratch}); err == nil {
-			s.recordValueLengths(items)
+		if err = f.fetchAvailableValues(items, &byteBuffer{scratch: scratch}); err == nil {
+			f.recordValueLengths(items)
 			err = scratch.checkReservation(items)
 		}
 		if err == nil {
-			err = s.decodeValues(scratch, items, messages)
+			err = f.decodeValues(scratch, items, messages)
 		}
 		for i := 0; i < len(items) && err == nil; i++ {
 			if !items[i].isDecoded {
-				err = s.newValueError(&items[i], ErrDamaged)
+				err = f.newValueError(&items[i], ErrDamaged)
 			}
 		}
 	}
@@ -85,9 +85,9 @@ func countGroupItems(items []item) (count int) {
 }
 
 // decodeValues sets the value of each message whose item is fetched or resident.
-func (s *Store) decodeValues(scratch *Scratch, items []item, messages []mvccpb.KeyValue) error {
+func (f *valueFetcher) decodeValues(scratch *Scratch, items []item, messages []mvccpb.KeyValue) error {
 	if countGroupItems(items) == len(items) {
-		return s.decodeGroup(scratch, items, messages)
+		return f.decodeGroup(scratch, items, messages)
 	}
 	offsets := make([]int, 1, 64)
 	for end := 0; end < len(items); offsets = append(offsets, end) {
@@ -97,17 +97,17 @@ func (s *Store) decodeValues(scratch *Scratch, items []item, messages []mvccpb.K
 	var takenCount atomic.Int64
 	decodeGroups := func() {
 		for i := int(takenCount.Add(1)) - 1; i < len(groupErrors); i = int(takenCount.Add(1)) - 1 {
-			groupErrors[i] = s.decodeGroup(scratch, items[offsets[i]:offsets[i+1]], messages[offsets[i]:])
+			groupErrors[i] = f.decodeGroup(scratch, items[offsets[i]:offsets[i+1]], messages[offsets[i]:])
 		}
 	}
 	var decoders sync.WaitGroup
 	for range min(len(groupErrors)/minGroupsPerDecoder-1, maxExtraDecoders) {
-		if int(s.extraDecoderCount.Add(1)) > runtime.GOMAXPROCS(0)-reservedProcessors {
-			s.extraDecoderCount.Add(-1)
+		if int(f.extraDecoderCount.Add(1)) > runtime.GOMAXPROCS(0)-reservedProcessors {
+			f.extraDecoderCount.Add(-1)
 			break
 		}
 		decoders.Go(func() {
-			defer s.extraDecoderCount.Add(-1)
+			defer f.extraDecoderCount.Add(-1)
 			decodeGroups()
 		})
 	}
@@ -116,7 +116,7 @@ func (s *Store) decodeValues(scratch *Scratch, items []item, messages []mvccpb.K
 	return errors.Join(groupErrors...)
 }
 
-func (s *Store) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.KeyValue) (err error) {
+func (f *valueFetcher) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.KeyValue) (err error) {
 	hasResidentValues := false
 	for i := range items {
 		hasResidentValues = hasResidentValues || items[i].needsFetch() && items[i].record.isResident()
@@ -124,7 +124,7 @@ func (s *Store) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.Ke
 	if hasResidentValues {
 		storage := groupBuffers.Get().(*[2 * decodeGroupBytes]byte)
 		defer groupBuffers.Put(storage)
-		s.copyResidentValues(items, &byteBuffer{unused: storage[:]}, &byteBuffer{scratch: scratch})
+		f.copyResidentValues(items, &byteBuffer{unused: storage[:]}, &byteBuffer{scratch: scratch})
 	}
 	valueBytes := 0
 	for i := range items {
@@ -145,7 +145,7 @@ func (s *Store) decodeGroup(scratch *Scratch, items []item, messages []mvccpb.Ke
 
 // copyResidentValues fetches the items that are still resident. It copies each
 // value into compressed, or into raw, which responses alias.
-func (s *Store) copyResidentValues(items []item, compressed, raw *byteBuffer) {
+func (f *valueFetcher) copyResidentValues(items []item, compressed, raw *byteBuffer) {
 	rawBytes := 0
 	for i := range items {
 		if it := &items[i]; it.needsFetch() && it.estimateValueBytes() <= int(it.record.length) {
@@ -153,7 +153,7 @@ func (s *Store) copyResidentValues(items []item, compressed, raw *byteBuffer) {
 		}
 	}
 	raw.reserve(rawBytes)
-	x, _ := s.beginSession(modeInspect) // a closed store has no versions
+	x, _ := f.store.beginSession(modeInspect) // a closed store has no versions
 	defer x.end()
 	for i := range items {
 		it := &items[i]

@@ -70,7 +70,7 @@ func TestDeferredValuesSurviveCompaction(t *testing.T) {
 	store.mustApply(t, makePut("c", ""))
 	requireNoError(t, store.Compact(store.Revision()))
 	store.trim()
-	keyValues, err := store.makeKeyValues(items, true)
+	keyValues, err := store.fetcher.makeKeyValues(items, true)
 	if err != nil || !bytes.Equal(keyValues[1].Value, value) {
 		t.Fatalf("the value of key b is lost: error = %v", err)
 	}

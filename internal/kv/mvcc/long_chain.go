@@ -38,7 +38,7 @@ func (v *View) visitChain(chain *longChain, visit func(Version) error) error {
 		}
 		x.end()
 		if err == nil {
-			err = v.store.visitItems(items, visit)
+			err = v.store.fetcher.visitItems(items, visit)
 		}
 		if err != nil {
 			return err

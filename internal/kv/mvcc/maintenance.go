@@ -1,16 +1,5 @@
 package mvcc
 
-import (
-	"cmp"
-	"errors"
-	"slices"
-	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"steadykv.example/steadykv/internal/base/pool"
-)
-
 // recordsPerWork is the number of version records that a sequential scan reads
 // in about the time of one random access.
 const recordsPerWork = 16
@@ -115,130 +104,6 @@ func (s *Store) NeedsTrim() (needsTrim bool) {
 	return needsTrim
 }
 
-// valueLoader lists the keys whose current values are not resident, then reads
-// those in address order. It tracks keys, not versions, because a put with
-// ignore_value passes a value that is not loaded yet to a new version.
-type valueLoader struct {
-	nextKeyID uint32
-	isListed  bool
-	pending   []pendingValue
-}
-
-type pendingValue struct {
-	address uint64
-	keyID   uint32
-}
-
-// setLoader requires the write lock.
-func (s *Store) setLoader(loader *valueLoader) {
-	s.loader = loader
-	s.isLoading.Store(loader != nil || s.needsReload)
-}
-
-// LoadValuesStep makes one batch of current values resident, after a restart or once
-// evicted ones fit again, and reports whether it did work. It leaves unavailable values to a Relocator.
-func (s *Store) LoadValuesStep() (bool, error) {
-	x, err := s.beginSession(modeInspect)
-	defer x.end()
-	loader := s.loader
-	if err != nil || loader == nil && !s.canReload() {
-		return false, err
-	}
-	if loader == nil {
-		x.end()
-		s.beginReload()
-		return true, nil
-	}
-	if !loader.isListed {
-		// The latest version of a free key is the zero record.
-		for isBatchComplete := false; loader.nextKeyID < x.keys.length && !isBatchComplete; loader.nextKeyID++ {
-			if latest := x.getLatest(loader.nextKeyID); latest.needsLoad() {
-				loader.pending = append(loader.pending, pendingValue{latest.address, loader.nextKeyID})
-			}
-			isBatchComplete = x.addWork()
-		}
-		loader.isListed = loader.nextKeyID == x.keys.length
-		x.unlock()
-		// The next step must not copy the list under the lock.
-		loader.pending = slices.Grow(loader.pending, s.config.BatchKeys)
-		if loader.isListed {
-			slices.SortFunc(loader.pending, func(a, b pendingValue) int { return cmp.Compare(a.address, b.address) })
-		}
-		return true, nil
-	}
-	var items []item
-	count := 0
-	for size := 0; count < len(loader.pending) && size < s.config.StepBytes && (count == 0 || !x.addWork()); count++ {
-		if latest := x.getLatest(loader.pending[count].keyID); latest.needsLoad() {
-			items = append(items, item{record: *latest})
-			size += int(latest.length)
-		}
-	}
-	x.end()
-	scratch, buffer := s.getStepBuffer()
-	defer scratch.Release()
-	return true, ignoreTrimmedVersion(s.updateVersions(items, &buffer, maintenanceReadTimeouts, nil, s.installValueIfFits, func() {
-		for s.getExcessBytes() > 0 && s.recentValues.Len() > 0 {
-			s.evictOldestRecentValue()
-		}
-		loader.pending = loader.pending[count:]
-		if len(loader.pending) == 0 || s.getExcessBytes() > 0 {
-			s.needsReload = s.needsReload || s.getExcessBytes() > 0
-			s.setLoader(nil)
-		}
-	}))
-}
-
-// getStepBuffer returns space for the values of one step, which is valid until scratch is released.
-func (s *Store) getStepBuffer() (scratch *pool.Buffer, buffer byteBuffer) {
-	scratch = pool.Get(2 * s.config.StepBytes)
-	return scratch, byteBuffer{unused: scratch.Data[:cap(scratch.Data)]}
-}
-
-// installValue makes it.stored, the value of version, resident if it is still the key's current value.
-func (x *index) installValue(version *versionRecord, it *item) {
-	if latest := x.getLatest(version.keyID); latest.needsLoad() && latest.sharesValue(version) {
-		x.setResidentValue(latest, it.stored)
-	}
-}
-
-// ignoreTrimmedVersion drops the error of a step whose successor collects the batch again.
-func ignoreTrimmedVersion(err error) error {
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) || errors.Is(err, ErrImporting) {
-		return nil
-	}
-	return err
-}
-
-// updateVersions fetches the values of items and calls prepare (unless nil) for
-// each with no lock held. Then, under the write lock, it calls update for each
-// version that still exists, and finish. It skips unavailable values.
-func (s *Store) updateVersions(items []item, buffer *byteBuffer, timeouts []time.Duration, prepare func(*item) error, update func(*versionRecord, *item), finish func()) error {
-	if err := s.fetchValuesWithin(items, buffer, timeouts); err != nil {
-		return err
-	}
-	for i := 0; i < len(items) && prepare != nil; i++ {
-		if items[i].needsFetch() {
-			continue
-		}
-		if err := prepare(&items[i]); err != nil {
-			return err
-		}
-	}
-	x, err := s.beginSession(modeMaintain)
-	defer x.end()
-	for i := 0; i < len(items) && err == nil; i++ {
-		if version := x.findChange(items[i].record.getChangeID()); version != nil && !items[i].needsFetch() {
-			update(version, &items[i])
-		}
-		err = x.yieldIfDue()
-	}
-	if err == nil {
-		finish()
-	}
-	return err
-}
-
 // Relocator moves values out of the segments that the cleaner frees, and rewrites
 // every value that is known to be damaged. One that no peer supplies stays in place.
 type Relocator struct {
@@ -302,7 +167,7 @@ func (r *Relocator) Step() (isDone bool, err error) {
 		*r = next
 		return isDone, nil
 	}
-	return false, ignoreTrimmedVersion(s.updateVersions(items, &x.buffer, maintenanceReadTimeouts, func(it *item) (err error) {
+	return false, ignoreTrimmedVersion(s.loader.updateVersions(items, &x.buffer, maintenanceReadTimeouts, func(it *item) (err error) {
 		it.record.address, err = r.write(it.stored)
 		return err
 	}, s.moveValue, func() { *r = next }))

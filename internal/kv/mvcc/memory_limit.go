@@ -49,7 +49,7 @@ func (s *Store) EvictExcessValues() {
 		// The resident copy of a damaged value is this member's only one.
 		if version := x.versions.get(x.nextEvictedID); version.isResident() && version.condition == conditionIntact {
 			x.evictValue(version)
-			s.requestReload()
+			s.loader.requestReload()
 		}
 		_ = x.yieldIfDue()
 	}
@@ -57,18 +57,18 @@ func (s *Store) EvictExcessValues() {
 
 // installValueIfFits is installValue, but leaves an intact value on the disk if the
 // memory limit is far exceeded, as by a compare of a large range.
-func (s *Store) installValueIfFits(version *versionRecord, it *item) {
-	if version.condition != conditionIntact || s.getExcessBytes() <= s.memoryLimit.maxBytes/comparedValuesDivisor {
-		s.installValue(version, it)
+func (l *valueLoader) installValueIfFits(version *versionRecord, it *item) {
+	if version.condition != conditionIntact || l.store.getExcessBytes() <= l.store.memoryLimit.maxBytes/comparedValuesDivisor {
+		l.store.installValue(version, it)
 	} else {
-		s.requestReload()
+		l.requestReload()
 	}
 }
 
 // requestReload requires the write lock.
-func (s *Store) requestReload() {
-	s.needsReload = true
-	s.isLoading.Store(true)
+func (l *valueLoader) requestReload() {
+	l.needsReload = true
+	l.isLoading.Store(true)
 }
 
 // TrimIfOverLimit frees all compacted history if the index exceeds Config.MemoryBytes. It is
@@ -81,15 +81,15 @@ func (s *Store) TrimIfOverLimit() {
 }
 
 // canReload requires the lock.
-func (s *Store) canReload() bool {
-	return s.needsReload && s.stats.CurrentValueBytes <= s.getMaxValueBytes()-s.memoryLimit.maxBytes/reloadMarginDivisor
+func (l *valueLoader) canReload() bool {
+	return l.needsReload && l.store.stats.CurrentValueBytes <= l.store.getMaxValueBytes()-l.store.memoryLimit.maxBytes/reloadMarginDivisor
 }
 
-func (s *Store) beginReload() {
-	x, err := s.beginSession(modeMaintain)
+func (l *valueLoader) beginReload() {
+	x, err := l.store.beginSession(modeMaintain)
 	defer x.end()
 	if err == nil {
-		s.needsReload = false
-		s.setLoader(&valueLoader{})
+		l.needsReload = false
+		l.setPass(&loadPass{})
 	}
 }

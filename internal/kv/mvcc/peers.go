@@ -42,7 +42,7 @@ func (NoPeers) ListPeers() (ids []uint64, isComplete bool) { return nil, true }
 
 // SetPeers makes every read of a damaged value fetch it from peers. While that is
 // nil, as at first, such a value is unavailable, and never lost.
-func (s *Store) SetPeers(peers Peers) { s.peers.Store(&peers) }
+func (s *Store) SetPeers(peers Peers) { s.fetcher.peers.Store(&peers) }
 
 // requestedValue is a value that no peer has supplied yet.
 type requestedValue struct {
@@ -56,11 +56,11 @@ func (it *item) getFetchBytes() int {
 }
 
 // fetchFromPeers sets the condition of each of damaged, and its stored value if a peer has it.
-func (s *Store) fetchFromPeers(damaged []*item) {
+func (f *valueFetcher) fetchFromPeers(damaged []*item) {
 	for _, it := range damaged {
 		it.record.condition = conditionDamaged
 	}
-	remaining, peerCount, isComplete := s.askPeers(damaged)
+	remaining, peerCount, isComplete := f.askPeers(damaged)
 	for _, value := range remaining {
 		value.record.condition = conditionUnavailable
 		if isComplete && value.damagedPeerCount == peerCount {
@@ -71,13 +71,13 @@ func (s *Store) fetchFromPeers(damaged []*item) {
 
 // askPeers sets the stored value of each of items that a peer has, and returns the others.
 // isComplete says whether the peerCount peers are all the other members.
-func (s *Store) askPeers(items []*item) (remaining []requestedValue, peerCount int, isComplete bool) {
+func (f *valueFetcher) askPeers(items []*item) (remaining []requestedValue, peerCount int, isComplete bool) {
 	remaining = make([]requestedValue, len(items))
 	for i, it := range items {
 		remaining[i].item = it
 	}
 	var peerIDs []uint64
-	if peers := s.peers.Load(); peers != nil && *peers != nil {
+	if peers := f.peers.Load(); peers != nil && *peers != nil {
 		peerIDs, isComplete = (*peers).ListPeers()
 		for _, id := range peerIDs {
 			remaining = fetchFromPeer(*peers, id, remaining)
@@ -156,7 +156,7 @@ func (s *Store) ServeValues(request []byte) (response []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	damaged, delayed, err := s.readLocalValues(items, &byteBuffer{}, lastReadTimeout)
+	damaged, delayed, err := s.fetcher.readLocalValues(items, &byteBuffer{}, lastReadTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (s *Store) ServeValues(request []byte) (response []byte, err error) {
 		*it = item{}
 	}
 	if len(damaged) > 0 {
-		s.recordConditions(damaged)
+		s.fetcher.recordConditions(damaged)
 	}
 	response = []byte{fetchFormatVersion}
 	for i := range items {

@@ -21,15 +21,17 @@ const checksumResidue = 0x48674bc7
 
 // HasUnloadedValues reports whether a current value may be missing from memory. If
 // not, PrepareTxn and CheckTxn have no effect. It does not lock.
-func (s *Store) HasUnloadedValues() bool { return s.isLoading.Load() || s.damagedCount.Load() > 0 }
+func (s *Store) HasUnloadedValues() bool {
+	return s.loader.isLoading.Load() || s.damagedCount.Load() > 0
+}
 
 // PrepareTxn loads the values that encoded may compare in any branch. Once it has
 // succeeded, ApplyTxn with the same policy reads nothing for encoded, even
 // after other transactions, unless the values far exceed Config.MemoryBytes.
 // It ignores a malformed encoding.
 func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy) error {
-	return s.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
-		_, isDecided := s.compareUnreadableItem(it, compare, policy)
+	return s.loader.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
+		_, isDecided := s.loader.compareUnreadableItem(it, compare, policy)
 		return isDecided && it.record.condition == conditionLost
 	})
 }
@@ -37,7 +39,7 @@ func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy) error {
 // CheckTxn returns a *ValueError if encoded may compare a value that is unavailable,
 // or if it would now copy or return one. Such a transaction must not be proposed.
 func (s *Store) CheckTxn(encoded []byte) error {
-	if err := s.loadComparedValues(encoded, nil); err != nil || s.damagedCount.Load() == 0 {
+	if err := s.loader.loadComparedValues(encoded, nil); err != nil || s.damagedCount.Load() == 0 {
 		return err
 	}
 	x, err := s.beginSession(modeRead)
@@ -58,20 +60,20 @@ func (s *Store) CheckTxn(encoded []byte) error {
 		}
 	}
 	t.unlock()
-	return s.fetchValues(damaged)
+	return s.fetcher.fetchValues(damaged)
 }
 
 // loadComparedValues fails at the first unavailable value that isOptional, unless nil, rejects.
-func (s *Store) loadComparedValues(encoded []byte, isOptional func(*item, *comparison) bool) error {
+func (l *valueLoader) loadComparedValues(encoded []byte, isOptional func(*item, *comparison) bool) error {
 	compares := appendValueCompares(nil, readTxnVersion(wire.NewReader(encoded)), 0)
 	for i := range compares {
-		items, err := s.listUnloadedValues(&compares[i])
+		items, err := l.listUnloadedValues(&compares[i])
 		for len(items) > 0 && err == nil {
-			batch := items[:s.countStepItems(items)]
-			items, err = items[len(batch):], s.updateVersions(batch, &byteBuffer{}, clientReadTimeouts, nil, s.installValueIfFits, func() {})
+			batch := items[:l.store.fetcher.countStepItems(items)]
+			items, err = items[len(batch):], l.updateVersions(batch, &byteBuffer{}, clientReadTimeouts, nil, l.installValueIfFits, func() {})
 			for j := 0; j < len(batch) && err == nil; j++ {
 				if it := &batch[j]; it.needsFetch() && (isOptional == nil || !isOptional(it, &compares[i])) {
-					err = s.newValueError(it, ErrDamaged)
+					err = l.store.fetcher.newValueError(it, ErrDamaged)
 				}
 			}
 			clear(batch)
@@ -101,8 +103,8 @@ func appendValueCompares(compares []comparison, reader *wire.Reader, depth int) 
 	return compares
 }
 
-func (s *Store) listUnloadedValues(compare *comparison) (items []item, err error) {
-	x, err := s.beginSession(modeRead)
+func (l *valueLoader) listUnloadedValues(compare *comparison) (items []item, err error) {
+	x, err := l.store.beginSession(modeRead)
 	defer x.end()
 	if err != nil {
 		return nil, err
@@ -132,10 +134,10 @@ func (x *index) compareWithoutValue(record *versionRecord, compare *comparison, 
 }
 
 // compareUnreadableItem is compareWithoutValue for a caller that holds no lock.
-func (s *Store) compareUnreadableItem(it *item, compare *comparison, policy DigestPolicy) (holds, isDecided bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.compareWithoutValue(&it.record, compare, policy)
+func (l *valueLoader) compareUnreadableItem(it *item, compare *comparison, policy DigestPolicy) (holds, isDecided bool) {
+	l.store.mutex.RLock()
+	defer l.store.mutex.RUnlock()
+	return l.store.compareWithoutValue(&it.record, compare, policy)
 }
 
 // keepLoggedValue adds a put's value, which fails its checksum, to loggedValues.

@@ -217,13 +217,13 @@ type rangeResponseParts struct {
 }
 
 // makeRangeResponse converts the result of collectRange. The caller holds no lock.
-func (s *Store) makeRangeResponse(scratch *Scratch, query *rangeQuery, items []item, count, revision int64) (*pb.RangeResponse, error) {
+func (f *valueFetcher) makeRangeResponse(scratch *Scratch, query *rangeQuery, items []item, count, revision int64) (*pb.RangeResponse, error) {
 	allocation := &rangeResponseArrays.allocate(scratch, 1)[0]
 	response := &allocation.response
 	allocation.header.Revision = revision
 	response.Header, response.Count = &allocation.header, count
 	response.More = query.limit > 0 && int64(len(items)) > query.limit
-	keyValues, err := s.makeKeyValuesInto(scratch, query.dropSurplus(items), query.needsValues())
+	keyValues, err := f.makeKeyValuesInto(scratch, query.dropSurplus(items), query.needsValues())
 	if err != nil {
 		return nil, err
 	}
@@ -256,7 +256,7 @@ func (s *Store) RangeInto(scratch *Scratch, request *pb.RangeRequest) (*pb.Range
 		if read.err != nil {
 			return nil, read.err
 		}
-		return s.makeRangeResponse(scratch, &query, read.items, read.count, read.baseRevision)
+		return s.fetcher.makeRangeResponse(scratch, &query, read.items, read.count, read.baseRevision)
 	}
 	x, err := s.beginRead(scratch)
 	defer x.end()
@@ -268,7 +268,7 @@ func (s *Store) RangeInto(scratch *Scratch, request *pb.RangeRequest) (*pb.Range
 		return nil, err
 	}
 	x.unlock()
-	return s.makeRangeResponse(scratch, &query, items, count, x.baseRevision)
+	return s.fetcher.makeRangeResponse(scratch, &query, items, count, x.baseRevision)
 }
 
 // RangeStream sends the result of request in chunks, all of one revision. Only
@@ -349,7 +349,7 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 	}
 	x.unlock()
 	if !query.isKeysOnly {
-		if err := s.fetchValueLengths(items, scratch); err != nil {
+		if err := s.fetcher.fetchValueLengths(items, scratch); err != nil {
 			return nil, err
 		}
 		if count := s.countChunkItems(items); count < len(items) {
@@ -358,6 +358,6 @@ func (s *Store) readStreamChunk(scratch *Scratch, stream *rangeStream) (*pb.Rang
 		}
 	}
 	stream.maxChunkKeys = max(stream.maxChunkKeys, len(items))
-	chunk.Kvs, err = s.makeKeyValuesInto(scratch, items, !query.isKeysOnly)
+	chunk.Kvs, err = s.fetcher.makeKeyValuesInto(scratch, items, !query.isKeysOnly)
 	return chunk, err
 }

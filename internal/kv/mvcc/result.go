@@ -144,10 +144,10 @@ func (r *Result) takeOperationResponse(scratch *Scratch) (*pb.ResponseOp, error)
 	}
 	r.steps = r.steps[1:]
 	if step.kind == kindRange {
-		response, err := r.store.makeRangeResponse(scratch, step.query, step.items, step.count, step.revision)
+		response, err := r.store.fetcher.makeRangeResponse(scratch, step.query, step.items, step.count, step.revision)
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
 	}
-	previous, err := r.store.makeKeyValuesInto(scratch, step.items, true)
+	previous, err := r.store.fetcher.makeKeyValuesInto(scratch, step.items, true)
 	if step.kind == kindDelete {
 		response := &pb.DeleteRangeResponse{Header: &pb.ResponseHeader{Revision: step.revision}, Deleted: step.count, PrevKvs: previous}
 		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err

@@ -67,7 +67,7 @@ func (o *RevisionOrder) ScanLengths(visit func(version *Version, valueLength int
 			it := &items[i]
 			if it.valueBytes == 0 && it.needsFetch() {
 				// A value can be large, so only one is held at a time.
-				if err := o.view.store.fetchValues(items[i : i+1]); err != nil {
+				if err := o.view.store.fetcher.fetchValues(items[i : i+1]); err != nil {
 					return err
 				}
 			}
@@ -85,7 +85,7 @@ func (o *RevisionOrder) ScanLengths(visit func(version *Version, valueLength int
 // It can hold all their values at once. The version is valid during the call.
 func (o *RevisionOrder) Scan(revision int64, sequence uint32, count int, visit func(version *Version) error) error {
 	return o.scanItems(changeID{revision, sequence}, count, true, func(items []item) error {
-		if err := o.view.store.fetchValues(items); err != nil {
+		if err := o.view.store.fetcher.fetchValues(items); err != nil {
 			return err
 		}
 		var version Version

@@ -130,10 +130,10 @@ func (s *Store) DiscardDamagedValues(ctx context.Context, report func(DamagedVal
 		if err != nil {
 			return err
 		}
-		_, batchErr := s.makeKeyValues(slices.Clone(items), true)
+		_, batchErr := s.fetcher.makeKeyValues(slices.Clone(items), true)
 		for _, it := range items {
 			if batchErr != nil {
-				_, err = s.makeKeyValues([]item{it}, true)
+				_, err = s.fetcher.makeKeyValues([]item{it}, true)
 			}
 			switch {
 			case vfs.IsTransient(err):

@@ -35,28 +35,28 @@ type TimedValues interface {
 }
 
 // SetTimedValues makes the reads for clients and the applier fetch values from peers if the local disk is slow.
-func (s *Store) SetTimedValues(values TimedValues) { s.timedValues.Store(&values) }
+func (s *Store) SetTimedValues(values TimedValues) { s.fetcher.timedValues.Store(&values) }
 
-func (s *Store) beginReads(timeout time.Duration) ValueReader {
-	if values := s.timedValues.Load(); values != nil && timeout != noReadTimeout {
+func (f *valueFetcher) beginReads(timeout time.Duration) ValueReader {
+	if values := f.timedValues.Load(); values != nil && timeout != noReadTimeout {
 		return (*values).BeginReads(timeout)
 	}
-	return s.config.Values
+	return f.store.config.Values
 }
 
 // readValuesWithin is readLocalValues that fetches from peers what the disk does not supply in time.
-func (s *Store) readValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) (damaged []*item, err error) {
+func (f *valueFetcher) readValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) (damaged []*item, err error) {
 	for {
-		damaged, delayed, err := s.readLocalValues(items, buffer, timeouts[0])
+		damaged, delayed, err := f.readLocalValues(items, buffer, timeouts[0])
 		if err != nil || len(delayed) == 0 {
 			return damaged, err
 		}
-		remaining, peerCount, _ := s.askPeers(delayed)
+		remaining, peerCount, _ := f.askPeers(delayed)
 		switch timeouts = timeouts[1:]; {
 		case len(remaining) == 0:
 			return damaged, nil
 		case len(timeouts) == 0:
-			return nil, s.newValueError(remaining[0].item, ErrReadTimeout)
+			return nil, f.newValueError(remaining[0].item, ErrReadTimeout)
 		case peerCount == 0:
 			timeouts = timeouts[len(timeouts)-1:]
 		}

@@ -121,13 +121,11 @@ type Store struct {
 	// isApplyWaiting makes scans release mutex early. Without it the applier
 	// would wait for one whole batch per write.
 	isApplyWaiting atomic.Bool
-	// isLoading is true while loader is not nil or needsReload.
-	isLoading   atomic.Bool
-	memoryLimit memoryLimit
+	fetcher        valueFetcher
+	loader         valueLoader
+	memoryLimit    memoryLimit
 	// damagedCount is Stats.DamagedValues. It changes under mutex and is read without it.
 	damagedCount atomic.Int64
-	peers        atomic.Pointer[Peers]
-	timedValues  atomic.Pointer[TimedValues]
 	leaseIndex   leaseIndex
 	// changeRing is nil until the first ChangeQuery with IsTail.
 	changeRing atomic.Pointer[changeRing]
@@ -149,9 +147,6 @@ type Store struct {
 	isClosed bool
 	transfer transferState
 	trimmer  trimmer
-	loader   *valueLoader // nil unless values are being loaded
-	// needsReload is true if a current value is not resident for lack of memory.
-	needsReload bool
 
 	// plan is the applier's reusable buffer.
 	plan []operation
@@ -164,8 +159,6 @@ type Store struct {
 	retention retention
 	// resultBytes is the sum of all resultCopies.
 	resultBytes atomic.Int64
-	// extraDecoderCount counts the goroutines that decodeValues has running.
-	extraDecoderCount atomic.Int32
 }
 
 // New returns an empty store at revision 1.
@@ -177,6 +170,7 @@ func New(config Config) *Store {
 		config.RecentHistoryBytes, config.MemoryBytes = -1, 0
 	}
 	s := &Store{config: config, memoryLimit: memoryLimit{maxBytes: cmp.Or(config.MemoryBytes, math.MaxInt64)}}
+	s.fetcher.store, s.loader.store = s, s
 	s.config.ChangeRingBytes = cmp.Or(config.ChangeRingBytes, int(min(defaultChangeRingBytes, s.memoryLimit.maxBytes/ringMemoryDivisor+1)))
 	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction
@@ -190,14 +184,14 @@ func New(config Config) *Store {
 func (s *Store) Close() {
 	x, _ := s.beginSession(modeMaintain) // The store may be closed already.
 	defer x.end()
-	s.isClosed, s.needsReload = true, false
+	s.isClosed, s.loader.needsReload = true, false
 	s.isTrimming.Store(false)
 	s.changeRing.Load().invalidate()
 	s.memory.release()
 	s.keyBytes.release()
 	s.values.release()
 	s.initialize(s.maxRecentBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
-	s.setLoader(nil)
+	s.loader.setPass(nil)
 }
 
 // Revision returns the current revision. It does not lock.
@@ -217,7 +211,7 @@ func (s *Store) Stats() (stats Stats) {
 
 func (s *Store) computeStats() Stats {
 	stats := s.stats
-	stats.IsLoadingValues, stats.DamagedValues = s.loader != nil, s.damagedCount.Load()
+	stats.IsLoadingValues, stats.DamagedValues = s.loader.pass != nil, s.damagedCount.Load()
 	stats.IndexBytes = stats.Versions*versionIndexBytes + int64(s.keyIndex.count)*keyIndexBytes + s.keyBytes.getUsedBytes()
 	stats.UsedMemoryBytes = s.getAllocatedIndexBytes() + s.values.getUsedBytes()
 	stats.FreeMemoryBytes = s.memory.getFreeBytes() + s.keyBytes.getFreeBytes() + s.values.getFreeBytes()

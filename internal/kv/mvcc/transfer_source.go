@@ -40,7 +40,7 @@ const (
 )
 
 // fetchInParallel is fetchAvailableValues for a chunk, whose old values lie at unrelated addresses and need one read each.
-func (s *Store) fetchInParallel(items []item) error {
+func (f *valueFetcher) fetchInParallel(items []item) error {
 	costBytes := 0
 	for i := range items {
 		if items[i].needsFetch() {
@@ -49,7 +49,7 @@ func (s *Store) fetchInParallel(items []item) error {
 	}
 	errs := make([]error, min(max(costBytes/fetchTaskBytes, 1), maxFetchTasks))
 	runInParallel(len(errs), func(index int) {
-		errs[index] = s.fetchAvailableValues(items[index*len(items)/len(errs):(index+1)*len(items)/len(errs)], &byteBuffer{})
+		errs[index] = f.fetchAvailableValues(items[index*len(items)/len(errs):(index+1)*len(items)/len(errs)], &byteBuffer{})
 	}, nil)
 	return cmp.Or(errs...)
 }
@@ -174,7 +174,7 @@ func (v *View) AppendTransferChunk(destination []byte, request *ChunkRequest, ma
 	}
 	summary.CoveredKeys = x.countLatest(makeOpenRange(b.startCursor.key)) - summary.RemainingKeys
 	x.unlock()
-	if err := v.store.fetchTransferValues(b.items); err != nil {
+	if err := v.store.fetcher.fetchTransferValues(b.items); err != nil {
 		return nil, ChunkSummary{}, err
 	}
 	request.cursor = b.endCursor

@@ -285,11 +285,11 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 
 // compareValue evaluates compare for the only element of items. The caller holds no lock.
 func (t *transaction) compareValue(items []item, compare *comparison) (holds bool, err error) {
-	err = t.fetchValues(items)
+	err = t.fetcher.fetchValues(items)
 	// PrepareTxn leaves values beyond the memory limit on the disk, and an entry that has begun cannot be repeated.
 	for i := 0; i < maxCompareRetries && t.mode == modeApply && vfs.IsTransient(err); i++ {
 		time.Sleep(compareRetryDelay)
-		err = t.fetchValues(items)
+		err = t.fetcher.fetchValues(items)
 	}
 	if err == nil {
 		value, err := items[0].decodeValue(&byteBuffer{})
@@ -297,7 +297,7 @@ func (t *transaction) compareValue(items []item, compare *comparison) (holds boo
 	}
 	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
 	if t.mode == modeApply && errors.Is(err, ErrDamaged) {
-		if holds, isDecided := t.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
+		if holds, isDecided := t.loader.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
 			return holds, nil
 		}
 	}

@@ -42,11 +42,11 @@ func (v *versionRecord) setValueLength(stored []byte) {
 
 // recordValueLengths copies the lengths of the fetched values of items to their versions, and
 // reports whether any was unknown. The caller holds no lock.
-func (s *Store) recordValueLengths(items []item) (hasNewLengths bool) {
+func (f *valueFetcher) recordValueLengths(items []item) (hasNewLengths bool) {
 	if !slices.ContainsFunc(items, func(it item) bool { return it.record.isValueLengthUnknown() && it.stored != nil }) {
 		return false
 	}
-	x, err := s.beginSession(modeMaintain)
+	x, err := f.store.beginSession(modeMaintain)
 	defer x.end()
 	for i := 0; i < len(items) && err == nil; i++ {
 		it := &items[i]
@@ -60,12 +60,12 @@ func (s *Store) recordValueLengths(items []item) (hasNewLengths bool) {
 
 // fetchValueLengths fetches the values of items if the length of any is unknown.
 // They take no more memory than was estimated. The caller holds no lock.
-func (s *Store) fetchValueLengths(items []item, scratch *Scratch) error {
+func (f *valueFetcher) fetchValueLengths(items []item, scratch *Scratch) error {
 	if !slices.ContainsFunc(items, func(it item) bool { return it.record.isValueLengthUnknown() }) {
 		return nil
 	}
-	err := s.fetchAvailableValues(items, &byteBuffer{scratch: scratch})
-	s.recordValueLengths(items)
+	err := f.fetchAvailableValues(items, &byteBuffer{scratch: scratch})
+	f.recordValueLengths(items)
 	return err
 }
 
@@ -75,9 +75,9 @@ func (r *Result) FetchValueLengths() (hasGrown bool) {
 	earlierBytes := r.MeasureResponse().GetTotalBytes()
 	for i := 0; i < len(r.steps) && r.err == nil; i++ {
 		if step := &r.steps[i]; step.query == nil {
-			r.err = r.store.fetchValueLengths(step.items, nil)
+			r.err = r.store.fetcher.fetchValueLengths(step.items, nil)
 		} else if step.query.needsValues() {
-			r.err = r.store.fetchValueLengths(step.query.dropSurplus(step.items), nil)
+			r.err = r.store.fetcher.fetchValueLengths(step.query.dropSurplus(step.items), nil)
 		}
 	}
 	if r.err != nil || r.MeasureResponse().GetTotalBytes() <= max(earlierBytes, uncountedResultBytes) {

@@ -15,16 +15,16 @@ func (it *item) dropWrongValue() {
 }
 
 // evictWrongValue leaves a resident value that fails its checksum to a Relocator. The caller holds no lock.
-func (s *Store) evictWrongValue(change changeID) {
-	x, _ := s.beginSession(modeMaintain) // A closed store has no versions.
+func (f *valueFetcher) evictWrongValue(change changeID) {
+	x, _ := f.store.beginSession(modeMaintain) // A closed store has no versions.
 	defer x.end()
 	if version := x.findChange(change); version != nil && version.isResident() && !isStoredValueValid(x.getResidentValue(version), version.digest) {
 		x.evictValue(version)
 		x.setCondition(version, conditionDamaged)
 		address := version.address
 		x.unlock()
-		if s.config.OnDamage != nil {
-			s.config.OnDamage(address, errDamagedInMemory)
+		if f.store.config.OnDamage != nil {
+			f.store.config.OnDamage(address, errDamagedInMemory)
 		}
 	}
 }
@@ -59,11 +59,11 @@ func (v *ValueScanner) Step(s *Store) (isDone bool, err error) {
 	x.end()
 	scratch, buffer := s.getStepBuffer()
 	defer scratch.Release()
-	damaged, _, err := s.readLocalValues(items, &buffer, noReadTimeout)
+	damaged, _, err := s.fetcher.readLocalValues(items, &buffer, noReadTimeout)
 	if err != nil {
 		return false, ignoreTrimmedVersion(err)
 	}
-	s.recordConditions(damaged)
+	s.fetcher.recordConditions(damaged)
 	*v = next
 	return v.isDone, nil
 }

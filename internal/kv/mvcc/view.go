@@ -174,7 +174,7 @@ func (v *View) FindReadableHistoryStart() (int64, error) {
 		}
 		x.end()
 		if err == nil {
-			err = v.store.fetchAvailableValues(items, &byteBuffer{})
+			err = v.store.fetcher.fetchAvailableValues(items, &byteBuffer{})
 		}
 		if err != nil {
 			return 0, err
@@ -183,7 +183,7 @@ func (v *View) FindReadableHistoryStart() (int64, error) {
 			if !items[i].needsFetch() {
 				continue
 			}
-			if supersededAt := v.store.newValueError(&items[i], ErrDamaged).SupersededAt; supersededAt != 0 && supersededAt <= v.revision {
+			if supersededAt := v.store.fetcher.newValueError(&items[i], ErrDamaged).SupersededAt; supersededAt != 0 && supersededAt <= v.revision {
 				start = max(start, supersededAt+1)
 			}
 		}
@@ -226,7 +226,7 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 			return cmp.Or(bytes.Compare(a.key, b.key), a.record.getChangeID().compare(b.record.getChangeID()))
 		})
 		if err = v.visitChain(&chain, visit); err == nil {
-			err = v.store.visitItems(items[:completeCount], visit)
+			err = v.store.fetcher.visitItems(items[:completeCount], visit)
 		}
 		if err != nil {
 			if v.isClosed.Load() {
@@ -245,29 +245,29 @@ func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error
 }
 
 // countStepItems returns how many of items, at least one, make up one step.
-func (s *Store) countStepItems(items []item) (count int) {
-	for size := 0; count < len(items) && size < s.config.StepBytes; count++ {
+func (f *valueFetcher) countStepItems(items []item) (count int) {
+	for size := 0; count < len(items) && size < f.store.config.StepBytes; count++ {
 		size += int(items[count].record.length)
 	}
 	return count
 }
 
-func (s *Store) visitItems(items []item, visit func(Version) error) error {
+func (f *valueFetcher) visitItems(items []item, visit func(Version) error) error {
 	for len(items) > 0 {
-		count := s.countStepItems(items)
+		count := f.countStepItems(items)
 		if items[0].needsFetch() {
-			if err := s.fetchValues(items[:count]); err != nil {
+			if err := f.fetchValues(items[:count]); err != nil {
 				return err
 			}
 		}
 		// Only a stored value shows its size after decompression.
 		for i, size := 0, 0; i < count; i++ {
 			size += items[i].estimateValueBytes()
-			if size >= s.config.StepBytes || i+1 < count && items[i+1].needsFetch() {
+			if size >= f.store.config.StepBytes || i+1 < count && items[i+1].needsFetch() {
 				count = i + 1
 			}
 		}
-		keyValues, err := s.makeKeyValues(items[:count], true)
+		keyValues, err := f.makeKeyValues(items[:count], true)
 		if err != nil {
 			return err
 		}
