@@ -18,6 +18,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/storage/backup"
 )
 
 const (
@@ -96,7 +97,8 @@ func (a *callAdmission) selectLog(duration time.Duration, err error) *limitedLog
 	const alarmActionField = 1
 	c, logs, settings := a.call, a.call.server.requestLogs, a.call.server.config
 	isAdministrative := c.method.isAdministrative &&
-		(c.method.fullName != pb.Maintenance_Alarm_FullMethodName || wire.FindField(c.getRequest(), alarmActionField).Varint != uint64(pb.AlarmRequest_GET))
+		(c.method.fullName != pb.Maintenance_Alarm_FullMethodName || wire.FindField(c.getRequest(), alarmActionField).Varint != uint64(pb.AlarmRequest_GET)) &&
+		(c.method.fullName != pb.Maintenance_Snapshot_FullMethodName || err != nil || !backup.IsIncrementRequested(c.getRequest()))
 	isSlow := duration > settings.WarningUnaryDuration || a.fairCall.Kind != fairness.KindOther && duration-a.record.queueDuration > settings.WarningApplyDuration
 	switch {
 	case a.record.deletedKeyCount >= largeDeleteKeyCount:

@@ -37,9 +37,8 @@ func (s maintenanceService) Snapshot(request *pb.SnapshotRequest, stream pb.Main
 	}
 	memory := getCallMemory(stream.Context())
 	memory.response.Release() // of an attempt to forward the call
-	machine, isCompact := s.reader.Machine(), backup.IsCompactRequested(request)
-	memoryBytes := int64(snapshotMemoryBytes)
-	if !isCompact {
+	machine, memoryBytes := s.reader.Machine(), int64(snapshotMemoryBytes)
+	if !backup.IsCompactRequested(request) {
 		memoryBytes += machine.Store().Stats().Keys * mvcc.OrderBytesPerKey
 	}
 	reserved, err := s.clients.Responses.ReserveForStream(stream.Context(), memory.account, memoryBytes)
@@ -52,7 +51,7 @@ func (s maintenanceService) Snapshot(request *pb.SnapshotRequest, stream pb.Main
 	go func() {
 		defer reserved.Release()
 		defer sender.processor.Release()
-		done <- sender.sendBackup(machine, isCompact)
+		done <- sender.sendBackup(machine, request)
 	}()
 	select {
 	case err := <-done:
@@ -71,11 +70,14 @@ type snapshotSender struct {
 	hasSent    bool
 }
 
-func (s *snapshotSender) sendBackup(machine *state.Machine, isCompact bool) (err error) {
+func (s *snapshotSender) sendBackup(machine *state.Machine, request *pb.SnapshotRequest) (err error) {
 	buffer := bufio.NewWriterSize(s, snapshotChunkBytes)
-	if isCompact {
+	switch {
+	case backup.IsSegmentRequested(request):
+		err = backup.WriteSegment(buffer, machine, s.header.ClusterId, request)
+	case backup.IsCompactRequested(request):
 		err = backup.WriteCompact(buffer, machine)
-	} else {
+	default:
 		err = backup.WriteEtcd(buffer, machine, backup.Progress{Pace: s.beginStep})
 	}
 	if err != nil {

@@ -28,7 +28,8 @@ type Lease struct {
 // IsValid reports whether l has an ID and a TTL in the permitted range.
 func (l Lease) IsValid() bool { return l.ID != 0 && l.TTL > 0 && l.TTL <= MaxTTL }
 
-func (l Lease) appendTo(destination []byte) []byte {
+// AppendTo appends what ReadLease reads.
+func (l Lease) AppendTo(destination []byte) []byte {
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(l.ID))
 	destination = binary.AppendUvarint(destination, uint64(l.TTL))
 	return binary.AppendUvarint(destination, l.GrantIndex)
@@ -36,7 +37,7 @@ func (l Lease) appendTo(destination []byte) []byte {
 
 func (l Lease) computeHash() uint64 {
 	var buffer [8 + 2*binary.MaxVarintLen64]byte
-	return xxhash.Sum64(l.appendTo(buffer[:0]))
+	return xxhash.Sum64(l.AppendTo(buffer[:0]))
 }
 
 // Change is a grant or a revocation that the state machine applied.
@@ -125,7 +126,7 @@ func (t *Table) Replace(source *Table) {
 func AppendLeases(destination []byte, leases []Lease) []byte {
 	destination = binary.AppendUvarint(destination, uint64(len(leases)))
 	for _, lease := range leases {
-		destination = lease.appendTo(destination)
+		destination = lease.AppendTo(destination)
 	}
 	return destination
 }

@@ -239,6 +239,9 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	if err := reader.Finish(); err != nil {
 		return Result{Err: err}
 	}
+	if (kind == kindAuth || kind == kindLimit) && result.Err == nil {
+		m.logMetadataChange(current, MetadataChange{Auth: m.Auth(), Limits: m.limits.Load()})
+	}
 	result.Revision = m.store.Revision()
 	return result
 }
@@ -292,7 +295,8 @@ func (m *Machine) grantLease(current *batch, granted lease.Lease) error {
 	case !m.leases.Add(granted):
 		return rpctypes.ErrGRPCLeaseExist
 	}
-	m.recordLeaseOwner(granted.ID, current.command)
+	owner := m.recordLeaseOwner(granted.ID, current.command)
+	m.logMetadataChange(current, MetadataChange{Lease: lease.Change{Lease: granted}, LeaseOwner: owner})
 	current.outcome.LeaseChanges = append(current.outcome.LeaseChanges, lease.Change{Lease: granted})
 	return nil
 }
@@ -306,6 +310,7 @@ func (m *Machine) revokeLease(current *batch, id int64) error {
 	m.store.DeleteLeaseKeys(id)
 	m.leases.Remove(id)
 	m.leaseOwners.Remove(id)
+	m.logMetadataChange(current, MetadataChange{Lease: lease.Change{Lease: revoked, IsRevoked: true}})
 	current.outcome.LeaseChanges = append(current.outcome.LeaseChanges, lease.Change{Lease: revoked, IsRevoked: true})
 	return nil
 }

@@ -106,6 +106,7 @@ func (m *Machine) installLocked(capture *Capture) {
 	m.sessions, m.hashCheck = capture.sessions.clone(), hashCheck{}
 	m.requests = capture.requests.Clone()
 	m.sessionSlotCount.Store(int64(m.requests.CountSlots()))
+	m.metadataLog = metadataLog{startIndex: capture.Position.Index}
 	m.setApplied(capture.Position)
 }
 

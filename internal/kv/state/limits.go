@@ -115,10 +115,12 @@ func (m *Machine) CountLeases(user string) int64 {
 	return m.leaseOwners.CountLeases(user)
 }
 
-// recordLeaseOwner follows the grant of the lease with id by command.
-func (m *Machine) recordLeaseOwner(id int64, command Command) {
+// recordLeaseOwner follows the grant of the lease with id by command. It returns the owner, or "".
+func (m *Machine) recordLeaseOwner(id int64, command Command) string {
 	_, user, _ := command.splitUser()
 	if matched := m.GetLimits().GetUserLimit(user); matched != nil && matched.MaxLeases != nil {
 		m.leaseOwners.Add(id, matched.User)
+		return matched.User
 	}
+	return ""
 }

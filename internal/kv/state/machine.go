@@ -56,6 +56,7 @@ type Machine struct {
 	puts []mvcc.Put
 	// pendingJump is Metadata.PendingJump.
 	pendingJump PendingJump
+	metadataLog metadataLog
 
 	// applied is written with both mutexes held, and read with either.
 	appliedMutex sync.Mutex

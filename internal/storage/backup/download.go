@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,34 +28,69 @@ func IsCompactRequested(request *pb.SnapshotRequest) bool {
 func Download(ctx context.Context, connection grpc.ClientConnInterface, destination io.Writer, report func(byteCount int64)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &pb.SnapshotRequest{}
-	request.ProtoReflect().SetUnknown(appendVarintField(nil, compactField, 1))
-	stream, err := pb.NewMaintenanceClient(connection).Snapshot(ctx, request)
+	source, err := openDownload(ctx, connection, nil)
 	if err != nil {
 		return err
 	}
-	digest := sha256.New()
-	// unhashed ends with the bytes that may be the trailer.
-	var unhashed []byte
-	for byteCount := int64(0); ; {
-		response, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
+	source.report = report
+	_, err = io.Copy(destination, NewVerifyingReader(source))
+	return err
+}
+
+// downloadReader reads the blobs of a Snapshot call.
+type downloadReader struct {
+	stream    pb.Maintenance_SnapshotClient
+	report    func(byteCount int64)
+	unread    []byte
+	byteCount int64
+}
+
+// openDownload requests the compact format, with fields added to the request. The call lasts until ctx ends.
+func openDownload(ctx context.Context, connection grpc.ClientConnInterface, fields []byte) (*downloadReader, error) {
+	request := &pb.SnapshotRequest{}
+	request.ProtoReflect().SetUnknown(appendVarintField(fields, compactField, 1))
+	stream, err := pb.NewMaintenanceClient(connection).Snapshot(ctx, request)
+	return &downloadReader{stream: stream, report: func(int64) {}}, err
+}
+
+func (r *downloadReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 {
+		response, err := r.stream.Recv()
+		if err != nil {
+			return 0, err
 		}
-		if _, err := destination.Write(response.Blob); err != nil {
-			return err
-		}
-		unhashed = append(unhashed, response.Blob...)
-		bodyBytes := max(len(unhashed)-sha256.Size, 0)
-		digest.Write(unhashed[:bodyBytes])
-		unhashed = append(unhashed[:0], unhashed[bodyBytes:]...)
-		byteCount += int64(len(response.Blob))
-		report(byteCount)
+		r.unread = response.Blob
+		r.byteCount += int64(len(response.Blob))
+		r.report(r.byteCount)
 	}
-	if sum := digest.Sum(nil); !bytes.Equal(sum, unhashed) {
-		return fmt.Errorf("the download is corrupt: its SHA-256 is %x, expected %x", sum, unhashed)
+	length := copy(buffer, r.unread)
+	r.unread = r.unread[length:]
+	return length, nil
+}
+
+// ErrCorrupt is wrapped by the errors of data that was read completely, but is not what was written.
+var ErrCorrupt = errors.New("the backup is corrupt")
+
+// NewVerifyingReader returns a reader of source that ends with io.EOF only if source ends with the SHA-256 of its other bytes.
+func NewVerifyingReader(source io.Reader) io.Reader {
+	return &verifyingReader{source: source, digest: sha256.New()}
+}
+
+type verifyingReader struct {
+	source io.Reader
+	digest hash.Hash
+	// unhashed has the bytes that may be the trailer.
+	unhashed []byte
+}
+
+func (r *verifyingReader) Read(buffer []byte) (int, error) {
+	length, err := r.source.Read(buffer)
+	r.unhashed = append(r.unhashed, buffer[:length]...)
+	bodyBytes := max(len(r.unhashed)-sha256.Size, 0)
+	r.digest.Write(r.unhashed[:bodyBytes])
+	r.unhashed = append(r.unhashed[:0], r.unhashed[bodyBytes:]...)
+	if errors.Is(err, io.EOF) && !bytes.Equal(r.digest.Sum(nil), r.unhashed) {
+		err = fmt.Errorf("%w: its SHA-256 is %x, expected %x", ErrCorrupt, r.digest.Sum(nil), r.unhashed)
 	}
-	return nil
+	return length, err
 }

@@ -8,7 +8,7 @@
 //
 // etcd clients accept a download only with that padding and trailer. The zstd
 // frame holds records, each with a uvarint length prefix: state.AppendCapture,
-// one record for each version in key and then revision order, and an empty
+// one record for each version, those of a key in revision order, and an empty
 // record. Integers in a version are varints:
 //
 //	key length | key | mod revision | sequence | tombstone byte |
@@ -23,6 +23,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -55,18 +56,34 @@ func WriteCompact(destination io.Writer, machine *state.Machine) error {
 	}
 	defer view.Close()
 
+	// One thread limits what a backup takes from the member that serves it.
+	return writeFile(destination, magic, 1, state.AppendCapture(nil, capture), func(visit func(mvcc.Version) error) error {
+		return view.ScanVersionsFrom(capture.CompactRevision, visit)
+	})
+}
+
+// VersionScanner calls visit for a series of versions, those of one key in revision order, and fails with its error.
+type VersionScanner func(visit func(mvcc.Version) error) error
+
+// WriteVersions writes a backup in the compact format of the state that capture and scan describe.
+func WriteVersions(destination io.Writer, capture *state.Capture, scan VersionScanner) error {
+	return writeFile(destination, magic, runtime.GOMAXPROCS(0), state.AppendCapture(nil, capture), scan)
+}
+
+// writeFile writes the compact format with fileMagic and firstRecord.
+func writeFile(destination io.Writer, fileMagic string, threadCount int, firstRecord []byte, scan VersionScanner) error {
 	digest := sha256.New()
 	body := &countingWriter{Writer: io.MultiWriter(destination, digest)}
-	if _, err := body.Write(binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)); err != nil {
+	if _, err := body.Write(binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)); err != nil {
 		return err
 	}
-	if err := writeRecords(body, capture, view); err != nil {
+	if err := writeRecords(body, threadCount, firstRecord, scan); err != nil {
 		return err
 	}
 	if _, err := body.Write(make([]byte, (alignment-body.byteCount%alignment)%alignment)); err != nil {
 		return err
 	}
-	_, err = destination.Write(digest.Sum(nil))
+	_, err := destination.Write(digest.Sum(nil))
 	return err
 }
 
@@ -85,10 +102,9 @@ func openBackupView(machine *state.Machine) (*state.Capture, *mvcc.View, error) 
 	return capture, view, nil
 }
 
-func writeRecords(destination io.Writer, capture *state.Capture, view *mvcc.View) error {
-	// One thread limits what a backup takes from the member that serves it.
+func writeRecords(destination io.Writer, threadCount int, firstRecord []byte, scan VersionScanner) error {
 	encoder, err := zstd.NewWriter(destination, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
+		zstd.WithEncoderConcurrency(threadCount), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
 	if err != nil {
 		return err
 	}
@@ -98,10 +114,10 @@ func writeRecords(destination io.Writer, capture *state.Capture, view *mvcc.View
 		_, err := encoder.Write(framed)
 		return err
 	}
-	if err := writeRecord(state.AppendCapture(nil, capture)); err != nil {
+	if err := writeRecord(firstRecord); err != nil {
 		return err
 	}
-	err = view.ScanVersionsFrom(capture.CompactRevision, func(version mvcc.Version) error {
+	err = scan(func(version mvcc.Version) error {
 		record = appendVersion(record[:0], version)
 		return writeRecord(record)
 	})
@@ -136,14 +152,7 @@ func decodeVersion(record []byte) (mvcc.Version, error) {
 // readBackup reads a backup file from source and calls visit for each version,
 // whose slices are valid only during the call.
 func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Capture, error) {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(source, header[:]); err != nil {
-		return nil, fmt.Errorf("read header: %w", err)
-	}
-	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
-		return nil, fmt.Errorf("backup format version %d, but this release reads version %d", version, formatVersion)
-	}
-	decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(decoderCount), zstd.WithDecoderMaxWindow(windowBytes))
+	decoder, err := openRecords(source, magic)
 	if err != nil {
 		return nil, err
 	}
@@ -157,19 +166,37 @@ func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Captur
 	if err != nil {
 		return nil, err
 	}
+	return capture, records.readVersions(visit)
+}
+
+// openRecords checks the start of a file of writeFile, and returns the decoder of its records. The caller closes it.
+func openRecords(source io.Reader, fileMagic string) (*zstd.Decoder, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(source, header[:]); err != nil {
+		return nil, fmt.Errorf("read header: %w", err)
+	}
+	if string(header[:len(magic)]) != fileMagic {
+		return nil, fmt.Errorf("it starts with %q, expected %q", header[:len(magic)], fileMagic)
+	}
+	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
+		return nil, fmt.Errorf("backup format version %d, but this release reads version %d", version, formatVersion)
+	}
+	return zstd.NewReader(source, zstd.WithDecoderConcurrency(decoderCount), zstd.WithDecoderMaxWindow(windowBytes))
+}
+
+// readVersions reads the records up to the empty one.
+func (r *recordReader) readVersions(visit func(mvcc.Version) error) error {
 	for {
-		if record, err = records.readRecord(); err != nil {
-			return nil, err
-		}
-		if len(record) == 0 {
-			return capture, nil
+		record, err := r.readRecord()
+		if err != nil || len(record) == 0 {
+			return err
 		}
 		version, err := decodeVersion(record)
 		if err != nil {
-			return nil, fmt.Errorf("decode version: %w", err)
+			return fmt.Errorf("decode version: %w", err)
 		}
 		if err := visit(version); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }

@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const testClusterID = 7
+
+func newVersion4Machine(t testing.TB) *state.Machine {
+	machine := state.NewMachine(state.Config{Store: mvcc.Config{BatchKeys: 3, StepBytes: 10}})
+	t.Cleanup(machine.Close)
+	capture := machine.Capture()
+	capture.Position = raft.Position{Index: 1, Term: 1, Configuration: &raft.Configuration{Version: version.Cluster4, Members: []raft.Member{{ID: 1}}}}
+	machine.Install(capture)
+	return machine
+}
+
+func putValue(t testing.TB, machine *state.Machine, value string) {
+	applyCommands(t, machine, state.NewPutCommand(&pb.PutRequest{Key: []byte("key"), Value: []byte(value)}))
+}
+
+func encodeSegment(machine *state.Machine, fields []byte) ([]byte, error) {
+	var buffer bytes.Buffer
+	call := &pb.SnapshotRequest{}
+	call.ProtoReflect().SetUnknown(fields)
+	err := WriteSegment(&buffer, machine, testClusterID, call)
+	return buffer.Bytes(), err
+}
+
+func ignoreVersion(mvcc.Version) error { return nil }
+
+func requestIncrement(machine *state.Machine, start Point) (SegmentHeader, error) {
+	encoded, err := encodeSegment(machine, appendSegmentField(nil, SegmentRequest{ClusterID: testClusterID, Start: start}))
+	if err != nil {
+		return SegmentHeader{}, err
+	}
+	return ReadSegment(bytes.NewReader(encoded), ignoreVersion)
+}
+
+// A snapshot of running machines rolls a cluster back without a revision gap.
+func TestIncrementIsRefusedAfterUnnoticedRollback(t *testing.T) {
+	lost, rolledBack := newVersion4Machine(t), newVersion4Machine(t)
+	putValue(t, lost, "lost")
+	header, err := requestIncrement(lost, Point{})
+	requireNoError(t, err)
+	for range 3 {
+		if _, err := requestIncrement(rolledBack, header.End); status.Code(err) != CodeDiscontinuity {
+			t.Errorf("at revision %d of another history, the error is %v, expected a discontinuity", rolledBack.Store().Revision(), err)
+		}
+		putValue(t, rolledBack, "other")
+		putValue(t, lost, "later")
+		_, err := requestIncrement(lost, header.End)
+		requireNoError(t, err)
+	}
+}
+
+func TestIncrementHasWholeMetadataAfterTooManyChanges(t *testing.T) {
+	machine := newVersion4Machine(t)
+	start, err := requestIncrement(machine, Point{})
+	requireNoError(t, err)
+	for count := range 70 {
+		applyCommands(t, machine, state.NewAuthCommand(auth.Change{Kind: auth.AddRole, Role: string(rune('A' + count))}))
+		header, err := requestIncrement(machine, start.End)
+		requireNoError(t, err)
+		if isLogged := count < 64; isLogged != (len(header.Changes) == count+1) || isLogged != (header.Capture == nil) {
+			t.Fatalf("after %d changes, the increment has %d, and the capture %v", count+1, len(header.Changes), header.Capture)
+		}
+	}
+}
+
+// FuzzReadSegment mutates the records inside the zstd frame.
+func FuzzReadSegment(f *testing.F) {
+	machine := newVersion4Machine(f)
+	start, err := requestIncrement(machine, Point{})
+	requireNoError(f, err)
+	putValue(f, machine, "value")
+	applyCommands(f, machine, state.NewLeaseGrantCommand(1, 60), state.NewLeaseRevokeCommand(1),
+		state.NewAuthCommand(auth.Change{Kind: auth.AddUser, User: auth.Root}), state.NewAuthCommand(auth.Change{Kind: auth.GrantRole, User: auth.Root, Role: auth.Root}),
+		state.NewAuthCommand(auth.Change{Kind: auth.Enable}), state.NewTokenKeyCommand(testTokenKey))
+	applyCommands(f, machine, state.NewAuthCommand(auth.Change{Kind: auth.AddRole, Role: "role"}).WithGuard(state.Guard{User: auth.Root, AuthRevision: machine.Auth().Revision()}))
+	var fileHeader []byte
+	for _, request := range []SegmentRequest{{IsFull: true}, {ClusterID: testClusterID, Start: start.End}} {
+		valid, err := encodeSegment(machine, appendSegmentField(nil, request))
+		requireNoError(f, err)
+		decoder, err := zstd.NewReader(bytes.NewReader(valid[headerBytes:]))
+		requireNoError(f, err)
+		records, _ := io.ReadAll(decoder) // the padding is not a frame
+		decoder.Close()
+		if bytes.Contains(records, testTokenKey) || !bytes.Contains(records, []byte(auth.Root)) {
+			f.Fatal("expected the segment to have the users and not the token key")
+		}
+		f.Add(records)
+		fileHeader = valid[:headerBytes]
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	requireNoError(f, err)
+	f.Fuzz(func(t *testing.T, records []byte) {
+		header, err := ReadSegment(bytes.NewReader(appendTrailer(encoder.EncodeAll(records, bytes.Clone(fileHeader)))), ignoreVersion)
+		if err != nil {
+			if !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("the error is %v, expected ErrCorrupt", err)
+			}
+			return
+		}
+		metadata := machine.Capture().Metadata
+		for _, change := range header.Changes {
+			metadata.ApplyChange(change)
+		}
+		metadata.ComputeBackupHash()
+	})
+}
+
+func FuzzSegmentRequest(f *testing.F) {
+	machine := newVersion4Machine(f)
+	start, err := requestIncrement(machine, Point{})
+	requireNoError(f, err)
+	putValue(f, machine, "value")
+	f.Add(appendSegmentField(nil, SegmentRequest{ClusterID: testClusterID, Start: start.End}))
+	f.Fuzz(func(t *testing.T, fields []byte) {
+		if encoded, err := encodeSegment(machine, fields); err == nil {
+			_, err := ReadSegment(bytes.NewReader(encoded), ignoreVersion)
+			requireNoError(t, err)
+		}
+	})
+}
