@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(),
 		newUsageCommand(),
 		newSnapshotCommand(),
+		newBackupCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,73 @@
+package archive
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var testTime = time.Date(2027, 1, 31, 0, 0, 0, 0, time.UTC)
+
+// addTimeline stores an empty increment for each hour from firstHour to lastHour, and a full backup after those of fullHours.
+func addTimeline(t *testing.T, store Store, firstHour, lastHour int, fullHours ...int) {
+	parent := timeline{startTime: testTime.Add(time.Duration(firstHour) * time.Hour), clusterID: 1}
+	for hour := firstHour; hour <= lastHour; hour++ {
+		index := uint64(10 * (hour + 1))
+		objects := []object{{timeline: parent, time: testTime.Add(time.Duration(hour) * time.Hour), startIndex: index, endIndex: index + 10, revision: int64(index + 10)}}
+		if slices.Contains(fullHours, hour) {
+			objects = append(objects, object{timeline: parent, time: objects[0].time.Add(time.Minute), endIndex: index + 15, revision: int64(index + 15)})
+		}
+		for _, added := range objects {
+			if err := store.Put(t.Context(), added.getName(), strings.NewReader("")); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestRetentionKeepsEveryStateFromHorizonAndTheLatestOne(t *testing.T) {
+	for horizonHour := range 20 {
+		store := Directory(t.TempDir())
+		addTimeline(t, store, 0, 4, 0, 2)
+		addTimeline(t, store, 6, 12, 6, 8, 11)
+		addTimeline(t, store, 14, 15)
+		if err := removeExpired(t.Context(), store, testTime.Add(time.Duration(horizonHour)*time.Hour)); err != nil {
+			t.Fatal(err)
+		}
+		for _, hour := range []int{1, 2, 3, 4, 7, 8, 9, 10, 11, 12} {
+			_, err := MakePlan(t.Context(), store, Target{Time: testTime.Add(time.Duration(hour) * time.Hour)})
+			if isNeeded := hour >= min(horizonHour, 12); isNeeded && err != nil {
+				t.Errorf("with the horizon at hour %d, hour %d fails: %v", horizonHour, hour, err)
+			} else if hour < min(horizonHour, 14)-2 && err == nil {
+				t.Errorf("with the horizon at hour %d, hour %d remains", horizonHour, hour)
+			}
+		}
+		timelines, err := ListTimelines(t.Context(), store)
+		if horizonHour > 15 && (err != nil || len(timelines) != 1 || timelines[0].FullCount != 1 || timelines[0].IncrementCount != 1) {
+			t.Errorf("with the horizon at hour %d, the timelines are %+v with error %v, expected one full backup and one increment", horizonHour, timelines, err)
+		}
+	}
+}
+
+func FuzzLinkNames(f *testing.F) {
+	parent := timeline{startTime: testTime, clusterID: 0xabc}
+	f.Add(parent.getName(), object{timeline: parent, time: testTime, startIndex: 1, endIndex: 2}.getName()+" "+object{timeline: parent, time: testTime, startIndex: 2, endIndex: 3}.getName())
+	f.Fuzz(func(t *testing.T, timelineName, objectNames string) {
+		parent, _ := parseTimeline(timelineName)
+		var objects []object
+		for name := range strings.FieldsSeq(objectNames) {
+			if parsed, isValid := parseObject(parent, name); isValid {
+				objects = append(objects, parsed)
+			}
+		}
+		for _, last := range objects {
+			linked, _ := linkObjects(object{endIndex: 1}, last, objects)
+			for index := 1; index < len(linked); index++ {
+				if linked[index].startIndex > linked[index-1].endIndex {
+					t.Fatalf("%v has a gap before element %d", linked, index)
+				}
+			}
+		}
+	})
+}

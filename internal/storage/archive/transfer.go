@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/internal/storage/backup"
+)
+
+// transfer is one segment on its way from a member to a Store. It must be closed.
+type transfer struct {
+	header backup.SegmentHeader
+	// receiveTime follows the moment at which the member had the state at header.End.
+	receiveTime time.Time
+
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	content   io.Reader
+	byteCount int64
+	// Exactly one of the timers runs: memberTimer during a Read, and storeTimer between two.
+	memberTimer, storeTimer     *time.Timer
+	memberTimeout, storeTimeout time.Duration
+}
+
+// openTransfer receives the header of a segment. The transfer fails if a side makes no progress for its timeout.
+func openTransfer(ctx context.Context, connection grpc.ClientConnInterface, request backup.SegmentRequest, memberTimeout, storeTimeout time.Duration) (*transfer, error) {
+	t := &transfer{memberTimeout: memberTimeout, storeTimeout: storeTimeout}
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	t.memberTimer = time.AfterFunc(memberTimeout, func() { t.cancel(fmt.Errorf("the cluster sent nothing for %v", memberTimeout)) })
+	t.storeTimer = time.AfterFunc(storeTimeout, func() { t.cancel(fmt.Errorf("the destination accepted nothing for %v", storeTimeout)) })
+	t.storeTimer.Stop()
+	var received bytes.Buffer
+	var err error
+	t.content, err = backup.OpenSegmentDownload(t.ctx, connection, request)
+	if err == nil {
+		t.header, err = backup.ReadSegment(io.TeeReader(t, &received), nil)
+	}
+	if err != nil {
+		defer t.close()
+		return nil, errors.Join(context.Cause(t.ctx), err)
+	}
+	// A name has milliseconds, and must not precede a write of its object.
+	t.receiveTime = time.Now().Truncate(time.Millisecond).Add(time.Millisecond)
+	t.content, t.byteCount = io.MultiReader(&received, t.content), 0
+	return t, nil
+}
+
+func (t *transfer) Read(buffer []byte) (int, error) {
+	t.storeTimer.Stop()
+	t.memberTimer.Reset(t.memberTimeout)
+	length, err := t.content.Read(buffer)
+	t.memberTimer.Stop()
+	t.storeTimer.Reset(t.storeTimeout)
+	t.byteCount += int64(length)
+	return length, err
+}
+
+// saveObject stores the segment in parent, unless it fails its checksum.
+func (t *transfer) saveObject(store Store, parent timeline) (object, error) {
+	saved := object{timeline: parent, time: t.receiveTime, startIndex: t.header.Start.Index, endIndex: t.header.End.Index, revision: t.header.End.Revision}
+	if err := store.Put(t.ctx, saved.getName(), t); err != nil {
+		return object{}, fmt.Errorf("write %s: %w", saved.getName(), errors.Join(context.Cause(t.ctx), err))
+	}
+	saved.byteCount = t.byteCount
+	return saved, nil
+}
+
+func (t *transfer) close() {
+	t.memberTimer.Stop()
+	t.storeTimer.Stop()
+	t.cancel(nil)
+}

@@ -1,0 +1,32 @@
+# Continuous backup
+
+**Problem.** Nothing mapped a time to a revision, and a restore lost every write since the last full backup. Recovering one prefix needed a temporary server, and made leased keys permanent.
+
+## What an increment holds
+
+| Option | Outcome |
+|---|---|
+| A watch of all keys | Not built. It has no leases, users or limits, and nothing shows that a resumed watch is in the same history. |
+| Log entries, replayed by the state machine | Not built. The cleaner frees entries long before a compaction. A replay needs the secrets of request sessions, and every later release would have to apply old entries identically. |
+| The versions since a revision, and the metadata at the end | Not built. A revision inside the increment would get leases and users that it never had. |
+| **Those versions, and each change of metadata with its revision** | Chosen. Each member keeps the last 65,536 such changes in memory. Without them it sends the whole metadata, and a restore refuses the revisions inside that increment. |
+
+The writer polls, through `Maintenance.Snapshot` with one more field. That reuses its auth, forwarding, memory budget and pacing, and the proxy.
+Any member continues after any other, so a failover is the next poll. A stream would put the whole load on one member, and need the same resumption anyway.
+
+The first version relied on the 10 s for which members keep compacted history. They do so only while a proxy has a session, and a test lost its timeline to one compaction at the current revision.
+A member now holds the changes after each segment for 15 s. Holding them from the *start* of a failed increment would bridge any outage of the store, but would let that outage take members to their quota.
+
+## Never another state
+
+The key hash is a sum over the live keys. A member therefore computes the hash at the increment's start by subtracting the changes, and refuses if the writer's differs.
+That finds a rollback without a revision gap, as from snapshots of running machines. Any new gap ends the timeline too, although a power loss usually loses nothing: a gap cannot prove that the last revision before it has [one meaning](revision-gaps.md#an-entry-that-only-a-minority-has).
+A restore recomputes the hashes of keys and metadata after each object.
+
+## The store
+
+A lock with a timeout cannot exclude a paused holder, and conditional writes differ among S3 services. So objects are immutable, their names say all that a plan needs, and two writers only overlap.
+Increments do not depend on a full backup, so they continue while one is written.
+
+`extract` writes an ordinary backup file instead of a data directory. All members then restore the same state even from `--at-time -10m`, the store is read once, and `snapshot convert` gives etcd's format.
+It reads the objects twice: six hours of the reference load are over a terabyte of versions, and only the first pass shows which of them a compaction retains.
