@@ -3,13 +3,17 @@ package scenario
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"math"
+	"net/http"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/api"
+	apiload "steadykv.example/steadykv/internal/api/load"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/testing/bench/latency"
@@ -23,6 +27,7 @@ const (
 	capacityDuration = 3 * time.Second
 	// One lease of abandonedTTL is abandoned in each second of a flood.
 	abandonedTTL = 5 * time.Second
+	topDelay     = 5 * time.Second
 )
 
 // Flood measures a target's workload, which is verified as usual, beside a runaway client.
@@ -50,6 +55,8 @@ type FloodResult struct {
 	Protected *load.Result `json:"protected"`
 	// ExpiryDelay is the time from the end of an abandoned lease's TTL until a watch saw its key deleted.
 	ExpiryDelay latency.Summary `json:"expiry_delay"`
+	// TopRow is the first row of `steadykv top` after topDelay of the flood, or the error of that request.
+	TopRow string `json:"top_row"`
 }
 
 // Validate reports a parameter that is out of range.
@@ -116,16 +123,21 @@ func (f Flood) measure(ctx context.Context, session *Session, result *FloodResul
 		}
 	}
 
-	var expiries sync.WaitGroup
+	var observers sync.WaitGroup
 	var expiryDelays latency.Histogram
 	phase := session.NewPhase(result.Kind, f.Timing)
 	phase.OnStart = func(ctx context.Context) error {
 		generator.SetPhaseDuration(f.Duration)
 		traffic.setLoad(maxFloodCalls, f.Factor*result.Capacity)
 		getRates := traffic.startMeasurement()
+		observers.Go(func() {
+			if wait.Sleep(ctx, min(topDelay, f.Duration)) == nil {
+				result.TopRow = fetchTopRow(ctx, generator.GetConfig().Endpoints[0])
+			}
+		})
 		for remaining := f.Duration; remaining > 0; remaining -= time.Second {
 			if remaining > abandonedTTL {
-				expiries.Go(func() {
+				observers.Go(func() {
 					expiryDelays.Record(measureExpiryDelay(ctx, generator.GetClient(), fmt.Sprint(generator.GetConfig().Prefix, "abandoned/", remaining)))
 				})
 			}
@@ -137,7 +149,7 @@ func (f Flood) measure(ctx context.Context, session *Session, result *FloodResul
 		return nil
 	}
 	phase.OnEnd = func(context.Context) error {
-		expiries.Wait()
+		observers.Wait()
 		traffic.setLoad(0, 0)
 		return nil
 	}
@@ -183,16 +195,34 @@ func measureExpiryDelay(ctx context.Context, client *clientv3.Client, key string
 	return 0, fmt.Errorf("the watch of %q ended without its deletion", key)
 }
 
+// fetchTopRow returns the name and the share of the largest source of load by prefix, or the text of an error.
+func fetchTopRow(ctx context.Context, endpoint string) string {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+api.TopPath, nil)
+	if err != nil {
+		return err.Error()
+	}
+	response, err := (&http.Client{Timeout: floodTimeout}).Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	var report apiload.Report
+	if json.NewDecoder(response.Body).Decode(&report) != nil || len(report.Rows) == 0 {
+		return "none: " + response.Status
+	}
+	return fmt.Sprintf("%s %.0f%%", string(report.Rows[0].Name), 100*report.Rows[0].Cost/report.Total.Cost)
+}
+
 // FormatFloodTable has one row for each flood.
 func FormatFloodTable(results []FloodResult) string {
 	table := NewTable("Server", "Flood", "Connections", "Capacity/s", "Offered / capacity", "Served / capacity", "Flood's other errors/s", "Write p50 ms", "Write p99",
-		"Watch p99", "Read p99", "List p99", "Renewal p99", "Failed calls", "Lost leases", "Expiry delay, max", "Leader changes", "Schedule lag p99")
+		"Watch p99", "Read p99", "List p99", "Renewal p99", "Failed calls", "Lost leases", "Expiry delay, max", "Leader changes", "Schedule lag p99", "First row of top")
 	for _, result := range results {
 		p := result.Protected
 		table.AddRow(result.Server, result.Kind, result.ConnectionCount, math.Round(result.Capacity), fmt.Sprintf("%.1f", result.Rates.Offered/result.Capacity),
 			fmt.Sprintf("%.2f", result.Rates.Served/result.Capacity), math.Round(result.Rates.Failed), p.Writes.P50, p.Writes.P99, p.WatchDelivery.P99,
 			p.Reads.P99, p.Lists.P99, p.Renewals.P99, p.CountFailedCalls(), p.LostLeases, result.ExpiryDelay.Max,
-			len(p.LeaderChanges)+p.RecoveryLeaderChanges, p.ScheduleLag.P99)
+			len(p.LeaderChanges)+p.RecoveryLeaderChanges, p.ScheduleLag.P99, result.TopRow)
 	}
 	return table.String()
 }

@@ -2,16 +2,12 @@ package scenario
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
-	"fmt"
-	"maps"
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
@@ -22,60 +18,17 @@ import (
 const (
 	floodLoopCount = 2
 	// maxFloodCalls bounds the calls in flight of an open loop. A call beyond it is not offered.
-	maxFloodCalls = 1 << 17
-	floodTimeout  = 5 * time.Second
-	floodTxnPuts  = 128
-	floodListKeys = 500
+	maxFloodCalls    = 1 << 17
+	floodTimeout     = 5 * time.Second
+	floodReopenDelay = 100 * time.Millisecond
+	// floodLeaseTTL is in seconds.
+	floodLeaseTTL = 3600
 )
-
-// FloodKind is a kind of request that a runaway client repeats.
-type FloodKind struct {
-	method string
-	// concurrency is the number of calls in flight that saturates a cluster.
-	concurrency int
-	// requestCount distinct requests are sent in rotation.
-	requestCount int
-	newRequest   func(prefix string, index int) proto.Message
-	// preloadedKeyCount keys exist under each prefix before the flood.
-	preloadedKeyCount int
-}
-
-func newFloodPut(prefix string, index, valueBytes int) *pb.PutRequest {
-	value := make([]byte, valueBytes)
-	rand.Read(value)
-	return &pb.PutRequest{Key: fmt.Appendf(nil, "%s%09d", prefix, index), Value: value}
-}
-
-var floodKinds = map[string]FloodKind{
-	"large-puts": {method: pb.KV_Put_FullMethodName, concurrency: 20, requestCount: 64, newRequest: func(prefix string, index int) proto.Message {
-		return newFloodPut(prefix, index, 1<<20)
-	}},
-	"transactions": {method: pb.KV_Txn_FullMethodName, concurrency: 100, requestCount: 1000, newRequest: func(prefix string, index int) proto.Message {
-		request := new(pb.TxnRequest)
-		for offset := range floodTxnPuts {
-			put := newFloodPut(prefix, index*floodTxnPuts+offset, 64)
-			request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
-		}
-		return request
-	}},
-	"small-puts": {method: pb.KV_Put_FullMethodName, concurrency: 2000, requestCount: 50_000, newRequest: func(prefix string, index int) proto.Message {
-		return newFloodPut(prefix, index, 256)
-	}},
-	"lists": {method: pb.KV_Range_FullMethodName, concurrency: 50, requestCount: 20, preloadedKeyCount: floodListKeys, newRequest: func(prefix string, _ int) proto.Message {
-		return &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Limit: floodListKeys}
-	}},
-	"grants": {method: pb.Lease_LeaseGrant_FullMethodName, concurrency: 2000, requestCount: 1, newRequest: func(string, int) proto.Message {
-		return &pb.LeaseGrantRequest{TTL: 5}
-	}},
-}
-
-// ListFloodKinds returns the values of Flood.Kinds.
-func ListFloodKinds() []string { return slices.Sorted(maps.Keys(floodKinds)) }
 
 // floodTraffic sends one kind of request over many connections.
 type floodTraffic struct {
 	kind     FloodKind
-	requests [][]byte
+	requests []floodRequest
 	senders  [floodLoopCount]floodSender
 
 	offeredCount, servedCount, refusedCount, failedCount atomic.Int64
@@ -92,9 +45,19 @@ type floodSender struct {
 	creditTime                         time.Time
 }
 
+// floodStream sends the requests of a floodSender on one stream. Each has one response.
+type floodStream struct {
+	*floodSender
+	requestCount, responseCount int
+}
+
 // startFloodTraffic opens connectionCount connections, and sends nothing before setLoad.
-func startFloodTraffic(ctx context.Context, client clientv3.KV, kind FloodKind, prefixes, endpoints []string, connectionCount int) (_ *floodTraffic, err error) {
+func startFloodTraffic(ctx context.Context, client *clientv3.Client, kind FloodKind, prefixes, endpoints []string, connectionCount int) (_ *floodTraffic, err error) {
 	f := &floodTraffic{kind: kind}
+	grant, err := client.Grant(ctx, floodLeaseTTL)
+	if err != nil {
+		return nil, err
+	}
 	for index := range kind.requestCount {
 		prefix := prefixes[index%len(prefixes)]
 		if kind.preloadedKeyCount > 0 && index < len(prefixes) {
@@ -102,8 +65,8 @@ func startFloodTraffic(ctx context.Context, client clientv3.KV, kind FloodKind, 
 				return nil, err
 			}
 		}
-		request, err := proto.Marshal(kind.newRequest(prefix, index))
-		if err != nil {
+		request := kind.newRequest(floodTarget{prefix: prefix, index: index, leaseID: int64(grant.ID)})
+		if request.encoded, err = proto.Marshal(request.message); err != nil {
 			return nil, err
 		}
 		f.requests = append(f.requests, request)
@@ -131,6 +94,9 @@ func (s *floodSender) connect(endpoints []string, firstIndex, connectionCount in
 			return err
 		}
 		s.clients = append(s.clients, client)
+		if s.kind.isStreamed {
+			client.KeepStream(s.requests[0].method, floodReopenDelay, &floodStream{floodSender: s})
+		}
 	}
 	s.loop.AddTask(s.sendDue)
 	return nil
@@ -154,16 +120,47 @@ func (f *floodTraffic) setLoad(maxCallCount int, rate float64) {
 func (s *floodSender) sendDue(now time.Time) (continues bool) {
 	// A generator that falls behind omits calls, and reports a lower offered rate.
 	s.credit, s.creditTime = min(s.credit+s.rate*now.Sub(s.creditTime).Seconds(), s.rate/50+1), now
-	for s.callCount < s.maxCallCount && (s.rate == 0 || s.credit >= 1) {
-		s.credit--
-		s.callCount++
-		s.sentCount++
-		s.offeredCount.Add(1)
-		s.clients[s.sentCount%len(s.clients)].StartCall(leanclient.Request{
-			Method: s.kind.method, SharedMessage: s.requests[s.sentCount%len(s.requests)], Deadline: now.Add(floodTimeout), Handler: s,
+	for !s.kind.isStreamed && s.takeCredit() {
+		request := &s.requests[s.sentCount%len(s.requests)]
+		s.clients[rand.N(len(s.clients))].StartCall(leanclient.Request{
+			Method: request.method, SharedMessage: request.encoded, Deadline: now.Add(floodTimeout), Handler: s,
 		})
 	}
 	return true
+}
+
+// takeCredit reports whether the caller must send a request.
+func (s *floodSender) takeCredit() bool {
+	if s.callCount >= s.maxCallCount || s.rate > 0 && s.credit < 1 {
+		return false
+	}
+	s.credit--
+	s.callCount++
+	s.sentCount++
+	s.offeredCount.Add(1)
+	return true
+}
+
+func (*floodStream) HandleOpening() {}
+
+func (s *floodStream) HandleEnd(error) {
+	s.callCount -= s.requestCount - s.responseCount
+	s.failedCount.Add(int64(s.requestCount - s.responseCount))
+	s.requestCount, s.responseCount = 0, 0
+}
+
+func (s *floodStream) HandleMessage(_ []byte, now time.Time) {
+	s.responseCount++
+	s.HandleResult(nil, nil, now)
+}
+
+func (s *floodStream) TakeRequest(time.Time) proto.Message {
+	// Otherwise the first streams would take all of the credit.
+	if (s.requestCount-s.responseCount)*len(s.clients) >= s.maxCallCount || !s.takeCredit() {
+		return nil
+	}
+	s.requestCount++
+	return s.requests[(s.requestCount-1)%len(s.requests)].message
 }
 
 // HandleResult implements leanclient.ResultHandler.
