@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/testing/bench/testbed"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -71,7 +70,6 @@ func TestFullMembersOfEqualSizeRestartWithALargeResidentSet(t *testing.T) {
 }
 
 func TestMemberThatIsOutOfMemoryCountsAsFull(t *testing.T) {
-	knownbug.ExpectFailure(t, 893, "no NOSPACE alarm")
 	// maxAnswerAge exceeds the time for which a member uses a peer's last quota level.
 	const keyBytes, smallBytes, mediumBytes, maxAnswerAge = 4000, 64 << 20, 256 << 20, 4 * time.Second
 	f := startFixture(t, []machine{{memoryBytes: smallBytes}, {memoryBytes: mediumBytes}, {}})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +19,15 @@ const (
 	// quotaCallTimeout bounds a request for a peer's level, and so the age of its last answer.
 	quotaCallTimeout   = 3 * time.Second
 	quotaAnswerVersion = 1
+	quotaRequestBytes  = 9
+	// maxQuotaSilence exceeds a restart. A voter that has not answered for longer cannot replace a full one in the quorum.
+	maxQuotaSilence = 2 * time.Minute
 )
 
-// quotaAnswer is the response of transport.ServiceQuota, whose request is empty:
+// quotaAnswer is the response of transport.ServiceQuota, whose request is empty in release 0.4.0:
 //
-//	version byte | level byte | is-disk-full byte | applied index uvarint
+//	request:  the sender's ID uint64, big-endian | its level byte
+//	response: version byte | level byte | is-disk-full byte | applied index uvarint
 type quotaAnswer struct {
 	level quotaLevel
 	// isDiskFull is true if the log cannot be written. That counts however far the member lags.
@@ -47,7 +52,10 @@ func decodeQuotaAnswer(data []byte) (quotaAnswer, error) {
 }
 
 func (q *quota) servePeers(ctx context.Context) error {
-	return q.node.servePeerCalls(ctx, transport.ServiceQuota, func([]byte) ([]byte, error) {
+	return q.node.servePeerCalls(ctx, transport.ServiceQuota, func(request []byte) ([]byte, error) {
+		if len(request) == quotaRequestBytes {
+			q.peers.getPeer(binary.BigEndian.Uint64(request)).wasFull.Store(quotaLevel(request[quotaRequestBytes-1]) == levelFull)
+		}
 		sample, retried := q.takeSample(), q.node.disk.retriedError.Load()
 		return quotaAnswer{
 			level: sample.getLevel(q.toleratedFileBytes.Load()), isDiskFull: retried != nil && vfs.IsNoSpace(*retried), appliedIndex: sample.appliedIndex,
@@ -60,8 +68,8 @@ type quotaPeers struct {
 	node          *node
 	client        peerClient
 	answerChanged chan struct{}
-	// peers has an element for each voter that was ever asked.
-	peers map[uint64]*quotaPeer
+	// peers has a *quotaPeer for the ID of each voter that was ever asked, or has asked.
+	peers sync.Map
 	// minAppliedIndex excludes the answers from before the last compaction or disarm.
 	minAppliedIndex atomic.Uint64
 }
@@ -69,56 +77,91 @@ type quotaPeers struct {
 type quotaPeer struct {
 	isCallInFlight atomic.Bool
 	answer         atomic.Pointer[quotaAnswer]
+	// wasFull refers to the last request or answer of the peer.
+	wasFull atomic.Bool
+	// failingSince is the start of the first call that has failed since the last answer, or 0.
+	failingSince atomic.Int64
+	// failedAt is the end of the last such call.
+	failedAt atomic.Int64
 }
 
 func newQuotaPeers(n *node, answerChanged chan struct{}) *quotaPeers {
-	return &quotaPeers{node: n, client: n.newPeerClient(transport.ServiceQuota, quotaCallTimeout), answerChanged: answerChanged, peers: map[uint64]*quotaPeer{}}
+	return &quotaPeers{node: n, client: n.newPeerClient(transport.ServiceQuota, quotaCallTimeout), answerChanged: answerChanged}
+}
+
+func (p *quotaPeers) getPeer(id uint64) *quotaPeer {
+	peer, _ := p.peers.LoadOrStore(id, new(quotaPeer))
+	return peer.(*quotaPeer)
 }
 
 // getClusterLevel returns the highest level, up to localLevel, below which no majority of the voters is.
-// It uses their last answers and asks again in the background. A voter that does not answer counts as levelNormal.
+// It uses their last answers and asks again in the background.
 func (p *quotaPeers) getClusterLevel(ctx context.Context, configuration *raft.Configuration, localLevel quotaLevel) quotaLevel {
 	levels := []quotaLevel{localLevel}
 	for _, member := range configuration.Members {
 		if member.ID == p.node.identity.ID || !configuration.IsVoter(member.ID) {
 			continue
 		}
-		peer := p.peers[member.ID]
-		if peer == nil {
-			peer = &quotaPeer{}
-			p.peers[member.ID] = peer
-		}
-		levels = append(levels, p.getPeerLevel(peer.answer.Load()))
+		peer := p.getPeer(member.ID)
+		levels = append(levels, peer.getLevel(p.node.getTime(), p.minAppliedIndex.Load()))
 		if !peer.isCallInFlight.Swap(true) {
-			go p.askPeer(ctx, member.ID, peer)
+			go p.askPeer(ctx, member.ID, peer, localLevel)
 		}
 	}
 	slices.Sort(levels)
 	return min(localLevel, levels[len(levels)/2])
 }
 
-func (p *quotaPeers) getPeerLevel(answer *quotaAnswer) quotaLevel {
-	switch {
-	case answer == nil || p.node.getTime()-answer.receivedAt > quotaCallTimeout:
+// getLevel takes a peer that does not answer for levelNormal, so that a restart raises no alarm. That
+// ends after maxQuotaSilence, and does not apply to a peer that was full, which may be out of memory.
+func (p *quotaPeer) getLevel(now time.Duration, minAppliedIndex uint64) quotaLevel {
+	failingSince := time.Duration(p.failingSince.Load())
+	switch answer := p.answer.Load(); {
+	case p.isFailing(now) && (p.wasFull.Load() || now-failingSince > maxQuotaSilence):
+		return levelFull
+	case answer == nil || now-answer.receivedAt > quotaCallTimeout:
 		return levelNormal
 	case answer.isDiskFull:
 		return levelFull
-	case answer.appliedIndex < p.minAppliedIndex.Load():
+	case answer.appliedIndex < minAppliedIndex:
 		return levelNormal
+	default:
+		return answer.level
 	}
-	return answer.level
 }
 
-func (p *quotaPeers) askPeer(ctx context.Context, id uint64, peer *quotaPeer) {
-	defer peer.isCallInFlight.Store(false)
-	response, err := p.client.call(ctx, id, nil)
-	if err != nil {
+// isFailing reports whether the last call has failed, and is recent. This member may not have asked since.
+func (p *quotaPeer) isFailing(now time.Duration) bool {
+	return p.failingSince.Load() != 0 && now-time.Duration(p.failedAt.Load()) <= 2*quotaCallTimeout
+}
+
+// recordCall takes a nil answer for a call that has failed.
+func (p *quotaPeer) recordCall(startTime, now time.Duration, answer *quotaAnswer) {
+	if answer == nil {
+		if !p.isFailing(startTime) {
+			p.failingSince.Store(int64(startTime))
+		}
+		p.failedAt.Store(int64(now))
 		return
 	}
-	if answer, err := decodeQuotaAnswer(response); err == nil {
-		answer.receivedAt = p.node.getTime()
-		if p.getPeerLevel(peer.answer.Swap(&answer)) < p.getPeerLevel(&answer) {
-			wait.Notify(p.answerChanged)
-		}
+	answer.receivedAt = now
+	p.answer.Store(answer)
+	p.wasFull.Store(answer.level == levelFull)
+	p.failingSince.Store(0)
+}
+
+func (p *quotaPeers) askPeer(ctx context.Context, id uint64, peer *quotaPeer, localLevel quotaLevel) {
+	defer peer.isCallInFlight.Store(false)
+	startTime := p.node.getTime()
+	var answer *quotaAnswer
+	response, err := p.client.call(ctx, id, append(binary.BigEndian.AppendUint64(nil, p.node.identity.ID), byte(localLevel)))
+	if decoded, decodeErr := decodeQuotaAnswer(response); err == nil && decodeErr == nil {
+		answer = &decoded
+	}
+	now, minAppliedIndex := p.node.getTime(), p.minAppliedIndex.Load()
+	previousLevel := peer.getLevel(now, minAppliedIndex)
+	peer.recordCall(startTime, now, answer)
+	if previousLevel < peer.getLevel(now, minAppliedIndex) {
+		wait.Notify(p.answerChanged)
 	}
 }
