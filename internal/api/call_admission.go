@@ -65,7 +65,7 @@ func (c *call) serveRequest() error {
 		s.overload.callCount.Add(-1)
 	}
 	if err := c.receiveEncoded(&c.request); err != nil {
-		c.sampleRefusal(err)
+		c.sampleRefusals(err, 1)
 		return err
 	}
 	defer c.request.buffer.Free()

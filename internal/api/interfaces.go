@@ -41,8 +41,8 @@ type Proposer interface {
 	Propose(ctx context.Context, command state.Command) (state.Result, error)
 	// OrdersAbandonedWrites reports whether the cluster version supports the fences of proxies.
 	OrdersAbandonedWrites() bool
-	// CountShedWrite counts a write that was refused before Propose as a failed proposal.
-	CountShedWrite()
+	// CountShedWrites counts writes that were refused before Propose as failed proposals.
+	CountShedWrites(writeCount int)
 }
 
 // Leases reaches the deadlines of leases, which only the leader has. Grants and revocations are writes.

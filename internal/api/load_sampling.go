@@ -82,10 +82,12 @@ func (a *callAdmission) sampleCall(err error) {
 	}
 }
 
-// sampleRefusal follows a call that has ended with err before its request was read.
-func (c *call) sampleRefusal(err error) {
-	if draw, isSampled := c.server.sampler.Draw(messageCost); isSampled && c.origin != originPeer {
-		c.server.sampler.Add(draw, c.newLoadEvent(nil, c.getUser(), c.getClient(nil), countCall(0, 0, err)))
+// sampleRefusals follows callCount calls like c that have ended with err before their requests were read.
+func (c *call) sampleRefusals(err error, callCount int) {
+	if draw, isSampled := c.server.sampler.Draw(messageCost * int64(callCount)); isSampled && c.origin != originPeer {
+		counts := countCall(0, 0, err)
+		counts.Calls, counts.ShedCalls = float64(callCount), counts.ShedCalls*float64(callCount)
+		c.server.sampler.Add(draw, c.newLoadEvent(nil, c.getUser(), c.getClient(nil), counts))
 	}
 }
 

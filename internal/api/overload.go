@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -145,10 +146,17 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	}
 	refused := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
 	err := refused.shed()
-	refused.sampleRefusal(err)
+	refused.sampleRefusals(err, 1)
 	s.counters.countRedirect(err)
-	m.counters.Finish(m.counters.Start(), status.Code(err))
-	return err
+	m.counters.CountRefusals(status.Code(err), 1)
+	if errors.Is(err, apierror.ErrRedirect) || s.overload.gate.CountWaiting() == 0 {
+		return err
+	}
+	return &grpcserver.FloodRefusal{ReadDelay: s.overload.gate.GetReadDelay(), CountRepetitions: func(callCount int) {
+		refused.countShedCalls(callCount)
+		refused.sampleRefusals(err, callCount)
+		m.counters.CountRefusals(status.Code(err), callCount)
+	}}
 }
 
 // shed returns the error for a call beyond a limit. A member that sends its calls
@@ -167,9 +175,13 @@ func (c *call) refuseExcess(decision routing.Decision) error {
 
 // countShed returns the error of a refused call.
 func (c *call) countShed() error {
-	c.server.counters.shed.Add(1)
-	if slices.Contains(requestid.WriteMethods[:], c.method.fullName) {
-		c.server.proposer.CountShedWrite()
-	}
+	c.countShedCalls(1)
 	return rpctypes.ErrGRPCRequestTooManyRequests
+}
+
+func (c *call) countShedCalls(callCount int) {
+	c.server.counters.shed.Add(uint64(callCount))
+	if slices.Contains(requestid.WriteMethods[:], c.method.fullName) {
+		c.server.proposer.CountShedWrites(callCount)
+	}
 }

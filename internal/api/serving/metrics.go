@@ -47,6 +47,12 @@ func (c *MethodCounters) Finish(startTime time.Time, code codes.Code) {
 	}
 }
 
+// CountRefusals counts callCount calls that ended with code before their requests were read. They have no latency.
+func (c *MethodCounters) CountRefusals(code codes.Code, callCount int) {
+	c.started.Add(uint64(callCount))
+	c.handled[min(code, codeCount-1)].Add(uint64(callCount))
+}
+
 var methodLabels = []string{"grpc_type", "grpc_service", "grpc_method"}
 
 // MethodCollector exports MethodCounters.

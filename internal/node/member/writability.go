@@ -64,9 +64,9 @@ func isHeardByPeer(members []health.MemberStatus, id uint64) bool {
 	})
 }
 
-// CountShedWrite counts a write that was refused before Propose as a failed proposal.
-func (m *Member) CountShedWrite() {
+// CountShedWrites counts writes that were refused before Propose as failed proposals.
+func (m *Member) CountShedWrites(writeCount int) {
 	if n := m.node.Load(); n != nil {
-		n.failedProposalCount.Add(1)
+		n.failedProposalCount.Add(uint64(writeCount))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -21,6 +22,7 @@ type parser struct {
 	table    grpcwire.HeaderTable
 	// metadata is that of the last call.
 	metadata Metadata
+	flood    *floodState
 }
 
 // Receive handles the next bytes from the client, and does not retain data. It waits
@@ -50,6 +52,10 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 		c.handleViolation(err)
 	}
 	p.unparsed.KeepSuffix(rest)
+	if readDelay := p.finishFloodInput(len(data)); readDelay > 0 && !isPaused {
+		isPaused = true
+		time.AfterFunc(readDelay, c.resumeReading)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if p.hasLargerWindows {

@@ -234,10 +234,14 @@ func (c *Connection) handleHeaders(f grpcwire.Frame) error {
 }
 
 func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
+	if c.repeatRefusal(f, headers) {
+		return
+	}
 	s := &stream{connection: c, id: f.StreamID, isRequestComplete: f.EndsStream()}
 	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
 	c.parser.metadata = headers.metadata
 	if err != nil {
+		c.parser.recordRefusal(headers, err)
 		c.refuseCall(f, err)
 		return
 	}

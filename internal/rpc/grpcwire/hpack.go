@@ -181,11 +181,25 @@ func cutString(data []byte, destination *bytes.Buffer) (rest []byte, err error) 
 	return rest[length:], nil
 }
 
+var isForbiddenInName, isForbiddenInValue = func() (inName, inValue [256]bool) {
+	for b := range rune(256) {
+		inName[b], inValue[b] = !httpguts.IsTokenRune(b) || 'A' <= b && b <= 'Z', b < ' ' && b != '\t' || b == 0x7f
+	}
+	return inName, inValue
+}()
+
+func containsForbidden(text []byte, isForbidden *[256]bool) bool {
+	for _, b := range text {
+		if isForbidden[b] {
+			return true
+		}
+	}
+	return false
+}
+
 func isValidField(name, value []byte) bool {
-	isForbiddenInName := func(b byte) bool { return !httpguts.IsTokenRune(rune(b)) || 'A' <= b && b <= 'Z' }
-	isForbiddenInValue := func(b byte) bool { return b < ' ' && b != '\t' || b == 0x7f }
 	name = bytes.TrimPrefix(name, []byte(":"))
-	return len(name) > 0 && !slices.ContainsFunc(name, isForbiddenInName) && !slices.ContainsFunc(value, isForbiddenInValue)
+	return len(name) > 0 && !containsForbidden(name, &isForbiddenInName) && !containsForbidden(value, &isForbiddenInValue)
 }
 
 // appendField encodes a field as literals, so that the sender needs no table.
