@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -51,6 +52,10 @@ type callAdmission struct {
 	fairCall     fairness.Call
 	isInGate     bool
 	record       requestRecord
+	// criticalPrefixLength is requestid.Priority.PrefixLength.
+	criticalPrefixLength int
+	// refusalTime is zero outside waitOrRefuse.
+	refusalTime time.Time
 	// responseBytes is the memory of the sorts and of all copies of the response. readBytes is their mvcc.Cost.ReadBytes.
 	responseBytes, readBytes int64
 	// isWorking is set while the call counts against the in-flight limits. One that

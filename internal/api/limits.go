@@ -44,7 +44,7 @@ func (a *callAdmission) applyLimits() error {
 	if current := machine.Auth(); current.IsEnabled() && !mayAccessFirstKey(current, user, class) {
 		return nil
 	}
-	class.IsCritical = machine.GetLimits().IsCritical(class.Key, []byte(user))
+	a.criticalPrefixLength, class.IsCritical = machine.GetLimits().FindCritical(class.Key, []byte(user))
 	if class.Kind == fairness.KindWrite {
 		return nil
 	}

@@ -101,7 +101,8 @@ func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, erro
 	case err == nil:
 		c.server.overload.copies.recordWrite(startTime, time.Since(c.server.overload.startTime))
 		message := response.(proto.Message)
-		data := requestid.AppendOutcome(memory.scratch.AllocateBytes(1 + proto.Size(message))[:0], nil)
+		data := requestid.AppendOutcome(memory.scratch.AllocateBytes(1 + requestid.MaxPriorityBytes + proto.Size(message))[:0], nil)
+		data = requestid.AppendPriority(data, requestid.Priority{IsCritical: memory.fairCall.IsCritical, PrefixLength: memory.criticalPrefixLength})
 		data, err = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, message)
 		return &borrowedMessage{data: data}, err
 	case !write.isRecorded && status.Code(err) == codes.Internal && c.isMalformed():

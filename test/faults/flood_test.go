@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,5 +70,42 @@ func TestFloodOfLargePutsDoesNotHoldUpOtherWrites(t *testing.T) {
 				t.Errorf("a put waited for %d puts of the flood, expected at most %d", gap, maxGap)
 			}
 		})
+	}
+}
+
+func TestCriticalPrefixGetsMostOfTheCapacityThroughAProxy(t *testing.T) {
+	const callCount, minWriteCount, minRatio = 200, 1500, 3
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	leader, proxy := cluster.WaitForLeader(), cluster.StartProxy()
+	harness.WaitUntil(t, "the cluster accepts limits", func() bool {
+		return exec.Command(harness.BuildSteadykv(t), "limit", "set", "--prefix=/critical/", "--priority=critical", "--endpoints="+cluster.Endpoints()[0]).Run() == nil
+	})
+	cluster.SetFault(leader, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 64 << 20}})
+	ctx, stopFlood := context.WithCancel(t.Context())
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	defer stopFlood()
+	var counts [2]atomic.Int64
+	value := harness.NewRandomValue(60_000)
+	for index, prefix := range []string{"/critical/", "/ordinary/"} {
+		client := cluster.NewClient(proxy)
+		for range callCount {
+			flood.Go(func() {
+				for ctx.Err() == nil {
+					if _, err := client.Put(ctx, prefix+"key", value); err == nil {
+						counts[index].Add(1)
+					}
+				}
+			})
+		}
+	}
+	countWrites := func() (criticalCount, ordinaryCount int64) {
+		harness.WaitUntil(t, "the floods are served", func() bool { return counts[0].Load()+counts[1].Load() >= minWriteCount })
+		return counts[0].Swap(0), counts[1].Swap(0)
+	}
+	countWrites()
+	if criticalCount, ordinaryCount := countWrites(); criticalCount < minRatio*ordinaryCount || ordinaryCount == 0 {
+		t.Errorf("%d critical and %d ordinary puts were served, expected %d times as many, but not all", criticalCount, ordinaryCount, minRatio)
 	}
 }

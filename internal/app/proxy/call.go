@@ -14,6 +14,7 @@ import (
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -30,6 +31,8 @@ type call struct {
 	gatewayRequest *gateway.Request
 	// startTime is the result of MethodCounters.Start.
 	startTime time.Time
+	// priority is that of the call's write, once it has succeeded.
+	priority requestid.Priority
 	// isSession is set once a session has taken over the call.
 	isSession bool
 	// parts and buffers hold a response without an allocation.
@@ -113,7 +116,7 @@ func (c *call) serveUnary() error {
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
 	return c.cluster.CallForClient(c.Context(), upstream.Request{
 		Method: fullMethodName, Metadata: c.GetMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.ReserveResponse,
-		OnAbandon: func(abandon func()) { grpcserver.CallOnEnd(c.callerCtx, abandon) },
+		Priority: &c.priority, OnAbandon: func(abandon func()) { grpcserver.CallOnEnd(c.callerCtx, abandon) },
 	})
 }
 

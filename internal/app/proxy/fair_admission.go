@@ -47,8 +47,9 @@ func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
 	if gated.Kind != fairness.KindWrite {
 		return c.callWithinBudget(request)
 	}
-	gated.Connection = c.account.GetID()
-	if err := c.gate.Enter(c.Context(), gated, func() string { return serving.GetToken(c.Context()) }, func() {}); err != nil {
+	token := serving.GetToken(c.Context())
+	gated.Connection, gated.IsCritical = c.account.GetID(), c.service.priorities.isCritical(token, gated.Key)
+	if err := c.gate.Enter(c.Context(), gated, func() string { return token }, func() {}); err != nil {
 		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 			c.service.shedCount.Add(1)
 		}
@@ -56,5 +57,8 @@ func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
 	}
 	response, err := c.callWithinBudget(request)
 	c.gate.Leave(gated, err == nil)
+	if err == nil && c.priority.IsCritical != gated.IsCritical {
+		c.service.priorities.recordPriority(token, gated.Key, c.priority)
+	}
 	return response, err
 }

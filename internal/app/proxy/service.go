@@ -26,11 +26,12 @@ var protobufCodec = encoding.GetCodecV2(grpcproto.Name)
 
 // service has the gRPC methods of a proxy, and what their calls share.
 type service struct {
-	settings  *config.Config
-	methods   map[string]*method
-	collector *serving.MethodCollector
-	clients   *admission.Clients
-	gate      *fairness.Gate
+	settings   *config.Config
+	methods    map[string]*method
+	collector  *serving.MethodCollector
+	clients    *admission.Clients
+	gate       *fairness.Gate
+	priorities priorities
 	// shedCount counts the calls that gate has refused.
 	shedCount atomic.Uint64
 	// watchBudget pays for the state of watches.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcclient"
 )
 
@@ -89,6 +90,8 @@ type Request struct {
 	// UnreservedResponseBytes is buffered. It may block, and its error ends the call. The sum of
 	// its arguments covers what the call holds.
 	ReserveResponse func(byteCount int) error
+	// Priority, if not nil, is set when a write with a request ID succeeds.
+	Priority *requestid.Priority
 }
 
 // UnreservedResponseBytes is what a copy or stream can buffer before its caller reads or reserves it.

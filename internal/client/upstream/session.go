@@ -70,6 +70,11 @@ func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind)
 			response.Release()
 			return nil, err
 		}
+		var priority requestid.Priority
+		priority, response.Data = requestid.CutPriority(response.Data)
+		if request.Priority != nil {
+			*request.Priority = priority
+		}
 		return response, nil
 	}
 	return nil, rpctypes.ErrGRPCRequestTooManyRequests

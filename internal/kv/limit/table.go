@@ -69,12 +69,18 @@ func (t *Table) IterateMatches(key, user []byte) iter.Seq[*Limit] {
 
 // IsCritical reports whether user or any prefix of key has PriorityCritical.
 func (t *Table) IsCritical(key, user []byte) bool {
+	_, isCritical := t.FindCritical(key, user)
+	return isCritical
+}
+
+// FindCritical is IsCritical, and also returns the length of a prefix of key that suffices for it.
+func (t *Table) FindCritical(key, user []byte) (prefixLength int, isCritical bool) {
 	for limit := range t.IterateMatches(key, user) {
 		if limit.IsCritical() {
-			return true
+			prefixLength, isCritical = len(limit.Prefix), true
 		}
 	}
-	return false
+	return prefixLength, isCritical
 }
 
 // WithChange returns the Table that results from change. Its errors are for the client.
