@@ -250,6 +250,9 @@ func (a *callAdmission) prepareResponse(cost mvcc.Cost, copyCount int64) error {
 }
 
 func (a *callAdmission) waitForProcessor() error {
+	if a.fairCall.Kind != fairness.KindWrite {
+		a.leaveGate(false)
+	}
 	defer a.setWorking(a.isWorking)
 	a.setWorking(false)
 	return a.processor.Acquire(a.call.ctx, a.account)
@@ -294,7 +297,8 @@ func (c *call) reserveForwardedResponse() error {
 			cost = store.MeasureTxn(&memory.scratch, request)
 		}
 	case pb.KV_RangeStream_FullMethodName, pb.Maintenance_Snapshot_FullMethodName:
-		return memory.reserveStream(rangeStreamBytes)
+		// The peer's chunks keep arriving, so the stream cannot yield.
+		return memory.reserveStream(c.server.clients.Responses.ReserveForStream)
 	}
 	memory.processor.Release()
 	// The caller is not authorized yet, so it must not learn a size. The peer refuses what is too large.
@@ -302,9 +306,9 @@ func (c *call) reserveForwardedResponse() error {
 }
 
 // reserveStream replaces the reservation of the response with one for the buffers of a stream.
-func (a *callAdmission) reserveStream(byteCount int64) (err error) {
+func (a *callAdmission) reserveStream(reserve func(context.Context, *admission.Account, int64) (admission.Reservation, error)) (err error) {
 	a.response.Release()
-	a.response, err = a.call.server.clients.Responses.ReserveForStream(a.call.ctx, a.account, byteCount)
+	a.response, err = reserve(a.call.ctx, a.account, rangeStreamBytes)
 	return err
 }
 

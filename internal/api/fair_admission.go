@@ -12,6 +12,9 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
+// answerTimeDivisor divides the timeout of a scan into the part that is kept for its answer.
+const answerTimeDivisor = 5
+
 // gatedMember implements fairness.Cluster.
 type gatedMember struct{ *member.Member }
 
@@ -38,10 +41,37 @@ func (a *callAdmission) GetFlow() fairness.Flow {
 	return a.call.server.overload.gate.GetFlow(class)
 }
 
-// needsGate selects the writes, and the reads of single keys while the CPU is the bottleneck.
-// Scans take turns for the processors and for memory instead.
+// GetRefusalTime implements admission.FlowSource.
+func (a *callAdmission) GetRefusalTime() time.Time { return a.refusalTime }
+
+// waitOrRefuse calls wait, in which a scan is refused once it has too little of its timeout left to be answered.
+// In a FIFO queue without that, every scan of an overload would use the CPU and then time out.
+func (a *callAdmission) waitOrRefuse(wait func() error) error {
+	deadline, hasDeadline := a.call.ctx.Deadline()
+	if a.fairCall.Kind != fairness.KindScan || !hasDeadline {
+		return wait()
+	}
+	a.refusalTime = deadline.Add(-deadline.Sub(a.record.arrivalTime) / answerTimeDivisor)
+	err := wait()
+	a.refusalTime = time.Time{}
+	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		return a.call.countShed()
+	}
+	return err
+}
+
+// waitBehindScans precedes the measurement of a response, which a scan that will be refused can save.
+func (a *callAdmission) waitBehindScans() error {
+	if a.fairCall.Kind != fairness.KindScan || !a.account.IsWaitingForProcessor() {
+		return nil
+	}
+	return a.waitOrRefuse(a.waitForProcessor)
+}
+
+// needsGate selects the writes, and the reads while the CPU is the bottleneck. A scan
+// that proves long leaves the gate, and takes turns for the processors and for memory.
 func (a *callAdmission) needsGate() bool {
-	return a.fairCall.Kind == fairness.KindWrite || a.fairCall.Kind == fairness.KindRead && a.call.server.overload.gatesReads(time.Now())
+	return a.fairCall.Kind == fairness.KindWrite || a.fairCall.Kind != fairness.KindOther && a.call.server.overload.gatesReads(time.Now())
 }
 
 // runInTurn calls run once the gate has admitted the call. That precedes every other wait and

@@ -132,7 +132,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	if err := memory.reserveStream(rangeStreamBytes); err != nil {
+	if err := memory.waitOrRefuse(func() error { return memory.reserveStream(s.clients.Responses.ReserveForYieldingStream) }); err != nil {
 		return err
 	}
 	hasSent := false
@@ -169,12 +169,13 @@ func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRe
 		return send(chunk)
 	}
 	yieldMemory := func() error {
-		if err := sender.Wait(); err != nil || !memory.call.server.clients.Responses.HasLargeWaiters() {
+		responses := memory.call.server.clients.Responses
+		if err := sender.Wait(); err != nil || !responses.HasLargeWaiters() {
 			return err
 		}
 		current.Release()
 		previous.Release()
-		return memory.reserveStream(rangeStreamBytes)
+		return memory.reserveStream(responses.ReserveForYieldingStream)
 	}
 	readErr := store.RangeStreamInto(swapScratch, request, func(chunk *pb.RangeResponse) error {
 		memory.processor.Release()

@@ -13,10 +13,13 @@ const reservationSlackDivisor = 8
 // runReservedRead calls read, which uses m.scratch, once the call holds the memory that measure returns.
 // It repeats both if values from the disk exceed that, until the response fits or is refused.
 func (m *callMemory) runReservedRead(copyCount int64, measure func() mvcc.Cost, read func() error) error {
+	if err := m.waitBehindScans(); err != nil {
+		return err
+	}
 	for minCost := (mvcc.Cost{}); ; {
 		cost := measure()
 		cost.MemoryBytes, cost.ReadBytes = max(cost.MemoryBytes, minCost.MemoryBytes), max(cost.ReadBytes, minCost.ReadBytes)
-		if err := m.prepareResponse(cost, copyCount); err != nil {
+		if err := m.waitOrRefuse(func() error { return m.prepareResponse(cost, copyCount) }); err != nil {
 			return err
 		}
 		m.scratch.MaxResponseBytes = cost.GetTotalBytes() + cost.GetTotalBytes()/reservationSlackDivisor + admission.IncludedResponseBytes

@@ -7,15 +7,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
-// These tests can pass if their readers are starved of CPU, because the member then ends the streams.
-
 func TestSlowlyReadBackupsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 609, "the call has no answer")
 	cluster := startClusterWithLargeRange(t)
 	for range 10 {
 		stream, err := pb.NewMaintenanceClient(dialWithSmallWindow(t, cluster.Members[0])).Snapshot(t.Context(), &pb.SnapshotRequest{})
@@ -27,13 +23,12 @@ func TestSlowlyReadBackupsBlockNoOtherClient(t *testing.T) {
 			}
 		}()
 	}
-	waitForResponseMemoryShortage(t, cluster, cluster.Members[0])
+	waitForStreamsToFillTheirShare(t, cluster, cluster.Members[0])
 	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
 }
 
 func TestSlowForwardedRangeStreamsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 609, "the call has no answer")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{harness.SmallBufferFlag, "--max-inflight-response-bytes=268435456"}})
 	putRandomValues(t, cluster.NewClient(), 500, 500, 40<<10)
 	forwarder := cluster.ListOthers(cluster.WaitForLeader())[0]
@@ -44,13 +39,18 @@ func TestSlowForwardedRangeStreamsBlockNoOtherClient(t *testing.T) {
 	for range 10 {
 		startSlowRangeStreams(t, forwarder, 2*time.Second, 3)
 	}
-	waitForResponseMemoryShortage(t, cluster, forwarder)
+	waitForStreamsToFillTheirShare(t, cluster, forwarder)
 	requireAnswerWithin(t, client, list, 10*time.Second)
 }
 
-// waitForResponseMemoryShortage waits until 256 MiB for responses have no room for a list of 20 MB.
-func waitForResponseMemoryShortage(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
-	harness.WaitUntil(t, "the streams hold the memory for large responses", func() bool {
-		return cluster.ReadMetric(member, "steadykv_client_response_bytes") >= 140<<20
+// waitForStreamsToFillTheirShare waits until the streams hold all the memory that they can get.
+func waitForStreamsToFillTheirShare(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
+	previousBytes := 0.0
+	harness.WaitUntil(t, "the memory of the streams has stopped growing", func() bool {
+		time.Sleep(time.Second)
+		heldBytes := cluster.ReadMetric(member, "steadykv_client_response_bytes")
+		isStable := heldBytes >= 20<<20 && heldBytes <= previousBytes
+		previousBytes = heldBytes
+		return isStable
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/fairness"
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 const (
@@ -26,6 +27,8 @@ type Processor struct {
 	slots     *Budget
 	expiry    *time.Timer
 	startTime time.Time
+	// sliceCount outlasts Release.
+	sliceCount int
 }
 
 // Acquire waits for a time slice, unless the current one still lasts.
@@ -35,12 +38,25 @@ func (p *Processor) Acquire(ctx context.Context, account *Account) error {
 	}
 	p.Release()
 	shared := &account.clients.processors
-	if err := account.runInTurn(ctx, &shared.turns, int64(timeSlice), func() error { return shared.slots.Acquire(ctx) }); err != nil {
+	turn := fairness.Turn{Cost: int64(timeSlice), EarlierCount: p.sliceCount}
+	if err := account.runInTurn(ctx, &shared.turns, turn, func() error { return shared.acquireSlot(ctx) }); err != nil {
 		return err
 	}
-	*p = Processor{shared.slots, time.AfterFunc(maxSlotDuration, shared.slots.Release), time.Now()}
+	*p = Processor{shared.slots, time.AfterFunc(maxSlotDuration, shared.slots.Release), time.Now(), p.sliceCount + 1}
 	return nil
 }
+
+// acquireSlot lets all other work precede the time slice, which matters if the slots are all processors.
+func (s *processorSlots) acquireSlot(ctx context.Context) error {
+	err := s.slots.Acquire(ctx)
+	if err == nil {
+		processors.YieldToNetwork()
+	}
+	return err
+}
+
+// IsWaitingForProcessor reports whether a call of a waits for a time slice.
+func (a *Account) IsWaitingForProcessor() bool { return a.clients.processors.turns.HasConnection(a.id) }
 
 // Release ends the time slice. It does not write to the zero value.
 func (p *Processor) Release() {
@@ -50,5 +66,5 @@ func (p *Processor) Release() {
 	if p.expiry.Stop() {
 		p.slots.Release()
 	}
-	*p = Processor{}
+	*p = Processor{sliceCount: p.sliceCount}
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,11 +98,13 @@ func (a *Account) BlocksOthers() bool {
 	return c.Bodies.isBlockedBy(a) || c.Decoded.isBlockedBy(a) || c.Responses.isBlockedBy(a) || a.HasManyCalls() && !a.canCharge(CallWorking, 0)
 }
 
-// BlocksOtherConnections reports whether a holds over an eighth of the memory for large responses, and another
-// connection waits for that memory. Up to an eighth, any reservation fits.
+// BlocksOtherConnections reports whether a holds over an eighth of the memory for large responses or for
+// streams, and another connection waits for that memory. Up to an eighth, any reservation fits.
 func (a *Account) BlocksOtherConnections() bool {
 	responses := a.clients.Responses
-	return a.heldBytes[responsesIndex][classLarge].Load() > responses.classes[classLarge].limitBytes/8 && responses.turns[classLarge].HasOtherConnection(a.id)
+	return slices.ContainsFunc([]int{classLarge, classLasting}, func(class int) bool {
+		return a.heldBytes[responsesIndex][class].Load() > responses.classes[class].limitBytes/8 && responses.turns[class].HasOtherConnection(a.id)
+	})
 }
 
 func (c progressCheck) evictIfStalled() {

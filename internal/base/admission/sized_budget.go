@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/fairness"
 )
@@ -11,6 +12,8 @@ const (
 	classSmall = iota
 	classMedium
 	classLarge
+	// classLasting is for streams that keep their memory for as long as their clients choose.
+	classLasting
 	sizeClassCount
 )
 
@@ -23,7 +26,7 @@ const (
 
 // SizedBudget has a part for each size class, so that no reservation waits behind a much
 // larger one. A small reservation within its connection's fair share never waits, and any
-// other counts as medium. Flows take turns in the queues of the other two classes.
+// other counts as medium. Flows take turns in the queues of the other classes.
 type SizedBudget struct {
 	index          int
 	maxMediumBytes int64
@@ -32,8 +35,12 @@ type SizedBudget struct {
 }
 
 func newSizedBudget(index int, limitBytes int64) *SizedBudget {
+	var lastingBytes int64
+	if index == responsesIndex {
+		lastingBytes = limitBytes / 8
+	}
 	return &SizedBudget{index: index, maxMediumBytes: max(limitBytes/mediumDivisor, MaxSmallBytes), classes: [...]*ByteBudget{
-		NewByteBudget(limitBytes / 8), NewByteBudget(limitBytes / 4), NewByteBudget(limitBytes / 8 * 5),
+		NewByteBudget(limitBytes / 8), NewByteBudget(limitBytes/4 - lastingBytes), NewByteBudget(limitBytes / 8 * 5), NewByteBudget(lastingBytes),
 	}}
 }
 
@@ -99,8 +106,13 @@ func (b *SizedBudget) Reserve(ctx context.Context, account *Account, byteCount i
 	return b.reserveInClass(ctx, account, max(b.selectClass(account, byteCount), classMedium), byteCount)
 }
 
-// ReserveForStream is Reserve for the buffers of a stream, which holds them for as long as a large response would.
+// ReserveForStream is Reserve for the buffers of a stream that holds them until its end. Only other such streams wait for it.
 func (b *SizedBudget) ReserveForStream(ctx context.Context, account *Account, byteCount int64) (Reservation, error) {
+	return b.reserveInClass(ctx, account, classLasting, byteCount)
+}
+
+// ReserveForYieldingStream is Reserve for the buffers of a stream that releases them between its messages while HasLargeWaiters.
+func (b *SizedBudget) ReserveForYieldingStream(ctx context.Context, account *Account, byteCount int64) (Reservation, error) {
 	return b.reserveInClass(ctx, account, classLarge, byteCount)
 }
 
@@ -108,7 +120,7 @@ func (b *SizedBudget) ReserveForStream(ctx context.Context, account *Account, by
 func (b *SizedBudget) HasLargeWaiters() bool { return b.classes[classLarge].waitingCount.Load() > 0 }
 
 func (b *SizedBudget) reserveInClass(ctx context.Context, account *Account, class int, byteCount int64) (Reservation, error) {
-	if err := account.runInTurn(ctx, &b.turns[class], byteCount, func() error { return b.classes[class].Reserve(ctx, byteCount) }); err != nil {
+	if err := account.runInTurn(ctx, &b.turns[class], fairness.Turn{Cost: byteCount}, func() error { return b.classes[class].Reserve(ctx, byteCount) }); err != nil {
 		return Reservation{}, err
 	}
 	return b.recordReservation(account, class, byteCount), nil
@@ -125,7 +137,7 @@ func (b *SizedBudget) GetUsedBytes() (usedBytes int64) {
 // isBlockedBy reports whether account holds memory that another reservation waits for.
 func (b *SizedBudget) isBlockedBy(account *Account) bool {
 	// One large reservation may exceed its class.
-	for class, toleratedBytes := range [sizeClassCount]int64{classLarge: account.clients.maxResponseBytes} {
+	for class, toleratedBytes := range [sizeClassCount]int64{classLarge: account.clients.maxResponseBytes, classLasting: account.clients.maxResponseBytes} {
 		if account.heldBytes[b.index][class].Load() > 0 && b.classes[max(class, classMedium)].IsExhausted(toleratedBytes) {
 			return true
 		}
@@ -134,18 +146,20 @@ func (b *SizedBudget) isBlockedBy(account *Account) bool {
 }
 
 // FlowSource is the value of FlowSourceKey in the context of a call whose request is known.
-type FlowSource interface{ GetFlow() fairness.Flow }
+type FlowSource interface {
+	GetFlow() fairness.Flow
+	// GetRefusalTime returns fairness.Turn.RefusalTime.
+	GetRefusalTime() time.Time
+}
 
 // FlowSourceKey is a context key.
 type FlowSourceKey struct{}
 
 // runInTurn calls wait in the turn of a's call with ctx. Without a FlowSource, connections take turns.
-func (a *Account) runInTurn(ctx context.Context, turns *fairness.Turns, cost int64, wait func() error) error {
-	getFlow := func() fairness.Flow {
-		if source, hasSource := ctx.Value(FlowSourceKey{}).(FlowSource); hasSource {
-			return source.GetFlow()
-		}
-		return fairness.NewFlow(fairness.Class{Connection: a.id})
+func (a *Account) runInTurn(ctx context.Context, turns *fairness.Turns, turn fairness.Turn, wait func() error) error {
+	turn.Connection, turn.GetFlow = a.id, func() fairness.Flow { return fairness.NewFlow(fairness.Class{Connection: a.id}) }
+	if source, hasSource := ctx.Value(FlowSourceKey{}).(FlowSource); hasSource {
+		turn.GetFlow, turn.RefusalTime = source.GetFlow, source.GetRefusalTime()
 	}
-	return turns.RunInTurn(ctx, a.id, getFlow, cost, wait)
+	return turns.RunInTurn(ctx, turn, wait)
 }

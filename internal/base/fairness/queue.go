@@ -40,6 +40,8 @@ func NewFlow(class Class) (flow Flow) {
 // waiter is a call in a queue.
 type waiter struct {
 	cost int64
+	// isLeading puts the call before the others of its flow.
+	isLeading bool
 	// arrival is set by a Gate.
 	arrival
 	// result receives one value when the call leaves the queue, unless it has removed itself.
@@ -71,6 +73,8 @@ type node struct {
 	heapIndex  int
 	share      float32
 	isCritical bool
+	// hasOverflowed is set by Turns on a leaf.
+	hasOverflowed bool
 	// next is the call that this node would serve.
 	next *waiter
 	// start and finish are those of next in the parent's virtualTime.
@@ -82,6 +86,9 @@ func (q *queue) getNext() *waiter { return q.root.next }
 
 // hasBacklog reports whether a call waits below the node with id.
 func (q *queue) hasBacklog(id uint64) bool { return q.nodes[id] != nil }
+
+// findLeaf returns nil unless a call of flow waits.
+func (q *queue) findLeaf(flow *Flow) *node { return q.nodes[flow.ids[levelCount-1]] }
 
 func (q *queue) add(flow *Flow, added *waiter) {
 	if q.nodes == nil {
@@ -98,6 +105,9 @@ func (q *queue) add(flow *Flow, added *waiter) {
 		parent = child
 	}
 	added.leaf, added.element = parent, parent.waiters.PushBack(added)
+	if added.isLeading {
+		parent.waiters.MoveToFront(added.element)
+	}
 	q.updatePath(parent)
 }
 

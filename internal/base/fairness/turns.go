@@ -3,9 +3,34 @@ package fairness
 import (
 	"context"
 	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
+const (
+	// A call precedes the new calls of its flow for its first maxLeadingTurns turns, so a short scan queues only once.
+	maxLeadingTurns = 8
+	// maxOverflowedCalls bounds the refusable calls of a flow that has overflowed.
+	maxOverflowedCalls = 64
+)
+
+// Turn describes a call that needs a resource.
+type Turn struct {
+	Connection uint64
+	Cost       int64
+	// EarlierCount is the number of turns that the call has had at the same Turns.
+	EarlierCount int
+	// GetFlow is called only if the turn is taken.
+	GetFlow func() Flow
+	// RefusalTime, unless it is zero, ends the wait with `too many requests`.
+	RefusalTime time.Time
+}
+
 // Turns lets one call at a time wait for a resource with a FIFO queue, which thus serves flows fairly. The zero value is ready for use.
+//
+// A flow has overflowed from the moment at which one of its calls waits until its RefusalTime or its deadline, until its
+// backlog ends. It then finishes the calls that it has begun before any other, and its excess is refused on arrival.
 type Turns struct {
 	mutex   sync.Mutex
 	isTaken bool
@@ -14,17 +39,19 @@ type Turns struct {
 	callCounts map[uint64]int
 }
 
-// RunInTurn calls wait in the turn of a call on connection that needs cost of the resource. It calls getFlow only if the turn is taken.
-func (t *Turns) RunInTurn(ctx context.Context, connection uint64, getFlow func() Flow, cost int64, wait func() error) error {
+// RunInTurn calls wait in turn.
+func (t *Turns) RunInTurn(ctx context.Context, turn Turn, wait func() error) error {
 	t.mutex.Lock()
-	t.countCall(connection, 1)
+	t.countCall(turn.Connection, 1)
 	wasTaken := t.isTaken
 	t.isTaken = true
 	t.mutex.Unlock()
-	if wasTaken && !t.waitForTurn(ctx, connection, getFlow(), cost) {
-		return ctx.Err()
+	if wasTaken {
+		if err := t.waitForTurn(ctx, turn); err != nil {
+			return err
+		}
 	}
-	defer t.passTurn(connection)
+	defer t.passTurn(turn.Connection)
 	return wait()
 }
 
@@ -38,27 +65,50 @@ func (t *Turns) countCall(connection uint64, delta int) {
 	}
 }
 
-func (t *Turns) waitForTurn(ctx context.Context, connection uint64, flow Flow, cost int64) (hasTurn bool) {
+func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
+	flow, isRefusable := turn.GetFlow(), !turn.RefusalTime.IsZero()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isTaken {
 		t.isTaken = true
-		return true
+		return nil
 	}
-	waiting := newWaiter(cost)
+	leaf := t.queue.findLeaf(&flow)
+	hasOverflowed := leaf != nil && leaf.hasOverflowed
+	if hasOverflowed && isRefusable && turn.EarlierCount == 0 && leaf.waiters.Len() >= maxOverflowedCalls {
+		t.countCall(turn.Connection, -1)
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	waiting := newWaiter(turn.Cost)
+	waiting.isLeading = turn.EarlierCount > 0 && (turn.EarlierCount < maxLeadingTurns || hasOverflowed)
 	t.queue.add(&flow, waiting)
 	t.mutex.Unlock()
-	select {
-	case <-waiting.result: //nolint:errcheck // passTurn sends nil.
-	case <-ctx.Done():
-	}
+	err := waiting.waitForResult(ctx, turn.RefusalTime)
 	t.mutex.Lock()
 	if waiting.leaf == nil {
-		return true
+		return nil
+	}
+	if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil || hasDeadline && time.Until(deadline) <= 0 {
+		waiting.leaf.hasOverflowed = true
 	}
 	t.queue.remove(waiting)
-	t.countCall(connection, -1)
-	return false
+	t.countCall(turn.Connection, -1)
+	return err
+}
+
+func (w *waiter) waitForResult(ctx context.Context, refusalTime time.Time) error {
+	var refusal <-chan time.Time
+	if !refusalTime.IsZero() {
+		refusal = time.After(time.Until(refusalTime))
+	}
+	select {
+	case err := <-w.result:
+		return err
+	case <-refusal:
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (t *Turns) passTurn(connection uint64) {
@@ -71,6 +121,13 @@ func (t *Turns) passTurn(connection uint64) {
 		t.queue.serveNext()
 		next.result <- nil
 	}
+}
+
+// HasConnection reports whether a call of connection waits.
+func (t *Turns) HasConnection(connection uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.callCounts[connection] > 0
 }
 
 // HasOtherConnection reports whether a call of another connection waits.

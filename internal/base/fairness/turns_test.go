@@ -1,11 +1,15 @@
 package fairness
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 func TestPrefixesTakeTurnsWhateverTheirConnections(t *testing.T) {
@@ -21,7 +25,7 @@ func TestPrefixesTakeTurnsWhateverTheirConnections(t *testing.T) {
 				ctx = canceled
 			}
 			calls.Go(func() {
-				_ = turns.RunInTurn(ctx, class.Connection, func() Flow { return NewFlow(class) }, 1, func() error {
+				_ = turns.RunInTurn(ctx, Turn{Connection: class.Connection, Cost: 1, GetFlow: func() Flow { return NewFlow(class) }}, func() error {
 					<-start
 					order = append(order, key)
 					return nil
@@ -35,6 +39,56 @@ func TestPrefixesTakeTurnsWhateverTheirConnections(t *testing.T) {
 		calls.Wait()
 		if index := slices.Index(order, "/other/key"); index > 2 || len(order) != 101 || turns.HasOtherConnection(0) {
 			t.Errorf("the other prefix had turn %d of %d, expected one of the first three of 101, and no call left", index, len(order))
+		}
+	})
+}
+
+// runScans offers five times the capacity in calls of sliceCount turns, and counts the calls by their result.
+func runScans(t *testing.T, sliceCount int, duration time.Duration) (countsByError map[error]int) {
+	const sliceDuration, timeout = 2 * time.Millisecond, 5 * time.Second
+	var turns Turns
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	countsByError = map[error]int{}
+	// A call keeps slot after its turn, as it does a processor.
+	slot := make(chan struct{}, 1)
+	for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(time.Duration(sliceCount) * sliceDuration / 5) {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			var err error
+			turn := Turn{Cost: 1, GetFlow: func() Flow { return NewFlow(Class{}) }, RefusalTime: time.Now().Add(timeout * 4 / 5)}
+			for ; turn.EarlierCount < sliceCount && err == nil; turn.EarlierCount, turn.RefusalTime = turn.EarlierCount+1, (time.Time{}) {
+				if err = turns.RunInTurn(ctx, turn, func() error { slot <- struct{}{}; return nil }); err == nil {
+					time.Sleep(sliceDuration)
+					<-slot
+				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			countsByError[cmp.Or(err, ctx.Err())]++
+		})
+	}
+	calls.Wait()
+	return countsByError
+}
+
+func TestOverloadOfScansKeepsItsThroughput(t *testing.T) {
+	const duration = time.Minute
+	for _, sliceCount := range []int{3, 50} {
+		synctest.Test(t, func(t *testing.T) {
+			capacity := int(duration/(2*time.Millisecond)) / sliceCount
+			if counts := runScans(t, sliceCount, duration); counts[nil] < capacity*9/10 || counts[rpctypes.ErrGRPCRequestTooManyRequests] < 3*capacity {
+				t.Errorf("sliceCount=%d: the results are %v, expected 90%% of %d served and most others refused", sliceCount, counts, capacity)
+			}
+		})
+	}
+}
+
+func TestBurstOfScansWithinItsTimeoutIsServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if counts := runScans(t, 3, 900*time.Millisecond); len(counts) != 1 || counts[nil] != 750 {
+			t.Errorf("the results are %v, expected 750 served calls", counts)
 		}
 	})
 }
