@@ -28,6 +28,8 @@ const (
 	// joinAttemptCount attempts outlast an election, or a restart of the cluster.
 	joinAttemptCount  = 10
 	joinRetryInterval = 500 * time.Millisecond
+	// joinSpacing separates the starts of replicas that join at once. Each costs every voter several TLS handshakes.
+	joinSpacing = 150 * time.Millisecond
 )
 
 func newReplicaCommand() *cobra.Command {
@@ -114,7 +116,18 @@ func joinAsReplica(ctx context.Context, flags *clientFlags, settings *config.Con
 			settings.InitialCluster = append(settings.InitialCluster, config.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 		}
 	}
-	return nil
+	return wait.Sleep(ctx, computeJoinDelay(members))
+}
+
+// computeJoinDelay takes the members just after this replica's addition. It is the last of the learners that have not yet published a client URL.
+func computeJoinDelay(members []*pb.Member) time.Duration {
+	joiningCount := 0
+	for _, member := range members {
+		if member.IsLearner && len(member.ClientURLs) == 0 {
+			joiningCount++
+		}
+	}
+	return time.Duration(max(joiningCount-1, 0)) * joinSpacing
 }
 
 // isJoinRepeatable includes the refusal that follows an earlier attempt with an unknown outcome.
