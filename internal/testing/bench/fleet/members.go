@@ -20,6 +20,8 @@ import (
 const (
 	metricsInterval = 2 * time.Second
 	metricsTimeout  = 5 * time.Second
+	// profileTimeout follows the duration of a profile. The window may have frozen a member.
+	profileTimeout = 10 * time.Second
 	// idleDelay lets the members release what only active connections need.
 	idleDelay = 3 * time.Second
 )
@@ -123,6 +125,8 @@ func (m memberClient) measureLiveMemory(ctx context.Context) (ConnectionMemory, 
 
 // saveProfiles writes each member's CPU and allocation profiles of the next duration, and then its heap profile.
 func (m memberClient) saveProfiles(ctx context.Context, pathPrefix string, duration time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, duration+profileTimeout)
+	defer cancel()
 	query := fmt.Sprintf("?seconds=%d", duration/time.Second)
 	var group errgroup.Group
 	for i := range m.endpoints {
