@@ -262,7 +262,10 @@ func checkTwoWritersWithRetention(t *testing.T, backups *location) {
 	writers := []*process{backups.startWriter(source, flags...), backups.startWriter(source, flags...)}
 	firstRevision := backups.waitForRevision(1)[0].First.Revision
 	stopLoad := startLoad(t, client)
-	harness.WaitUntil(t, "the first full backups have expired", func() bool { return backups.listTimelines()[0].First.Revision > firstRevision+200 })
+	harness.WaitUntil(t, "the first full backups have expired", func() bool {
+		backups.run("verify")
+		return backups.listTimelines()[0].First.Revision > firstRevision+200
+	})
 	stopLoad()
 	lastRevision := putKey(t, client, "last")
 	backups.waitForRevision(lastRevision)
@@ -338,6 +341,18 @@ func TestDamagedOrMissingIncrementFailsRestoreAndVerification(t *testing.T) {
 	backups.requireFailure("is missing", "verify")
 	requireMissingFile(t, path)
 	backups.extract("--at-revision=2")
+}
+
+func TestContinuousBackupWorksThroughProxy(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{MemberCount: 3}), newDirectoryLocation(t)
+	writer := startProcess(t, backups.newCommand("run", "--interval=100ms", "--endpoints", source.StartProxy().ClientURL))
+	writer.waitForOutput("wrote and verified a full backup")
+	source.WaitForLeader().Kill()
+	survivor := source.WaitForLeader()
+	if timelines := backups.waitForRevision(putKey(t, source.NewClient(survivor), "key")); len(timelines) != 1 {
+		t.Errorf("timelines are %+v, expected one", timelines)
+	}
 }
 
 func TestOlderClustersRefuseContinuousBackup(t *testing.T) {

@@ -13,7 +13,6 @@ func Verify(ctx context.Context, store Store, report ProgressReporter, reportFau
 	if err != nil {
 		return 0, err
 	}
-	fullCount := 0
 	for _, listed := range timelines {
 		objects, err := listed.listAllObjects(ctx, store)
 		if err != nil {
@@ -25,22 +24,26 @@ func Verify(ctx context.Context, store Store, report ProgressReporter, reportFau
 		for index, next := range objects {
 			var err error
 			if next.isFull() {
-				fullCount++
 				err = verifyFromFull(ctx, store, objects, index, meter, isReplayed)
 			} else if !isReplayed[next] {
 				_, err = next.read(ctx, store, meter, ignoreVersion)
 			}
-			if ctx.Err() != nil {
-				return 0, ctx.Err()
-			} else if err != nil {
-				reportFault(err)
-			} else {
+			if err == nil {
 				intactCount++
+				continue
+			}
+			// A Writer may have removed the object as expired since the listing.
+			fulls, listErr := listed.listObjects(ctx, store, fullDirectory)
+			if listErr != nil || ctx.Err() != nil {
+				return 0, errors.Join(listErr, ctx.Err())
+			}
+			if len(fulls) > 0 && compareObjects(next, fulls[0]) >= 0 {
+				reportFault(err)
 			}
 		}
 	}
-	if fullCount == 0 {
-		return 0, errors.New("found no complete full backup; check the location")
+	if intactCount == 0 {
+		return 0, errors.New("found no intact full backup; check the location")
 	}
 	return intactCount, nil
 }
