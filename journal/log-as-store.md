@@ -38,7 +38,7 @@ costs were unknown. They turned out to be the larger part:
   rewritten. Padding to 4 KiB would add half to a batch of one 4 KB write.
 - **Relocated values go to cold segments**, written by maintenance, so they delay no commit and need no replay.
 
-Not built: delta encoding of updates, and a scrubber.
+Not built: delta encoding of updates.
 
 ## Wrong guesses and bugs
 

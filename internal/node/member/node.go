@@ -119,6 +119,7 @@ func (n *node) run() {
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory,
+		valueScrubber{n.machine.Store(), n.logger}.run,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

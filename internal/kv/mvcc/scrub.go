@@ -1,0 +1,55 @@
+package mvcc
+
+// A step of a Scrubber reads at most this many values, and ends after this many bytes.
+const scrubStepValues, scrubStepBytes = 16, 256 << 10
+
+// Scrubber is one pass over the disk's copies of all retained values, including those that are in memory too.
+// It reports a damaged copy to Config.OnDamage, as a failed read does. The zero value is at the start.
+type Scrubber struct {
+	nextID uint32
+	// ValueCount, ByteCount and DamagedCount describe the values that the pass has read.
+	ValueCount, ByteCount, DamagedCount int64
+}
+
+// Step reads one batch of the values of s, with no lock held. After an error it may be called again, and skips that batch.
+func (c *Scrubber) Step(s *Store) (isDone bool, err error) {
+	var items []item
+	x, err := s.beginSession(modeInspect)
+	if byteCount := 0; err == nil {
+		isDone = x.scanTable(&c.nextID, func(_ uint32, version *versionRecord) bool {
+			if len(items) == scrubStepValues || byteCount >= scrubStepBytes {
+				return false
+			}
+			if version.length > 0 && version.condition == conditionIntact {
+				x.verifyVersion(version)
+				items, byteCount = append(items, item{record: *version}), byteCount+int(version.length)
+			}
+			return true
+		})
+	}
+	x.end()
+	for i := 0; i < len(items) && err == nil; i++ {
+		err = ignoreTrimmedVersion(c.checkValue(s, &items[i]))
+	}
+	return isDone, err
+}
+
+func (c *Scrubber) checkValue(s *Store, it *item) error {
+	address, stored := it.record.address, make([]byte, it.record.length)
+	c.ValueCount++
+	c.ByteCount += int64(len(stored))
+	cause := s.config.Values.ReadValue(address, stored)
+	if cause == nil {
+		cause = verifyStoredValue(stored, it.record.digest)
+	}
+	// The file of a value that was trimmed or moved meanwhile may be gone.
+	if cause == nil || !s.fetcher.refreshItem(it) || it.record.address != address {
+		return nil
+	}
+	if err := s.fetcher.classifyReadError(it, cause); err != nil {
+		return err
+	}
+	c.DamagedCount++
+	s.fetcher.recordConditions([]*item{it})
+	return nil
+}
