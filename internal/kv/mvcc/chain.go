@@ -3,7 +3,8 @@ package mvcc
 // A key's versions form a chain, newest first. To find an old revision of a hot
 // key in a polylogarithmic number of steps, each version has a pseudo-random
 // rank, and one whose rank is below maxSkipRank has a skip link to the nearest
-// older version of a lower rank.
+// older version of a lower rank. The applier links each other version to the nearest
+// older one with such a rank, so that it finds the next link with few cache misses.
 //
 // A skip link is a hint that trimming does not maintain. Any older version of the
 // same key is a correct target, so getSkipTarget only has to check for that.
@@ -28,10 +29,15 @@ func (x *index) getSkipTarget(version *versionRecord) *versionRecord {
 	return nil
 }
 
-// linkLatest sets the skip link of a version that was added at the head of its chain.
+// linkLatest sets the skip link of a version that was added above an older one.
 func (x *index) linkLatest(version *versionRecord) {
 	rank := version.getRank()
 	if rank >= maxSkipRank {
+		previous := x.getPrevious(version)
+		version.skipID = previous.skipID
+		if previous.getRank() < maxSkipRank {
+			version.skipID = version.previousID.getID()
+		}
 		return
 	}
 	for id := version.previousID.getID(); id != 0; {
@@ -40,12 +46,12 @@ func (x *index) linkLatest(version *versionRecord) {
 		case olderRank < rank:
 			version.skipID = id
 			return
+		case x.getSkipTarget(older) != nil:
+			id = older.skipID
 		case olderRank >= maxSkipRank:
 			id = older.previousID.getID()
-		case x.getSkipTarget(older) == nil:
-			return
 		default:
-			id = older.skipID
+			return
 		}
 	}
 }

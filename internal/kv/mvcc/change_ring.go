@@ -147,15 +147,21 @@ func (x *session) recordChange(version *versionRecord, key, stored []byte) {
 	copy(data[len(key)+len(stored):], previousStored)
 }
 
-// endRevision publishes the entries of the revision in progress if they are all its changeCount changes. c may be nil.
+// endRevision keeps the entries of the revision in progress if they are all its changeCount changes. c may be nil.
 func (c *changeRing) endRevision(changeCount uint32) {
 	switch {
 	case c == nil || c.written == c.revisionStart:
 	case c.written.entryCount-c.revisionStart.entryCount == uint64(changeCount):
 		c.revisionStart = c.written
-		c.publishedCount.Store(c.written.entryCount)
 	default:
 		c.written = c.revisionStart
+	}
+}
+
+// publishEntries shows the finished revisions to the reader. c may be nil.
+func (c *changeRing) publishEntries() {
+	if c != nil {
+		c.publishedCount.Store(c.revisionStart.entryCount)
 	}
 }
 

@@ -73,7 +73,7 @@ func (s *Store) beginSession(mode sessionMode) (session, error) {
 }
 
 func (x *session) captureBase() error {
-	x.baseRevision, x.baseCompactRevision, x.baseEpoch = x.Revision(), x.CompactRevision(), x.epoch
+	x.baseRevision, x.baseCompactRevision, x.baseEpoch = x.appliedRevision, x.CompactRevision(), x.epoch
 	return x.checkStore()
 }
 
@@ -124,6 +124,7 @@ func (x *session) unlock() {
 		x.mutex.Unlock()
 		x.layoutMutex.Unlock()
 	case modeApply:
+		x.publishApplied()
 		x.mutex.Unlock()
 	}
 }

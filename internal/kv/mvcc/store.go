@@ -141,7 +141,9 @@ type Store struct {
 	// releases mutex before it publishes them; reads at revision ignore them.
 	pendingChanges uint32
 	publishedHash  uint64
-	existenceLog   existenceLog
+	// appliedRevision exceeds revision only while the applier holds mutex. Only the store's writer changes it.
+	appliedRevision int64
+	existenceLog    existenceLog
 	// epoch changes when the content is replaced, which fails ongoing reads.
 	epoch    uint64
 	isClosed bool
@@ -175,7 +177,7 @@ func New(config Config) *Store {
 	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
-	s.revision.Store(1)
+	s.publish(1)
 	s.compactRevision.Store(noCompaction)
 	return s
 }
@@ -196,6 +198,9 @@ func (s *Store) Close() {
 
 // Revision returns the current revision. It does not lock.
 func (s *Store) Revision() int64 { return s.revision.Load() }
+
+// GetAppliedRevision is Revision for the goroutine that applies transactions. It includes those that have kept the lock.
+func (s *Store) GetAppliedRevision() int64 { return s.appliedRevision }
 
 // CompactRevision returns the revision of the last Compact, or -1. It does not lock.
 func (s *Store) CompactRevision() int64 { return s.compactRevision.Load() }
@@ -249,9 +254,22 @@ func (s *Store) RetainHistory(fromRevision int64) { s.retention.requested.Store(
 
 // publish makes the index's content visible as revision.
 func (s *Store) publish(revision int64) {
-	s.changeRing.Load().endRevision(s.pendingChanges)
-	s.pendingChanges = 0
-	s.publishedHash = s.liveHash
+	s.finishRevision(revision)
 	s.versionCount.Store(s.stats.Versions)
-	s.revision.Store(revision)
+	s.publishApplied()
+}
+
+// finishRevision is publish for the applier's own reads. publishApplied must precede the release of the lock.
+func (s *Store) finishRevision(revision int64) {
+	s.changeRing.Load().endRevision(s.pendingChanges)
+	s.pendingChanges, s.publishedHash, s.appliedRevision = 0, s.liveHash, revision
+}
+
+// publishApplied runs once for a series of transactions, because an atomic store waits for the cache misses of all earlier stores.
+func (s *Store) publishApplied() {
+	if s.appliedRevision != s.Revision() {
+		s.changeRing.Load().publishEntries()
+		s.versionCount.Store(s.stats.Versions)
+		s.revision.Store(s.appliedRevision)
+	}
 }

@@ -34,7 +34,7 @@ type ApplyOptions struct {
 	Refusal error
 	// KeepsLock lets ApplyTxn return with the store locked, so that a series of
 	// transactions waits for readers once. The caller must call ReleaseLock
-	// before it blocks or calls any other method that locks.
+	// before it blocks or calls any other method that locks. Until then Revision may omit the series.
 	KeepsLock bool
 	// DigestPolicy applies to compares of lost values.
 	DigestPolicy DigestPolicy
@@ -70,6 +70,7 @@ func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (
 func (s *Store) ReleaseLock() {
 	if s.keptLockWork > 0 {
 		s.keptLockWork = 0
+		s.publishApplied()
 		s.mutex.Unlock()
 	}
 }
@@ -366,7 +367,7 @@ func (t *transaction) execute() (*Result, error) {
 	}
 	revision := t.getCurrentRevision()
 	if revision != t.baseRevision {
-		t.publish(revision)
+		t.finishRevision(revision)
 	}
 	if result != nil {
 		result.revision, result.hasChanges = revision, revision != t.baseRevision

@@ -31,6 +31,8 @@ type loadPass struct {
 	nextKeyID uint32
 	isListed  bool
 	pending   []pendingValue
+	// items is scratch space.
+	items []item
 }
 
 type pendingValue struct {
@@ -67,16 +69,16 @@ func (s *Store) LoadValuesStep() (bool, error) {
 			isBatchComplete = x.addWork()
 		}
 		pass.isListed = pass.nextKeyID == x.keys.length
+		growthCount := int(x.keys.length-pass.nextKeyID) + s.config.BatchKeys
 		x.unlock()
-		// The next step must not copy the list under the lock.
-		pass.pending = slices.Grow(pass.pending, s.config.BatchKeys)
+		// The next steps must not copy the list, least of all under the lock.
+		pass.pending = slices.Grow(pass.pending, growthCount)
 		if pass.isListed {
 			slices.SortFunc(pass.pending, func(a, b pendingValue) int { return cmp.Compare(a.address, b.address) })
 		}
 		return true, nil
 	}
-	var items []item
-	count := 0
+	items, count := pass.items[:0], 0
 	for size := 0; count < len(pass.pending) && size < s.config.StepBytes && (count == 0 || !x.addWork()); count++ {
 		if latest := x.getLatest(pass.pending[count].keyID); latest.needsLoad() {
 			items = append(items, item{record: *latest})
@@ -84,6 +86,8 @@ func (s *Store) LoadValuesStep() (bool, error) {
 		}
 	}
 	x.end()
+	pass.items = items
+	defer clear(items)
 	scratch, buffer := s.getStepBuffer()
 	defer scratch.Release()
 	return true, ignoreTrimmedVersion(s.loader.updateVersions(items, &buffer, maintenanceReadTimeouts, nil, s.loader.installValueIfFits, func() {

@@ -242,7 +242,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	if (kind == kindAuth || kind == kindLimit) && result.Err == nil {
 		m.logMetadataChange(current, MetadataChange{Auth: m.Auth(), Limits: m.limits.Load()})
 	}
-	result.Revision = m.store.Revision()
+	result.Revision = m.store.GetAppliedRevision()
 	return result
 }
 

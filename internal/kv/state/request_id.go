@@ -106,7 +106,7 @@ func (m *Machine) executeOnce(write identity, current *batch, kind byte, reader 
 		}
 		return result
 	}
-	previousRevision := m.store.Revision()
+	previousRevision := m.store.GetAppliedRevision()
 	result := m.executeCommand(current, kind, reader, address)
 	record.Revision, record.HasChanges = result.Revision, result.Revision != previousRevision
 	record.LeaseID, record.LeaseTTL, result.IsRecorded = result.LeaseID, result.LeaseTTL, true
