@@ -48,10 +48,10 @@ type ApplyOptions struct {
 // unless options.NeedsResponse. An error changes nothing. On an open store that
 // is not importing, and after PrepareTxn, it is the same on all members.
 func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
-	x, err := s.beginSession(modeApply)
-	t := transaction{session: x, options: options, address: address}
+	t := transaction{session: session{Store: s, mode: modeApply}, options: options, address: address}
+	t.lock()
 	defer t.end()
-	if err != nil {
+	if err := t.captureBase(); err != nil {
 		return nil, err
 	}
 	s.stats.AppliedBytes += int64(len(encoded))

@@ -50,6 +50,11 @@ func (n *rangeNode) abbreviateKey(key []byte) uint64 {
 		}
 		return math.MaxUint64
 	}
+	if suffixBytes := len(key) - len(prefix); len(key) >= 8 {
+		// A shorter suffix is the end of the key's last 8 bytes.
+		missingBytes := max(8-suffixBytes, 0)
+		return binary.BigEndian.Uint64(key[len(prefix)-missingBytes:]) << (8 * uint(missingBytes))
+	}
 	var suffix [8]byte
 	copy(suffix[:], key[len(prefix):])
 	return binary.BigEndian.Uint64(suffix[:])
@@ -74,11 +79,13 @@ func (n *rangeNode) endsAfter(entry, other rangeEntry) bool {
 func (n *rangeNode) appendMatches(matches []bucketID, key []byte) []bucketID {
 	abbreviation := n.abbreviateKey(key)
 	for i, bounds := range n.abbreviations[:n.entryCount] {
-		entry := &n.entries[i]
-		switch {
+		if bounds.end < abbreviation {
+			continue
+		}
+		switch entry := &n.entries[i]; {
 		case abbreviation < bounds.key || abbreviation == bounds.key && string(key) < string(n.getFirstKey(*entry)):
 			return matches
-		case abbreviation > bounds.end || abbreviation == bounds.end && !isBelowEnd(key, n.getFarthestEnd(*entry)):
+		case abbreviation == bounds.end && !isBelowEnd(key, n.getFarthestEnd(*entry)):
 		case entry.child != nil:
 			matches = entry.child.appendMatches(matches, key)
 		default:
