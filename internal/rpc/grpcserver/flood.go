@@ -1,7 +1,9 @@
 package grpcserver
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -11,7 +13,8 @@ import (
 )
 
 // A flood at five times the capacity causes four refusals for each served call, so a refusal must cost almost nothing.
-// One FloodRefusal therefore answers all equal calls of an input, and a delay of the next read makes that input long.
+// One FloodRefusal therefore answers all calls of its method in an input, without decoding their headers,
+// and a delay of the next read makes that input long.
 //
 //   - Every frame is still handled, in order. Streams and other methods of the connection wait for ReadDelay at most.
 //   - A call that may have waited in the socket has ReadDelay deducted from its timeout, so the delay extends no deadline.
@@ -22,7 +25,7 @@ const maxDelayedInputBytes = 16 << 10
 var floodTrailers = appendStatus(appendResponseHeaders(nil, "200", nil), rpctypes.ErrGRPCRequestTooManyRequests)
 
 // FloodRefusal is an error of Config.Admit that means `too many requests`. It also
-// refuses the later calls with the same method and metadata in the same input.
+// refuses the later calls of the same method in the same input.
 type FloodRefusal struct {
 	// ReadDelay is the time until the connection is read again, or 0.
 	ReadDelay time.Duration
@@ -39,31 +42,50 @@ func (r *FloodRefusal) GRPCStatus() *status.Status { return status.Convert(r.Unw
 
 // floodState is nil in the parser of a connection without a recent FloodRefusal.
 type floodState struct {
-	// refusal is nil outside an input. It applies to method and metadata.
-	refusal         *FloodRefusal
-	method          *method
-	metadata        Metadata
-	repetitionCount int
+	// refusals has one element for each method that was refused in the current input.
+	refusals []repeatedRefusal
+	scratch  bytes.Buffer
 	// readDelay is the last delay of a read, which began at delayStartTime.
 	readDelay      time.Duration
 	delayStartTime time.Time
 }
 
-// repeatRefusal reports whether it has refused the call with headers. It requires both mutexes.
-func (c *Connection) repeatRefusal(f grpcwire.Frame, headers *requestHeaders) bool {
-	flood := c.parser.flood
-	if flood == nil {
-		return false
+type repeatedRefusal struct {
+	*FloodRefusal
+	path            string
+	repetitionCount int
+}
+
+// repeatRefusal reports whether it has handled the header block in f.
+func (c *Connection) repeatRefusal(f grpcwire.Frame) (isHandled bool, err error) {
+	flood, table := c.parser.flood, &c.parser.table
+	if flood == nil || len(flood.refusals) == 0 {
+		return false, nil
 	}
-	if flood.refusal == nil || flood.method != headers.method || flood.metadata.encoded != string(headers.encodedMetadata) {
-		if time.Since(flood.delayStartTime) < 2*flood.readDelay {
-			headers.timeout -= flood.readDelay
-		}
-		return false
+	path, rest := table.FindPath(f.Payload, &flood.scratch)
+	index := slices.IndexFunc(flood.refusals, func(refusal repeatedRefusal) bool { return refusal.path == string(path) })
+	if index < 0 {
+		return false, nil
 	}
-	flood.repetitionCount++
+	if err := table.SkipFields(rest, &flood.scratch); err != nil {
+		return true, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isAccepted, err := c.acceptStream(f.StreamID); !isAccepted {
+		return true, err
+	}
+	flood.refusals[index].repetitionCount++
 	c.endResponse(f.StreamID, floodTrailers, f.EndsStream())
-	return true
+	return true, nil
+}
+
+// getReadDelay returns the time for which a call that is read now may have been left in the socket.
+func (p *parser) getReadDelay() time.Duration {
+	if p.flood == nil || time.Since(p.flood.delayStartTime) >= 2*p.flood.readDelay {
+		return 0
+	}
+	return p.flood.readDelay
 }
 
 // recordRefusal takes the error of requestHeaders.admitCall.
@@ -75,31 +97,30 @@ func (p *parser) recordRefusal(headers *requestHeaders, err error) {
 	if p.flood == nil {
 		p.flood = new(floodState)
 	}
-	p.flood.endRefusal()
-	p.flood.refusal, p.flood.method, p.flood.metadata = refusal, headers.method, headers.metadata
-}
-
-func (f *floodState) endRefusal() {
-	if f.repetitionCount > 0 {
-		f.refusal.CountRepetitions(f.repetitionCount)
+	if path := headers.method.fullName; !slices.ContainsFunc(p.flood.refusals, func(other repeatedRefusal) bool { return other.path == path }) {
+		p.flood.refusals = append(p.flood.refusals, repeatedRefusal{FloodRefusal: refusal, path: path})
 	}
-	f.refusal, f.repetitionCount = nil, 0
 }
 
 // finishFloodInput follows an input of byteCount bytes, and returns the delay of the next read.
 func (p *parser) finishFloodInput(byteCount int) (readDelay time.Duration) {
-	if p.flood == nil {
+	flood := p.flood
+	if flood == nil {
 		return 0
 	}
-	refusal := p.flood.refusal
-	p.flood.endRefusal()
+	for _, refusal := range flood.refusals {
+		if refusal.repetitionCount > 0 {
+			refusal.CountRepetitions(refusal.repetitionCount)
+		}
+	}
 	switch {
 	case byteCount == 0 || byteCount > maxDelayedInputBytes:
-	case refusal == nil:
+	case len(flood.refusals) == 0:
 		p.flood = nil
 	default:
-		readDelay = refusal.ReadDelay
-		p.flood.readDelay, p.flood.delayStartTime = readDelay, time.Now()
+		readDelay = flood.refusals[0].ReadDelay
+		flood.readDelay, flood.delayStartTime = readDelay, time.Now()
 	}
+	flood.refusals = slices.Delete(flood.refusals, 0, len(flood.refusals))
 	return readDelay
 }

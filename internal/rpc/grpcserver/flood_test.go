@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 
-	"steadykv.example/steadykv/internal/testing/testhttp2"
+	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
 // refusalCounter discards the output, but counts its refusals.
@@ -34,13 +37,27 @@ func (*refusalCounter) HasUndeliveredData() bool    { return false }
 type floodInput struct {
 	bytes.Buffer
 	lastStreamID uint32
+	block        bytes.Buffer
+	encoder      *hpack.Encoder
 }
 
-func (in *floodInput) addCalls(count int, path string, overrides ...string) {
+// addCalls compresses the headers as grpc-go does, so each call adds its timeout to the table.
+func (in *floodInput) addCalls(count int, path string, timeout time.Duration) {
 	framer := http2.NewFramer(in, nil)
-	for range count {
+	if in.encoder == nil {
+		in.encoder = hpack.NewEncoder(&in.block)
+	}
+	for index := range count {
+		in.block.Reset()
 		in.lastStreamID += 2
-		testhttp2.WriteRequest(framer, in.lastStreamID-1, path, overrides...)
+		for pair := range slices.Chunk([]string{
+			":method", "POST", ":scheme", "http", ":path", path, ":authority", "member", "content-type", grpcwire.ContentType,
+			"te", "trailers", "grpc-timeout", fmt.Sprint(timeout.Microseconds()-int64(index), "u"), "client-api-version", "3.7.0",
+		}, 2) {
+			_ = in.encoder.WriteField(hpack.HeaderField{Name: pair[0], Value: pair[1]})
+		}
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: in.lastStreamID - 1, BlockFragment: in.block.Bytes(), EndHeaders: true})
+		_ = framer.WriteData(in.lastStreamID-1, true, encodeMessage(256))
 	}
 }
 
@@ -53,13 +70,13 @@ func openRecordedConnection(server *Server) (*Connection, *refusalCounter) {
 	return c, transport
 }
 
-func TestFloodRefusalAnswersTheEqualCallsOfOneInput(t *testing.T) {
+func TestFloodRefusalAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readDelay, timeout = 100 * time.Millisecond, time.Second
 		var admitCount, repetitionCount int
 		timeouts := make(chan time.Duration, 1)
-		server := newTestServer(Config{Admit: func(_ context.Context, name string, metadata Metadata) error {
-			if name != unaryPath || metadata.Get("token") != "" {
+		server := newTestServer(Config{Admit: func(_ context.Context, name string, _ Metadata) error {
+			if name != unaryPath {
 				return nil
 			}
 			admitCount++
@@ -74,16 +91,14 @@ func TestFloodRefusalAnswersTheEqualCallsOfOneInput(t *testing.T) {
 		var input floodInput
 		requireTimeout := func(expected time.Duration) {
 			t.Helper()
-			input.addCalls(1, streamPath, "grpc-timeout", "1S")
+			input.addCalls(1, streamPath, timeout)
 			c.Receive(input.take())
 			if actual := <-timeouts; actual != expected {
 				t.Errorf("another method has the timeout %v, expected %v", actual, expected)
 			}
 		}
 
-		input.addCalls(10, unaryPath)
-		input.addCalls(1, unaryPath, "token", "other")
-		input.addCalls(10, unaryPath)
+		input.addCalls(20, unaryPath, time.Minute)
 		requireTimeout(timeout)
 		synctest.Wait()
 		if admitCount != 1 || repetitionCount != 19 || transport.refusalCount.Load() != 20 || !transport.isPaused.Load() {
@@ -95,7 +110,7 @@ func TestFloodRefusalAnswersTheEqualCallsOfOneInput(t *testing.T) {
 		if transport.isPaused.Load() {
 			t.Errorf("the connection is not read after %v", readDelay)
 		}
-		input.addCalls(1, unaryPath)
+		input.addCalls(1, unaryPath, time.Minute)
 		requireTimeout(timeout - readDelay)
 		if admitCount != 2 {
 			t.Errorf("admitCount=%d, expected a decision for each of 2 inputs", admitCount)
@@ -110,17 +125,14 @@ func BenchmarkFloodRefusal(b *testing.B) {
 	refusal := &FloodRefusal{CountRepetitions: func(int) {}}
 	server := newTestServer(Config{Admit: func(context.Context, string, Metadata) error { return refusal }}, nil, nil)
 	defer server.Stop()
-	c, _ := openRecordedConnection(server)
-	var input bytes.Buffer
-	var encoder requestEncoder
-	framer := http2.NewFramer(&input, nil)
-	for index := range uint32(b.N) {
-		block := encoder.encodeBlock("te", "trailers", "grpc-timeout", fmt.Sprint(4_000_000+index, "u"), "client-api-version", "3.7.0")
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: block, EndHeaders: true})
-		_ = framer.WriteData(2*index+1, true, encodeMessage(256))
-	}
+	c, transport := openRecordedConnection(server)
+	var input floodInput
+	input.addCalls(b.N, unaryPath, time.Minute)
 	b.ResetTimer()
 	for input.Len() > 0 {
 		c.Receive(input.Next(inputBytes))
+		for transport.isPaused.Load() {
+			runtime.Gosched()
+		}
 	}
 }

@@ -206,6 +206,9 @@ func (s *Server) getUnknownMethodError(path string) error {
 
 // handleHeaders starts or refuses the call whose complete header block is in f.
 func (c *Connection) handleHeaders(f grpcwire.Frame) error {
+	if isHandled, err := c.repeatRefusal(f); isHandled {
+		return err
+	}
 	headers := newRequestHeaders(c.server)
 	defer headers.release()
 	if err := c.parser.table.DecodeBlock(f.Payload, &headers.scratch, headers.addDecodedField); err != nil {
@@ -213,30 +216,38 @@ func (c *Connection) handleHeaders(f grpcwire.Frame) error {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if f.StreamID%2 == 0 || f.StreamID <= c.lastStreamID {
-		return grpcwire.ErrProtocol
-	}
 	if c.lastStreamID == 0 {
 		c.authority = string(headers.authority)
 	}
-	c.lastStreamID = f.StreamID
-	switch limit := c.server.config.MaxConcurrentStreams; {
-	case c.isClosed:
-		return net.ErrClosed
-	case headers.violatesHTTP2:
+	if isAccepted, err := c.acceptStream(f.StreamID); !isAccepted {
+		return err
+	}
+	if headers.violatesHTTP2 {
 		c.resetStream(f.StreamID, http2.ErrCodeProtocol)
-	case c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit):
-		c.resetStream(f.StreamID, http2.ErrCodeRefusedStream)
-	default:
+	} else {
 		c.openStream(f, headers)
 	}
 	return nil
 }
 
-func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
-	if c.repeatRefusal(f, headers) {
-		return
+// acceptStream takes the ID of a new stream. Unless it accepts that, it has reset it, or returns the error that ends the connection.
+func (c *Connection) acceptStream(id uint32) (isAccepted bool, err error) {
+	if id%2 == 0 || id <= c.lastStreamID {
+		return false, grpcwire.ErrProtocol
 	}
+	c.lastStreamID = id
+	switch limit := c.server.config.MaxConcurrentStreams; {
+	case c.isClosed:
+		return false, net.ErrClosed
+	case c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit):
+		c.resetStream(id, http2.ErrCodeRefusedStream)
+		return false, nil
+	}
+	return true, nil
+}
+
+func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
+	headers.timeout -= c.parser.getReadDelay()
 	s := &stream{connection: c, id: f.StreamID, isRequestComplete: f.EndsStream()}
 	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
 	c.parser.metadata = headers.metadata

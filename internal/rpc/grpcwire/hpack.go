@@ -23,6 +23,7 @@ const (
 	patternIndexed     = 0x80
 	patternAddsToTable = 0x40
 	patternTableSize   = 0x20
+	literalIndexMask   = 0x0f
 	// patternHuffman precedes the length of a compressed string.
 	patternHuffman = 0x80
 
@@ -114,8 +115,50 @@ func (t *HeaderTable) DecodeBlock(block []byte, scratch *bytes.Buffer, emit func
 	return nil
 }
 
+// FindPath returns the :path of block and the fields after it, or nil unless it precedes every change of the table.
+// The path is valid until the next use of the table or of scratch.
+func (t *HeaderTable) FindPath(block []byte, scratch *bytes.Buffer) (path, rest []byte) {
+	for len(block) > 0 && (block[0] >= patternIndexed || block[0] < patternTableSize) {
+		field, rest, err := t.cutField(block, scratch)
+		if err != nil {
+			break
+		}
+		if string(field.Name) == ":path" {
+			return field.Value, rest
+		}
+		block = rest
+	}
+	return nil, nil
+}
+
+// SkipFields takes the rest of FindPath. It decodes only the fields that change the table.
+func (t *HeaderTable) SkipFields(fields []byte, scratch *bytes.Buffer) (err error) {
+	for len(fields) > 0 && err == nil {
+		switch first := fields[0]; {
+		case first >= patternIndexed:
+			_, fields, err = cutInteger(fields, patternIndexed-1)
+		case first >= patternTableSize:
+			_, fields, err = t.cutField(fields, scratch)
+		default:
+			fields, err = skipLiteral(fields)
+		}
+	}
+	return err
+}
+
+func skipLiteral(field []byte) (rest []byte, err error) {
+	nameIndex, rest, err := cutInteger(field, literalIndexMask)
+	if err == nil && nameIndex == 0 {
+		_, rest, err = cutEncodedString(rest)
+	}
+	if err == nil {
+		_, rest, err = cutEncodedString(rest)
+	}
+	return rest, err
+}
+
 func (t *HeaderTable) cutField(block []byte, scratch *bytes.Buffer) (field HeaderField, rest []byte, err error) {
-	indexMask := byte(0x0f)
+	indexMask := byte(literalIndexMask)
 	switch first := block[0]; {
 	case first >= patternIndexed:
 		indexMask = patternIndexed - 1
@@ -167,18 +210,26 @@ func cutInteger(data []byte, mask byte) (value int, rest []byte, err error) {
 	return int(mask) + int(excess), data[1+length:], nil
 }
 
-// cutString appends the string at the start of data to destination.
-func cutString(data []byte, destination *bytes.Buffer) (rest []byte, err error) {
+func cutEncodedString(data []byte) (encoded, rest []byte, err error) {
 	length, rest, err := cutInteger(data, patternHuffman-1)
 	if err != nil || length > len(rest) {
-		return nil, errCompression
+		return nil, nil, errCompression
+	}
+	return rest[:length], rest[length:], nil
+}
+
+// cutString appends the string at the start of data to destination.
+func cutString(data []byte, destination *bytes.Buffer) (rest []byte, err error) {
+	encoded, rest, err := cutEncodedString(data)
+	if err != nil {
+		return nil, err
 	}
 	if data[0] < patternHuffman {
-		destination.Write(rest[:length])
-	} else if _, err := hpack.HuffmanDecode(destination, rest[:length]); err != nil {
+		destination.Write(encoded)
+	} else if _, err := hpack.HuffmanDecode(destination, encoded); err != nil {
 		return nil, errCompression
 	}
-	return rest[length:], nil
+	return rest, nil
 }
 
 var isForbiddenInName, isForbiddenInValue = func() (inName, inValue [256]bool) {

@@ -45,11 +45,21 @@ func TestHeaderTableFollowsTheEncoder(t *testing.T) {
 	}
 }
 
+func skipOrDecode(table *HeaderTable, block []byte) error {
+	if path, rest := table.FindPath(block, new(bytes.Buffer)); path != nil {
+		return table.SkipFields(rest, new(bytes.Buffer))
+	}
+	_, err := decodeFields(table, block)
+	return err
+}
+
 func FuzzHeaderTable(f *testing.F) {
+	f.Add([]byte("\x83\x84\x00\x01a\x01b\x40\x01c\x01d\x0f\x10\x01e"), []byte("\x04\x02/a\xbe\x7e\x01f"))
 	f.Add([]byte("\x40\x01a\x01b\x7e\x81\x1f\x82"), []byte("\x3f\x09\xbe\x0f\x2f\x00\x10\x01c\x00"))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		reference, table := hpack.NewDecoder(HeaderTableBytes, nil), HeaderTable{}
+		reference, table, skipping := hpack.NewDecoder(HeaderTableBytes, nil), HeaderTable{}, HeaderTable{}
 		for _, block := range [][]byte{first, second, first, second} {
+			skipErr := skipOrDecode(&skipping, block)
 			actual, err := decodeFields(&table, block)
 			expected, referenceErr := reference.DecodeFull(block)
 			// The decoders differ in where they accept a table size, and in the longest integer.
@@ -58,6 +68,9 @@ func FuzzHeaderTable(f *testing.F) {
 			}
 			if !slices.EqualFunc(actual, expected, isSameField) || len(table.data) > HeaderTableBytes {
 				t.Fatalf("fields are %v with a table of %d bytes, expected %v", actual, len(table.data), expected)
+			}
+			if skipErr != nil || !bytes.Equal(skipping.data, table.data) {
+				t.Fatalf("skipping left the table %q with the error %v, expected %q", skipping.data, skipErr, table.data)
 			}
 		}
 	})
