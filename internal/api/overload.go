@@ -153,6 +153,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 		return err
 	}
 	return &grpcserver.FloodRefusal{ReadDelay: s.overload.gate.GetReadDelay(), CountRepetitions: func(callCount int) {
+		account.Source.CountRefusals(callCount)
 		refused.countShedCalls(callCount)
 		refused.sampleRefusals(err, callCount)
 		m.counters.CountRefusals(status.Code(err), callCount)

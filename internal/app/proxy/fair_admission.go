@@ -36,7 +36,10 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	isWrite := class == admission.CallWorking && fairness.MayWrite(fullMethodName)
 	if isWrite && s.gate.ShouldRefuse(&account.Source, time.Now(), false) {
 		s.shedCount.Add(1)
-		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(), CountRepetitions: func(callCount int) { s.shedCount.Add(uint64(callCount)) }}
+		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(), CountRepetitions: func(callCount int) {
+			account.Source.CountRefusals(callCount)
+			s.shedCount.Add(uint64(callCount))
+		}}
 	}
 	return nil
 }

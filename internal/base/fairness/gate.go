@@ -18,9 +18,10 @@ const (
 	// maxBurstDelay replaces maxQueueDelay until the queue overflows, or is expected to. A burst ends by itself, and
 	// the window needs seconds to follow a restart or a fault of all members. It is etcd's request timeout.
 	maxBurstDelay = 7 * time.Second
-	// maxWaitingCalls bounds the queue. Beyond it the oldest call is refused. From minOverflowCalls on, ShouldRefuse applies.
-	minOverflowCalls = 2048
-	maxWaitingCalls  = 1 << 15
+	// maxWaitingCalls bounds the queue. Beyond it the oldest call is refused.
+	maxWaitingCalls = 1 << 15
+	// These bound Gate.overflowCount.
+	minOverflowCalls, maxOverflowCalls = 16, 2048
 	// A gate has stalled if no call has left it for minStallDuration and two latencies.
 	minStallDuration = 50 * time.Millisecond
 	// After maxStallDuration more it admits all calls, which then share the fate of those in flight.
@@ -50,13 +51,6 @@ type Delays struct {
 	Commit time.Duration
 }
 
-// Source is a client connection. The zero value is ready for use.
-type Source struct {
-	waitingCount atomic.Int32
-	// mixedAt is the last time, as an offset from Gate.startTime, at which a usual call overtook a waiting one.
-	mixedAt atomic.Int64
-}
-
 // Call is a request and its passage through a Gate.
 type Call struct {
 	Class
@@ -78,6 +72,10 @@ type Gate struct {
 	startTime time.Time
 	// waitingCount and waitingSourceCount are written under mutex.
 	waitingCount, waitingSourceCount atomic.Int64
+	// overflowCount is the length of the queue from which ShouldRefuse applies. It is written under mutex.
+	overflowCount atomic.Int64
+	// unqueuedCount is the sum of that of all sources, since the last arrival of a call.
+	unqueuedCount atomic.Int64
 	// refusedAt is the time of the last refusal, or of the last timeout after a long wait, as an offset from startTime, or 0.
 	refusedAt atomic.Int64
 
@@ -107,10 +105,12 @@ type arrival struct {
 // NewGate returns an idle Gate.
 func NewGate(cluster Cluster) *Gate {
 	now := time.Now()
-	return &Gate{
+	g := &Gate{
 		cluster: cluster, startTime: now, learnedAt: now, window: newWindow(now),
 		history: history{entries: map[uint64]*usage{}},
 	}
+	g.overflowCount.Store(maxOverflowCalls)
+	return g
 }
 
 // Enter waits until call may start. Unless it fails, Leave must follow. It sets call.User to the result
@@ -173,7 +173,7 @@ func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
 
 // admitOrQueue returns nil if call need not wait.
 func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
-	if g.history.checkUsual(flow, call.Cost, now, &g.queue) {
+	if g.history.checkUsual(flow, call.Cost*g.countOffered(call.Source), now, &g.queue) {
 		call.startTime, call.occupiedCost = now, 0
 		if call.Source.waitingCount.Load() > 0 {
 			call.Source.mixedAt.Store(int64(now.Sub(g.startTime)))
@@ -188,6 +188,7 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 	g.history.setShares(flow)
 	g.queue.add(flow, added)
 	g.countWaiting(call.Source, 1)
+	g.detectFlood(call.Source, now)
 	if g.arrivals.Len() > maxWaitingCalls {
 		g.refuseOldest(now)
 	}
@@ -231,6 +232,9 @@ func (g *Gate) waitForAdmission(ctx context.Context, waiting *waiter) error {
 func (g *Gate) finishWait(finished *waiter, err error) {
 	g.arrivals.Remove(finished.arrivalElement)
 	g.countWaiting(finished.call.Source, -1)
+	if g.arrivals.Len() == 0 {
+		g.overflowCount.Store(min(2*g.overflowCount.Load(), maxOverflowCalls))
+	}
 	finished.result <- err
 }
 
@@ -289,13 +293,16 @@ func (g *Gate) sweep() {
 		maxDelay = maxQueueDelay
 	}
 	for g.arrivals.Len() > 0 {
-		waitDuration := g.activeTime - g.arrivals.Front().Value.(*waiter).activeTime
+		oldest := g.arrivals.Front().Value.(*waiter)
+		waitDuration := g.activeTime - oldest.activeTime
 		if waitDuration >= minContendedWait {
 			g.contendedAt = now
 		}
 		if waitDuration <= g.getQueueDelayLimit(maxDelay) {
 			break
 		}
+		// Expensive calls overflow a short queue, and a refusal before their requests saves the most.
+		g.overflowCount.Store(min(max((g.servedCount-oldest.servedCount)/2, minOverflowCalls), maxOverflowCalls))
 		g.refuseOldest(now)
 	}
 	g.admitWaiting(now)
@@ -333,7 +340,7 @@ func (g *Gate) refuseOldest(now time.Time) {
 	oldest := g.arrivals.Front().Value.(*waiter)
 	g.queue.remove(oldest)
 	g.finishWait(oldest, rpctypes.ErrGRPCRequestTooManyRequests)
-	g.refusedAt.Store(int64(now.Sub(g.startTime)))
+	g.recordRefusal(oldest.call.Source, now)
 }
 
 // GetFlow returns the Flow of class with its history.
@@ -351,21 +358,4 @@ func (g *Gate) CountWaiting() int64 { return g.waitingCount.Load() }
 // isRecent takes an offset from startTime, or 0 for never.
 func (g *Gate) isRecent(offset int64, now time.Time) bool {
 	return offset != 0 && now.Sub(g.startTime)-time.Duration(offset) < 2*maxQueueDelay
-}
-
-// ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.
-// That applies once a long queue has overflowed or meets a congested CPU. It takes no lock.
-func (g *Gate) ShouldRefuse(source *Source, now time.Time, isCPUCongested bool) bool {
-	isRefused := g.waitingCount.Load() >= minOverflowCalls && (isCPUCongested || g.isRecent(g.refusedAt.Load(), now)) && g.IsFlooding(source, now)
-	if isRefused {
-		g.refusedAt.Store(int64(now.Sub(g.startTime)))
-	}
-	return isRefused
-}
-
-// IsFlooding reports whether source has at least half as many waiting calls as the mean Source that has any,
-// and has had no usual load beside them, as the connection of a proxy may. It takes no lock.
-func (g *Gate) IsFlooding(source *Source, now time.Time) bool {
-	count := int64(source.waitingCount.Load())
-	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() && !g.isRecent(source.mixedAt.Load(), now)
 }

@@ -33,6 +33,14 @@ type testCluster struct {
 	syncWait   time.Duration
 	busyUntil  time.Time
 	stallError error
+	// sources is nil unless calls are refused before their requests are read. earlyRefusalCount counts those.
+	sources           map[testConnection]*Source
+	earlyRefusalCount int
+}
+
+type testConnection struct {
+	gate *Gate
+	id   uint64
 }
 
 // GetDelays explains neither jitter nor syncWait.
@@ -75,6 +83,9 @@ func runCluster(t *testing.T, name string, run func(*testCluster)) {
 func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 	class.Kind = KindWrite
 	call := &Call{Class: class, Source: new(Source)}
+	if c.refuseEarly(gate, call) {
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	if err := gate.Enter(ctx, call, func() string { return class.User }, func() {}); err != nil {
 		return err
 	}
@@ -349,12 +360,15 @@ func TestAbandonedCallLeavesTheQueue(t *testing.T) {
 func TestOnlyAFloodingConnectionIsRefusedEarly(t *testing.T) {
 	gate, now := NewGate(nil), time.Now()
 	flooding, mixed, light := new(Source), new(Source), new(Source)
-	for range minOverflowCalls {
+	for range maxOverflowCalls {
 		gate.countWaiting(flooding, 1)
 		gate.countWaiting(mixed, 1)
 	}
 	gate.countWaiting(light, 1)
 	mixed.mixedAt.Store(1)
+	for _, source := range []*Source{flooding, mixed, light} {
+		source.floodedAt.Store(1)
+	}
 	if gate.ShouldRefuse(flooding, now, false) {
 		t.Error("a long queue alone caused a refusal")
 	}

@@ -1,0 +1,92 @@
+package fairness
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A source floods once it has minFloodCalls waiting, or its backlog has outlasted the admission of as many.
+	// The backlog of a flow within its share ends sooner.
+	minFloodCalls = 256
+	// readDelayPerSource lets all flooding connections together be read about 4,000 times a second.
+	readDelayPerSource = 300 * time.Microsecond
+	// A delay below minReadDelay saves less than its timer costs. maxReadDelay bounds the wait of a renewal on such a connection.
+	minReadDelay = 2 * time.Millisecond
+	maxReadDelay = 200 * time.Millisecond
+)
+
+// Source is a client connection. The zero value is ready for use. Its times are offsets from Gate.startTime, or 0 for never.
+type Source struct {
+	waitingCount atomic.Int32
+	// unqueuedCount counts the calls that ShouldRefuse has passed, whose goroutines may not have reached the gate.
+	unqueuedCount atomic.Int32
+	// refusedCount counts the refusals since the last call that has reached the gate.
+	refusedCount atomic.Int32
+	// mixedAt is when a usual call last overtook a waiting one, and floodedAt the last evidence of a flood.
+	mixedAt, floodedAt atomic.Int64
+	// backlogStart is Gate.servedCount as of the first of the waiting calls. Gate.mutex guards it.
+	backlogStart int64
+}
+
+// CountRefusals takes the calls that were refused because of an earlier result of ShouldRefuse.
+func (s *Source) CountRefusals(callCount int) { s.refusedCount.Add(int32(callCount)) }
+
+// countOffered returns the number of offered calls for which an arriving call of source stands.
+// The admitted part of a flood alone would be within its usual rate.
+func (g *Gate) countOffered(source *Source) int64 {
+	g.unqueuedCount.Store(0)
+	source.unqueuedCount.Store(0)
+	return 1 + int64(max(source.refusedCount.Swap(0), 0))
+}
+
+// detectFlood follows the addition of a call of source to the queue.
+func (g *Gate) detectFlood(source *Source, now time.Time) {
+	if count := source.waitingCount.Load(); count == 1 {
+		source.backlogStart = g.servedCount
+	} else if count >= minFloodCalls || g.servedCount-source.backlogStart >= minFloodCalls {
+		source.floodedAt.Store(int64(now.Sub(g.startTime)))
+	}
+}
+
+func (g *Gate) recordRefusal(source *Source, now time.Time) {
+	g.refusedAt.Store(int64(now.Sub(g.startTime)))
+	source.floodedAt.Store(int64(now.Sub(g.startTime)))
+}
+
+// ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.
+// That applies once a long queue has overflowed or meets a congested CPU. It takes no lock.
+func (g *Gate) ShouldRefuse(source *Source, now time.Time, isCPUCongested bool) bool {
+	if !g.isRecent(source.floodedAt.Load(), now) {
+		return false
+	}
+	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (isCPUCongested || g.isRecent(g.refusedAt.Load(), now))
+	if !isOverflowing || !g.IsFlooding(source, now) {
+		g.unqueuedCount.Add(1)
+		source.unqueuedCount.Add(1)
+		return false
+	}
+	g.recordRefusal(source, now)
+	source.unqueuedCount.Store(0)
+	source.CountRefusals(1)
+	return true
+}
+
+// IsFlooding reports whether source has flooded recently, has at least half as many waiting calls as the mean Source
+// that has any, and has had no usual load beside them, as the connection of a proxy may. It takes no lock.
+func (g *Gate) IsFlooding(source *Source, now time.Time) bool {
+	count := int64(source.waitingCount.Load() + source.unqueuedCount.Load())
+	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() &&
+		g.isRecent(source.floodedAt.Load(), now) && !g.isRecent(source.mixedAt.Load(), now)
+}
+
+// GetReadDelay returns the time for which to leave a connection unread after ShouldRefuse, so that
+// many refusals share one read and one write. It is random, or the connections would all be read at once.
+func (g *Gate) GetReadDelay() time.Duration {
+	delay := min(time.Duration(g.waitingSourceCount.Load())*readDelayPerSource, maxReadDelay)
+	if delay < minReadDelay {
+		return 0
+	}
+	return delay - rand.N(delay/2)
+}

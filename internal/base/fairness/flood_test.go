@@ -1,0 +1,74 @@
+package fairness
+
+import (
+	"cmp"
+	"testing"
+	"time"
+)
+
+// refuseEarly does what a poller does, and gives call the Source of its connection.
+func (c *testCluster) refuseEarly(gate *Gate, call *Call) (isRefused bool) {
+	c.update(func() {
+		if c.sources == nil {
+			return
+		}
+		connection := testConnection{gate, call.Connection}
+		call.Source = cmp.Or(c.sources[connection], call.Source)
+		c.sources[connection] = call.Source
+		isRefused = gate.CountWaiting() > 0 && gate.ShouldRefuse(call.Source, time.Now(), true)
+		if isRefused {
+			c.earlyRefusalCount++
+		}
+	})
+	return isRefused
+}
+
+// Few calls of each connection reach the gate, at a rate that it had before.
+func TestFloodOfEstablishedConnectionsIsRefusedEarlyAndNotUsual(t *testing.T) {
+	const duration = 5 * time.Second
+	for name, cost := range map[string]int64{"small calls": CallCost, "expensive calls": 32 * CallCost} {
+		runCluster(t, name, func(c *testCluster) {
+			c.capacity, c.sources = 4*testCapacity, map[testConnection]*Source{}
+			protected := testLoad{prefix: "/registry/", connectionCount: 8, cost: CallCost, costRate: c.capacity / 10}
+			flood := testLoad{prefix: "/flood/", connectionCount: int(640 * CallCost / cost), cost: cost, costRate: c.capacity * 0.7}
+			c.offer(protected, duration)
+			c.offer(flood, duration)
+			c.calls.Wait()
+			flood.costRate = 5 * c.capacity
+			flooded, warmup := c.offer(flood, 2*duration), c.offer(protected, duration)
+			time.Sleep(duration)
+			result := c.offer(protected, duration)
+			c.calls.Wait()
+			utilization := (flooded.servedCost + warmup.servedCost + result.servedCost) / (2 * duration).Seconds() / c.capacity
+			if refusedCount := warmup.refusedCount + result.refusedCount; refusedCount > 0 || result.getP99() > 100*time.Millisecond || utilization < 0.9 {
+				c.t.Errorf("%d refused calls, p99=%v and utilization=%.2f, expected none, at most 100ms and at least 0.9", refusedCount, result.getP99(), utilization)
+			}
+			if c.earlyRefusalCount < flooded.refusedCount*3/4 {
+				c.t.Errorf("%d of %d refusals preceded the request, expected three quarters", c.earlyRefusalCount, flooded.refusedCount)
+			}
+		})
+	}
+}
+
+func TestShortBacklogIsNoFlood(t *testing.T) {
+	gate, now := NewGate(nil), time.Now()
+	// The mean source has one waiting call.
+	for range maxOverflowCalls {
+		gate.countWaiting(new(Source), 1)
+	}
+	source := new(Source)
+	addCall := func() (isRefused bool) {
+		gate.countWaiting(source, 1)
+		gate.detectFlood(source, now.Add(time.Millisecond))
+		return gate.ShouldRefuse(source, now.Add(time.Millisecond), true)
+	}
+	for range 20 {
+		if addCall() {
+			t.Fatalf("a call is refused behind %d others of a new backlog", source.waitingCount.Load())
+		}
+	}
+	gate.servedCount += minFloodCalls
+	if !addCall() {
+		t.Errorf("no call is refused after the backlog has outlasted %d admissions", minFloodCalls)
+	}
+}
