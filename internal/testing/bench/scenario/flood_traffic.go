@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	floodLoopCount = 2
+	floodLoopCount = 4
 	// maxFloodCalls bounds the calls in flight of an open loop. A call beyond it is not offered.
 	maxFloodCalls    = 1 << 17
 	floodTimeout     = 5 * time.Second
