@@ -38,7 +38,8 @@ func (s maintenanceService) Snapshot(request *pb.SnapshotRequest, stream pb.Main
 	memory := getCallMemory(stream.Context())
 	memory.response.Release() // of an attempt to forward the call
 	machine, memoryBytes := s.reader.Machine(), int64(snapshotMemoryBytes)
-	if !backup.IsCompactRequested(request) {
+	// Etcd's format and a full segment are in revision order.
+	if !backup.IsCompactRequested(request) || backup.IsSegmentRequested(request) && !backup.IsIncrementRequested(request.ProtoReflect().GetUnknown()) {
 		memoryBytes += machine.Store().Stats().Keys * mvcc.OrderBytesPerKey
 	}
 	reserved, err := s.clients.Responses.ReserveForStream(stream.Context(), memory.account, memoryBytes)
@@ -74,7 +75,7 @@ func (s *snapshotSender) sendBackup(machine *state.Machine, request *pb.Snapshot
 	buffer := bufio.NewWriterSize(s, snapshotChunkBytes)
 	switch {
 	case backup.IsSegmentRequested(request):
-		err = backup.WriteSegment(buffer, machine, s.header.ClusterId, request)
+		err = backup.WriteSegmentStream(buffer, machine, s.header.ClusterId, request, s.beginStep)
 	case backup.IsCompactRequested(request):
 		err = backup.WriteCompact(buffer, machine)
 	default:

@@ -163,7 +163,8 @@ func requestIncrement(t *testing.T, client *clientv3.Client, previous backup.Seg
 	if err != nil {
 		return backup.SegmentHeader{}, err
 	}
-	return backup.ReadSegment(content, nil)
+	stream, err := backup.OpenSegmentStream(content)
+	return stream.Header, err
 }
 
 func TestCompactionEndsTimelineOnlyAfterHistoryIsFreed(t *testing.T) {

@@ -8,17 +8,9 @@ import (
 
 // ChangeSeries is all changes from one revision up to that of a View. It must be closed.
 type ChangeSeries struct {
+	RevisionOrder
 	// StartHash is what Store.Hash was before the first change.
 	StartHash uint64
-
-	order RevisionOrder
-	steps []changeStep
-}
-
-// changeStep is consecutive changes whose values a scan holds at once.
-type changeStep struct {
-	first            changeID
-	count, byteCount int
 }
 
 // OpenChanges returns the changes after revision, which must not exceed the view's. They may be
@@ -26,7 +18,7 @@ type changeStep struct {
 func (v *View) OpenChanges(revision int64) (*ChangeSeries, error) {
 	first, retention := revision+1, &v.store.retention
 	view := &View{store: v.store, revision: v.revision, compactRevision: first, epoch: v.epoch, transfer: v.transfer, gaps: v.gaps}
-	series := &ChangeSeries{StartHash: v.hash, order: RevisionOrder{view: view, compactRevision: first}}
+	series := &ChangeSeries{StartHash: v.hash, RevisionOrder: RevisionOrder{view: view, compactRevision: first}}
 	isRetained := retention.addPin(first)
 	retention.setRevocable(view, true)
 	var err error
@@ -36,7 +28,7 @@ func (v *View) OpenChanges(revision int64) (*ChangeSeries, error) {
 	case !v.transfer.hasChangesFrom(first):
 		err = ErrHistoryUnavailable
 	default:
-		err = series.planSteps()
+		err = series.countChanges()
 	}
 	if err != nil {
 		series.Close()
@@ -45,9 +37,9 @@ func (v *View) OpenChanges(revision int64) (*ChangeSeries, error) {
 	return series, nil
 }
 
-// planSteps divides the changes into steps, and removes their effects from StartHash.
-func (c *ChangeSeries) planSteps() error {
-	view := c.order.view
+// countChanges counts the changes, and removes their effects from StartHash.
+func (c *ChangeSeries) countChanges() error {
+	view := c.view
 	x, err := view.beginSession(modeRead)
 	defer x.end()
 	for change := (changeID{revision: view.compactRevision}); err == nil && change.revision <= view.revision; err = x.yieldIfDue() {
@@ -63,30 +55,14 @@ func (c *ChangeSeries) planSteps() error {
 		if previous := x.getPrevious(version); previous != nil && !previous.isTombstone() {
 			c.StartHash += previous.computeHash(key)
 		}
-		if len(c.steps) == 0 || c.steps[len(c.steps)-1].byteCount >= x.config.StepBytes {
-			c.steps = append(c.steps, changeStep{first: change})
-		}
-		step := &c.steps[len(c.steps)-1]
-		step.count++
-		step.byteCount += len(key) + int(version.length)
+		c.versionCount++
 		change.sequence++
 	}
 	return err
 }
 
-// Scan calls visit, with no lock held, for each change in order. The version is valid during the call.
-func (c *ChangeSeries) Scan(visit func(Version) error) error {
-	for _, step := range c.steps {
-		err := c.order.Scan(step.first.revision, step.first.sequence, step.count, func(version *Version) error { return visit(*version) })
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Close releases the changes.
-func (c *ChangeSeries) Close() { c.order.view.Close() }
+func (c *ChangeSeries) Close() { c.view.Close() }
 
 // ComputeHash returns what v adds to Store.Hash while it is the latest version of its key.
 func (v *Version) ComputeHash() uint64 {

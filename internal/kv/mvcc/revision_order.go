@@ -133,17 +133,22 @@ func (o *RevisionOrder) scanItems(first changeID, count int, includesValues bool
 		if items, err = o.copyBatch(&cursor, items[:0], min(count, cap(items)), includesValues); err == nil {
 			err = visit(items)
 		}
-		switch {
-		case err == nil:
-		case o.view.isClosed.Load():
-			return ErrViewRevoked
-		case errors.Is(err, rpctypes.ErrGRPCCompacted):
-			return ErrImporting // Only an import frees the values of an open view.
-		default:
-			return err
+		if err != nil {
+			return o.explainError(err)
 		}
 	}
 	return nil
+}
+
+// explainError returns the cause of a failed scan.
+func (o *RevisionOrder) explainError(err error) error {
+	switch {
+	case o.view.isClosed.Load():
+		return ErrViewRevoked
+	case errors.Is(err, rpctypes.ErrGRPCCompacted):
+		return ErrImporting // Only an import frees the values of an open view.
+	}
+	return err
 }
 
 func (o *RevisionOrder) copyBatch(cursor *orderCursor, items []item, count int, includesValues bool) ([]item, error) {

@@ -1,11 +1,11 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -19,10 +19,10 @@ type transfer struct {
 	// receiveTime follows the moment at which the member had the state at header.End.
 	receiveTime time.Time
 
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
-	content   io.Reader
-	byteCount int64
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	content io.Reader
+	stream  *backup.SegmentStream
 	// Exactly one of the timers runs: memberTimer during a Read, and storeTimer between two.
 	memberTimer, storeTimer     *time.Timer
 	memberTimeout, storeTimeout time.Duration
@@ -35,11 +35,10 @@ func openTransfer(ctx context.Context, connection grpc.ClientConnInterface, requ
 	t.memberTimer = time.AfterFunc(memberTimeout, func() { t.cancel(fmt.Errorf("the cluster sent nothing for %v", memberTimeout)) })
 	t.storeTimer = time.AfterFunc(storeTimeout, func() { t.cancel(fmt.Errorf("the destination accepted nothing for %v", storeTimeout)) })
 	t.storeTimer.Stop()
-	var received bytes.Buffer
 	var err error
 	t.content, err = backup.OpenSegmentDownload(t.ctx, connection, request)
 	if err == nil {
-		t.header, err = backup.ReadSegment(io.TeeReader(t, &received), nil)
+		t.stream, err = backup.OpenSegmentStream(t)
 	}
 	if err != nil {
 		defer t.close()
@@ -47,7 +46,7 @@ func openTransfer(ctx context.Context, connection grpc.ClientConnInterface, requ
 	}
 	// A name has milliseconds, and must not precede a write of its object.
 	t.receiveTime = time.Now().Truncate(time.Millisecond).Add(time.Millisecond)
-	t.content, t.byteCount = io.MultiReader(&received, t.content), 0
+	t.header = t.stream.Header
 	return t, nil
 }
 
@@ -57,18 +56,25 @@ func (t *transfer) Read(buffer []byte) (int, error) {
 	length, err := t.content.Read(buffer)
 	t.memberTimer.Stop()
 	t.storeTimer.Reset(t.storeTimeout)
-	t.byteCount += int64(length)
 	return length, err
 }
 
 // saveObject stores the segment in parent, unless it fails its checksum.
 func (t *transfer) saveObject(store Store, parent timeline) (object, error) {
 	saved := object{timeline: parent, time: t.receiveTime, startIndex: t.header.Start.Index, endIndex: t.header.End.Index, revision: t.header.End.Revision}
-	if err := store.Put(t.ctx, saved.getName(), t); err != nil {
-		return object{}, fmt.Errorf("write %s: %w", saved.getName(), errors.Join(context.Cause(t.ctx), err))
+	content, encoded := io.Pipe()
+	var encoding sync.WaitGroup
+	encoding.Go(func() { encoded.CloseWithError(t.stream.WriteSegment(encoded)) })
+	meter := &progressMeter{report: func(string, float64) {}}
+	err := store.Put(t.ctx, saved.getName(), &meteredReader{ctx: t.ctx, source: content, meter: meter})
+	if err != nil {
+		err = fmt.Errorf("write %s: %w", saved.getName(), errors.Join(context.Cause(t.ctx), err))
 	}
-	saved.byteCount = t.byteCount
-	return saved, nil
+	t.cancel(nil)
+	content.Close()
+	encoding.Wait()
+	saved.byteCount = meter.byteCount
+	return saved, err
 }
 
 func (t *transfer) close() {

@@ -116,7 +116,6 @@ func (l *fullLoop) writeFull(ctx context.Context, current *cursor) error {
 		return err
 	}
 	l.metrics.writtenBytes.WithLabelValues(kindFull).Add(float64(saved.byteCount))
-	// No read back is slower than the write, whose source compresses on one thread.
 	ctx, cancel := context.WithTimeout(ctx, fullTimeout+time.Since(startTime))
 	defer cancel()
 	_, err = saved.read(ctx, l.config.Store, nil, ignoreVersion)

@@ -18,6 +18,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -72,12 +73,25 @@ func WriteVersions(destination io.Writer, capture *state.Capture, scan VersionSc
 
 // writeFile writes the compact format with fileMagic and firstRecord.
 func writeFile(destination io.Writer, fileMagic string, threadCount int, firstRecord []byte, scan VersionScanner) error {
+	return writeEnvelope(destination, fileMagic, func(body io.Writer) error {
+		encoder, err := zstd.NewWriter(body, zstd.WithEncoderLevel(zstd.SpeedFastest),
+			zstd.WithEncoderConcurrency(threadCount), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
+		if err != nil {
+			return err
+		}
+		// Close also awaits the encoder's goroutines.
+		return cmp.Or(writeRecords(encoder, firstRecord, scan), encoder.Close())
+	})
+}
+
+// writeEnvelope puts the header, the padding and the SHA-256 around the output of writeBody.
+func writeEnvelope(destination io.Writer, fileMagic string, writeBody func(io.Writer) error) error {
 	digest := sha256.New()
 	body := &countingWriter{Writer: io.MultiWriter(destination, digest)}
 	if _, err := body.Write(binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)); err != nil {
 		return err
 	}
-	if err := writeRecords(body, threadCount, firstRecord, scan); err != nil {
+	if err := writeBody(body); err != nil {
 		return err
 	}
 	if _, err := body.Write(make([]byte, (alignment-body.byteCount%alignment)%alignment)); err != nil {
@@ -102,32 +116,24 @@ func openBackupView(machine *state.Machine) (*state.Capture, *mvcc.View, error) 
 	return capture, view, nil
 }
 
-func writeRecords(destination io.Writer, threadCount int, firstRecord []byte, scan VersionScanner) error {
-	encoder, err := zstd.NewWriter(destination, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(threadCount), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
-	if err != nil {
-		return err
-	}
+func writeRecords(destination io.Writer, firstRecord []byte, scan VersionScanner) error {
 	var record, framed []byte
 	writeRecord := func(record []byte) error {
 		framed = wire.AppendBytes(framed[:0], record)
-		_, err := encoder.Write(framed)
+		_, err := destination.Write(framed)
 		return err
 	}
 	if err := writeRecord(firstRecord); err != nil {
 		return err
 	}
-	err = scan(func(version mvcc.Version) error {
+	err := scan(func(version mvcc.Version) error {
 		record = appendVersion(record[:0], version)
 		return writeRecord(record)
 	})
 	if err != nil {
 		return err
 	}
-	if err := writeRecord(nil); err != nil {
-		return err
-	}
-	return encoder.Close()
+	return writeRecord(nil)
 }
 
 func appendVersion(destination []byte, version mvcc.Version) []byte {
@@ -171,17 +177,24 @@ func readBackup(source io.Reader, visit func(mvcc.Version) error) (*state.Captur
 
 // openRecords checks the start of a file of writeFile, and returns the decoder of its records. The caller closes it.
 func openRecords(source io.Reader, fileMagic string) (*zstd.Decoder, error) {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(source, header[:]); err != nil {
-		return nil, fmt.Errorf("read header: %w", err)
-	}
-	if string(header[:len(magic)]) != fileMagic {
-		return nil, fmt.Errorf("it starts with %q, expected %q", header[:len(magic)], fileMagic)
-	}
-	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
-		return nil, fmt.Errorf("backup format version %d, but this release reads version %d", version, formatVersion)
+	if err := readEnvelopeHeader(source, fileMagic); err != nil {
+		return nil, err
 	}
 	return zstd.NewReader(source, zstd.WithDecoderConcurrency(decoderCount), zstd.WithDecoderMaxWindow(windowBytes))
+}
+
+func readEnvelopeHeader(source io.Reader, fileMagic string) error {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(source, header[:]); err != nil {
+		return fmt.Errorf("read header: %w", err)
+	}
+	if string(header[:len(magic)]) != fileMagic {
+		return fmt.Errorf("it starts with %q, expected %q", header[:len(magic)], fileMagic)
+	}
+	if version := binary.LittleEndian.Uint32(header[len(magic):]); version != formatVersion {
+		return fmt.Errorf("backup format version %d, but this release reads version %d", version, formatVersion)
+	}
+	return nil
 }
 
 // readVersions reads the records up to the empty one.

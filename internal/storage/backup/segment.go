@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/wire"
@@ -22,9 +24,13 @@ import (
 //
 //	index uvarint | revision varint | gap end varint | key hash 8 bytes | metadata hash 8 bytes
 //
-// A full backup has the versions that are retained at its compact revision. An increment has all
-// changes after its start, in order.
+// A full backup has the versions that are retained at its compact revision, and an increment has all
+// changes after its start. Both are in revision order.
 const segmentMagic = "steadykv series\n"
+
+// A member sends a segment with streamMagic. Its records are not in a zstd frame, and its values are as
+// mvcc stores them. Decoding and compressing them takes most of the time, and is left to the receiver.
+const streamMagic = "steadykv stream\n"
 
 // Point identifies a cluster's state between two log entries.
 type Point struct {
@@ -86,6 +92,48 @@ func decodeSegmentHeader(record []byte) (header SegmentHeader, err error) {
 	return header, err
 }
 
+// SegmentStream is a segment that a member is sending.
+type SegmentStream struct {
+	// Header is verified only when WriteSegment returns nil.
+	Header  SegmentHeader
+	records *recordReader
+}
+
+// OpenSegmentStream reads the header of the output of WriteSegmentStream.
+func OpenSegmentStream(source io.Reader) (*SegmentStream, error) {
+	stream := &SegmentStream{records: newRecordReader(NewVerifyingReader(source))}
+	err := readEnvelopeHeader(stream.records.source, streamMagic)
+	if err == nil {
+		stream.Header, err = readSegmentHeader(stream.records)
+	}
+	return stream, err
+}
+
+// WriteSegment reads the rest of s, and writes what ReadSegment reads. It writes no trailer unless s is intact.
+func (s *SegmentStream) WriteSegment(destination io.Writer) error {
+	var decoder mvcc.ValueDecoder
+	return writeFile(destination, segmentMagic, runtime.GOMAXPROCS(0), appendSegmentHeader(nil, s.Header), func(visit func(mvcc.Version) error) error {
+		err := s.records.readVersions(func(version mvcc.Version) (err error) {
+			if version.Value, err = decoder.Decode(version.Value); err != nil {
+				return fmt.Errorf("the value of revision %d: %w", version.ModRevision, err)
+			}
+			return visit(version)
+		})
+		if err == nil {
+			_, err = io.Copy(io.Discard, s.records.source)
+		}
+		return err
+	})
+}
+
+func readSegmentHeader(records *recordReader) (SegmentHeader, error) {
+	record, err := records.readRecord()
+	if err != nil {
+		return SegmentHeader{}, err
+	}
+	return decodeSegmentHeader(bytes.Clone(record))
+}
+
 // ReadSegment reads a segment from source, and calls visit for each version, whose slices are valid only during
 // the call. The header and the versions are verified only when it returns nil. If visit is nil, it returns the
 // header at once, unverified. An error wraps ErrCorrupt unless it is one of source or visit.
@@ -116,11 +164,7 @@ func readSegmentRecords(source io.Reader, visit func(mvcc.Version) error) (Segme
 	}
 	defer decoder.Close()
 	records := newRecordReader(decoder)
-	record, err := records.readRecord()
-	if err != nil {
-		return SegmentHeader{}, err
-	}
-	header, err := decodeSegmentHeader(append([]byte(nil), record...))
+	header, err := readSegmentHeader(records)
 	if err != nil || visit == nil {
 		return header, err
 	}

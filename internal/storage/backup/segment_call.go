@@ -47,7 +47,7 @@ type SegmentRequest struct {
 	Start     Point
 }
 
-// IsSegmentRequested reports whether request is for WriteSegment.
+// IsSegmentRequested reports whether request is for WriteSegmentStream.
 func IsSegmentRequested(request *pb.SnapshotRequest) bool {
 	return wire.FindField(request.ProtoReflect().GetUnknown(), segmentField).Number == segmentField
 }
@@ -62,7 +62,7 @@ func appendSegmentField(destination []byte, request SegmentRequest) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(destination, segmentField, protowire.BytesType), encoded)
 }
 
-// OpenSegmentDownload returns the bytes of a segment. The call lasts until ctx ends.
+// OpenSegmentDownload returns the input of OpenSegmentStream. The call lasts until ctx ends.
 func OpenSegmentDownload(ctx context.Context, connection grpc.ClientConnInterface, request SegmentRequest) (io.Reader, error) {
 	source, err := openDownload(ctx, connection, appendSegmentField(nil, request))
 	if err != nil {
@@ -73,15 +73,15 @@ func OpenSegmentDownload(ctx context.Context, connection grpc.ClientConnInterfac
 		return nil, fmt.Errorf("request a backup: %w", err)
 	}
 	// Other servers ignore the field, and send a whole backup.
-	if !bytes.HasPrefix(first.Blob, []byte(segmentMagic)) {
+	if !bytes.HasPrefix(first.Blob, []byte(streamMagic)) {
 		return nil, ErrSegmentsUnsupported
 	}
 	source.unread = first.Blob
-	return NewVerifyingReader(source), nil
+	return source, nil
 }
 
-// WriteSegment writes the segment of machine that call asks for.
-func WriteSegment(destination io.Writer, machine *state.Machine, clusterID uint64, call *pb.SnapshotRequest) error {
+// WriteSegmentStream writes the segment of machine that call asks for. It calls pace between the steps that write nothing.
+func WriteSegmentStream(destination io.Writer, machine *state.Machine, clusterID uint64, call *pb.SnapshotRequest, pace func() error) error {
 	reader := wire.NewReader(wire.FindField(call.ProtoReflect().GetUnknown(), segmentField).Bytes)
 	request := SegmentRequest{IsFull: reader.Bool(), ClusterID: reader.Uint64(), Start: readPoint(reader)}
 	if err := reader.Finish(); err != nil {
@@ -104,7 +104,7 @@ func WriteSegment(destination io.Writer, machine *state.Machine, clusterID uint6
 	switch {
 	case request.IsFull:
 		header.Capture = capture
-		return writeFull(destination, header, view)
+		return writeFull(destination, header, view, pace)
 	case request.Start == Point{}:
 		header.Start = header.End
 	case request.ClusterID != clusterID:
@@ -117,15 +117,21 @@ func WriteSegment(destination io.Writer, machine *state.Machine, clusterID uint6
 	return writeIncrement(destination, header, view)
 }
 
-func writeFull(destination io.Writer, header SegmentHeader, view *mvcc.View) error {
+func writeFull(destination io.Writer, header SegmentHeader, view *mvcc.View, pace func() error) error {
 	historyStart, err := view.FindReadableHistoryStart()
 	if err != nil {
 		return err
 	}
 	header.CompactRevision = header.Capture.RevisionGaps.RoundUp(historyStart)
-	return writeFile(destination, segmentMagic, 1, appendSegmentHeader(nil, header), func(visit func(mvcc.Version) error) error {
-		return view.ScanVersionsFrom(header.CompactRevision, visit)
-	})
+	order, err := view.OrderByRevision(header.CompactRevision, pace)
+	if err != nil {
+		return err
+	}
+	return writeStream(destination, header, order.ScanStored)
+}
+
+func writeStream(destination io.Writer, header SegmentHeader, scan VersionScanner) error {
+	return writeEnvelope(destination, streamMagic, func(body io.Writer) error { return writeRecords(body, appendSegmentHeader(nil, header), scan) })
 }
 
 // writeIncrement first proves that header.Start is a state that precedes header.End in the history of view.
@@ -148,5 +154,5 @@ func writeIncrement(destination io.Writer, header SegmentHeader, view *mvcc.View
 	if changes.StartHash != start.KeyHash {
 		return status.Errorf(CodeDiscontinuity, "the cluster has another history, whose keys at revision %d differ from those of the backup", start.Revision)
 	}
-	return writeFile(destination, segmentMagic, 1, appendSegmentHeader(nil, header), changes.Scan)
+	return writeStream(destination, header, changes.ScanStored)
 }

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -32,12 +34,29 @@ func putValue(t testing.TB, machine *state.Machine, value string) {
 	applyCommands(t, machine, state.NewPutCommand(&pb.PutRequest{Key: []byte("key"), Value: []byte(value)}))
 }
 
-func encodeSegment(machine *state.Machine, fields []byte) ([]byte, error) {
+func encodeStream(machine *state.Machine, fields []byte) ([]byte, error) {
 	var buffer bytes.Buffer
 	call := &pb.SnapshotRequest{}
 	call.ProtoReflect().SetUnknown(fields)
-	err := WriteSegment(&buffer, machine, testClusterID, call)
+	err := WriteSegmentStream(&buffer, machine, testClusterID, call, func() error { return nil })
 	return buffer.Bytes(), err
+}
+
+func convertStream(encoded []byte) ([]byte, error) {
+	var buffer bytes.Buffer
+	stream, err := OpenSegmentStream(bytes.NewReader(encoded))
+	if err == nil {
+		err = stream.WriteSegment(&buffer)
+	}
+	return buffer.Bytes(), err
+}
+
+func encodeSegment(machine *state.Machine, fields []byte) ([]byte, error) {
+	encoded, err := encodeStream(machine, fields)
+	if err != nil {
+		return nil, err
+	}
+	return convertStream(encoded)
 }
 
 func ignoreVersion(mvcc.Version) error { return nil }
@@ -132,6 +151,41 @@ func FuzzSegmentRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fields []byte) {
 		if encoded, err := encodeSegment(machine, fields); err == nil {
 			_, err := ReadSegment(bytes.NewReader(encoded), ignoreVersion)
+			requireNoError(t, err)
+		}
+	})
+}
+
+func encodeFullStream(t testing.TB) []byte {
+	machine := newVersion4Machine(t)
+	for _, value := range []string{"", "short", strings.Repeat("compressible", 20)} {
+		putValue(t, machine, value)
+	}
+	encoded, err := encodeStream(machine, appendSegmentField(nil, SegmentRequest{IsFull: true}))
+	requireNoError(t, err)
+	return encoded
+}
+
+func TestDamagedStreamYieldsNoSegment(t *testing.T) {
+	valid := encodeFullStream(t)
+	for offset := range valid {
+		flipped := bytes.Clone(valid)
+		flipped[offset] ^= 1
+		for _, damaged := range [][]byte{flipped, valid[:offset]} {
+			segment, err := convertStream(damaged)
+			if _, readErr := ReadSegment(bytes.NewReader(segment), ignoreVersion); err == nil || readErr == nil {
+				t.Fatalf("damage at offset %d of %d bytes gives the errors %v and %v, expected two", offset, len(damaged), err, readErr)
+			}
+		}
+	}
+}
+
+func FuzzSegmentStream(f *testing.F) {
+	valid := encodeFullStream(f)
+	f.Add(valid[:len(valid)-sha256.Size])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if segment, err := convertStream(appendTrailer(bytes.Clone(body))); err == nil {
+			_, err := ReadSegment(bytes.NewReader(segment), ignoreVersion)
 			requireNoError(t, err)
 		}
 	})
