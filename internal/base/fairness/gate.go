@@ -49,6 +49,8 @@ type Delays struct {
 	Lag time.Duration
 	// Commit is the latency that the round trips and syncs explain.
 	Commit time.Duration
+	// Sync is the time that a quorum's disks need, or have needed for the syncs in progress.
+	Sync time.Duration
 }
 
 // Call is a request and its passage through a Gate.
@@ -279,9 +281,10 @@ func (g *Gate) release(occupiedCost int64, now time.Time) {
 
 // sweep runs periodically while calls wait, and ends those that have waited for too long.
 func (g *Gate) sweep() {
-	now := time.Now()
+	now, delays := time.Now(), g.cluster.GetDelays()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.window.followSlowSyncs(now, delays.Sync)
 	if stallDuration := now.Sub(g.leftAt) - minStallDuration - 2*g.window.latency; stallDuration <= 0 {
 		g.activeTime += now.Sub(g.sweptAt)
 	} else if err := g.cluster.CheckStall(); err != nil || stallDuration > maxStallDuration {

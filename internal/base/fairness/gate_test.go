@@ -45,7 +45,12 @@ type testConnection struct {
 
 // GetDelays explains neither jitter nor syncWait.
 func (c *testCluster) GetDelays() (delays Delays) {
-	c.update(func() { delays.Commit = c.baseLatency })
+	c.update(func() {
+		delays.Commit = c.baseLatency
+		if c.syncWait > 0 {
+			delays.Sync = c.baseLatency
+		}
+	})
 	return delays
 }
 
@@ -327,6 +332,15 @@ func TestBurstOnDisksThatHaveJustSlowedDownIsNotThrottled(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBurstOnDisksThatHaveJustSlowedDownTakesFewCommits(t *testing.T) {
+	const syncDuration = 300 * time.Millisecond
+	runCluster(t, "burst", func(c *testCluster) {
+		if result := c.offerBurstOnSlowDisks(testLoad{cost: CallCost, costRate: 15 * testCapacity}, syncDuration); result.getP99() > 4*syncDuration {
+			c.t.Errorf("p99=%v, expected at most four syncs", result.getP99())
+		}
+	})
 }
 
 func TestStallRefusesNothing(t *testing.T) {

@@ -1,6 +1,7 @@
 package fairness
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -33,6 +34,8 @@ const (
 
 	// slowCommitLatency is above the round trips and syncs of a healthy cluster during a flood.
 	slowCommitLatency = 90 * time.Millisecond
+	// maxBurstBase bounds the base that syncs in progress set, which may hang.
+	maxBurstBase = time.Second
 
 	// A probe quarters the window for probeRounds, in a period of at least probePeriodRounds and minProbePeriod.
 	probeRounds       = 4
@@ -79,6 +82,8 @@ type window struct {
 	// isFull is set once the limit has held back a call in this round. wasFull is that of the previous
 	// round, in which this round's samples began.
 	isFull, wasFull bool
+	// fullTime is the end of the last round with isFull.
+	fullTime time.Time
 	// peakCost is the most that was in the window during this round.
 	peakCost int64
 	// smallRoundCount counts the consecutive rounds with a limit of up to smallWindowCost.
@@ -150,8 +155,24 @@ func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun
 	}
 	w.isProbing = base > minDelayTarget/2 && isProbeTime(now, base+w.target)
 	w.roundStart, w.sums, w.lagSum = now, [latencyClassCount]latencySum{}, latencySum{}
+	if w.isFull {
+		w.fullTime = now
+	}
 	w.wasFull, w.isFull, w.peakCost = w.isFull, false, 0
 	return isOverrun
+}
+
+// followSlowSyncs opens the window in the first round of a burst, before any call has ended. No earlier
+// queue can have caused syncDuration, and the rounds would need several slow commits to take it for the base.
+func (w *window) followSlowSyncs(now time.Time, syncDuration time.Duration) {
+	if syncDuration < idleWindowLatency || now.Sub(w.fullTime) < minProbePeriod {
+		return
+	}
+	base := min(syncDuration, maxBurstBase)
+	if measured := cmp.Or(w.bases[:readClass]...); measured != 0 && measured < base {
+		w.raiseBases(measured, base-measured)
+	}
+	w.limit = max(w.limit, w.getIdleLimit(base))
 }
 
 // measureRound sets the latency and returns the base of the smallest writes in the round, or else of its reads.

@@ -67,14 +67,23 @@ func (m *Monitor) computePenalty(p *peer) float64 {
 
 // MeasureQuorumSyncDuration returns the time within which the disks of a quorum finish a sync, or 0 without a quorum.
 func (m *Monitor) MeasureQuorumSyncDuration(now time.Duration) time.Duration {
+	return m.measureQuorumDisk(now, Disk.estimateSyncDuration)
+}
+
+// MeasureQuorumPendingAge returns the highest Disk.PendingAge that every quorum has, or 0 without a quorum.
+func (m *Monitor) MeasureQuorumPendingAge(now time.Duration) time.Duration {
+	return m.measureQuorumDisk(now, func(disk Disk) time.Duration { return disk.PendingAge })
+}
+
+func (m *Monitor) measureQuorumDisk(now time.Duration, measure func(Disk) time.Duration) time.Duration {
 	var buffer [maxProbeLinks]time.Duration
 	durations := buffer[:0]
 	if !m.isLearner {
-		durations = append(durations, m.row.disk.estimateSyncDuration())
+		durations = append(durations, measure(m.row.disk))
 	}
 	for _, p := range m.peers {
 		if m.isWitness(now, p) {
-			durations = append(durations, p.row.disk.estimateSyncDuration())
+			durations = append(durations, measure(p.row.disk))
 		}
 	}
 	if len(durations) <= m.voterCount/2 {

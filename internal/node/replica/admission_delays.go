@@ -16,8 +16,8 @@ import (
 type trailingMeter struct {
 	// samples has this member's applied indexes that the slowest peer has not reported.
 	samples []lagSample
-	// lag and commitLatency are the fields of fairness.Delays.
-	lag, commitLatency atomic.Int64
+	// These are the fields of fairness.Delays.
+	lag, commitLatency, syncDuration atomic.Int64
 }
 
 func servesWithoutFault(member *health.MemberStatus) bool {
@@ -25,7 +25,7 @@ func servesWithoutFault(member *health.MemberStatus) bool {
 }
 
 // update runs at each tick.
-func (m *trailingMeter) update(runningTime, quorumSyncDuration time.Duration, s *routing.Signals) {
+func (m *trailingMeter) update(runningTime, quorumSyncDuration, quorumPendingAge time.Duration, s *routing.Signals) {
 	if len(m.samples) < maxLagSamples {
 		m.samples = append(m.samples, lagSample{s.Self.Report.AppliedIndex, runningTime})
 	}
@@ -49,10 +49,11 @@ func (m *trailingMeter) update(runningTime, quorumSyncDuration time.Duration, s 
 	m.lag.Store(int64(lag))
 	// A load fills the leader's links, but not those of the best peer.
 	m.commitLatency.Store(int64(2*s.Delays.BestRoundTrip + quorumSyncDuration))
+	m.syncDuration.Store(int64(max(quorumSyncDuration, quorumPendingAge)))
 }
 
 // GetDelays takes no lock.
 func (r *Replica) GetDelays() fairness.Delays {
 	m := &r.serving.trailing
-	return fairness.Delays{Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load())}
+	return fairness.Delays{Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load()), Sync: time.Duration(m.syncDuration.Load())}
 }

@@ -25,7 +25,7 @@ func TestOnlyAHealthyVoterTrails(t *testing.T) {
 		test.change(&signals.Peers[0])
 		for tick := range uint64(100) {
 			signals.Self.Report.AppliedIndex, signals.Peers[0].Report.AppliedIndex = tick+lagTicks, tick
-			meter.update(time.Duration(tick)*TickInterval, 0, signals)
+			meter.update(time.Duration(tick)*TickInterval, 0, 0, signals)
 		}
 		if actual := time.Duration(meter.lag.Load()); actual != test.expected {
 			t.Errorf("%s: lag=%v, expected %v", name, actual, test.expected)

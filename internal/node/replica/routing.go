@@ -94,7 +94,7 @@ func (r *Replica) collectSignals() {
 	}
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
-	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), s)
+	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), r.monitor.MeasureQuorumPendingAge(r.now), s)
 	s.LeaderUnacknowledgedAge = 0
 	if r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
