@@ -106,7 +106,7 @@ func (c *Connection) RecordRedirect(request []byte) {
 	c.waitForRetry(finish)
 	// Under heavy loss a busy connection falls behind for good, and the answer waits in that backlog.
 	time.AfterFunc(d.timing.proofTimeout, func() {
-		if sample, _ := readLinkSample(c.socket.raw); sample.lossCount > 0 && c.HasAlternative() {
+		if c.hasLostPackets() && c.HasAlternative() {
 			finish()
 		}
 	})

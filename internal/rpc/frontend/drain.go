@@ -239,6 +239,7 @@ func (d *drain) drainDirectConnections() {
 		gate.ReleaseHold()
 	} else {
 		visitAtRate(d.ctx, selected, d.goAwayRate, d.drainDirectConnection)
+		go d.trackMovingStreams(slices.Clone(selected))
 	}
 	// The remaining clients leave only after a redirect or a ping.
 	gate.SetBypassed(true)
@@ -291,7 +292,7 @@ func (d *drain) selectDirectConnections() []*Connection {
 		return !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
 	})
 	// A reconnection over a lossy link can outlast a lease. A throttled process could serve no such client.
-	selected, _ = removeIfFew(selected, func(conn *Connection) bool {
+	selected, busy := removeIfFew(selected, func(conn *Connection) bool {
 		return conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() > busyTime && !isThrottled
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
@@ -302,6 +303,9 @@ func (d *drain) selectDirectConnections() []*Connection {
 		}
 		return counts.isPartial
 	})
+	for _, conn := range slices.Concat(busy, partial) {
+		go d.drainIfStalled(conn)
+	}
 	d.deferred.Store(&deferredConnections{selectionTime: time.Now(), connections: partial})
 	return selected
 }
@@ -370,7 +374,7 @@ func (d *drain) drainDirectConnection(conn *Connection) {
 		shortenRetransmissionTimeout(conn.socket.raw)
 	}
 	limitRetransmissionBackoff(conn.socket.raw)
-	if sample, _ := readLinkSample(conn.socket.raw); sample.lossCount > 0 {
+	if conn.hasLostPackets() {
 		enableBBR(conn.socket.raw)
 	}
 	if conn.getClientKind() == ClientRetrying {

@@ -40,6 +40,8 @@ type heldAddress struct {
 	trialCount, strandedCount int
 	// The last times at which a trial ended with a GOAWAY, redirected a call, and missed a waiting client.
 	trialTime, redirectTime, missTime time.Time
+	// moveTime is set by trackMovingStreams.
+	moveTime time.Time
 	// redirectedHashes has up to maxVerifiedCount requests that the last regular trials redirected.
 	redirectedHashes []uint64
 	// hasUnprovenClients means that a client got its GOAWAY without a successful endpoint check.
@@ -96,6 +98,8 @@ type hold struct {
 	lastTrial trialKind
 	// The connection is not held beyond the closing of either channel.
 	released, inputEnded <-chan struct{}
+	// trialRequest is that of holdTable at the start of the hold.
+	trialRequest <-chan struct{}
 }
 
 // beginHold returns false unless a connection from key is expected. Otherwise endHold must follow.
@@ -114,7 +118,7 @@ func (t *holdTable) beginHold(key clientKey) (hold, bool) {
 		if count > 0 {
 			counts[kind]--
 			address.heldCount++
-			return hold{lastTrial: trialKind(kind), released: address.released}, true
+			return hold{lastTrial: trialKind(kind), released: address.released, trialRequest: *t.trialRequest.Load()}, true
 		}
 	}
 	return hold{}, false
@@ -246,11 +250,17 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 		!d.waitWhileHeld(key, held, duration-time.Since(startTime), true) {
 		return nil, false
 	}
+	for !next.hasSurplus && next.kind == trialRegular && d.hasMovingStreams(key) {
+		if !d.waitWhileHeld(key, held, d.timing.minHold, false) {
+			return nil, false
+		}
+	}
 	// A starved process would send the GOAWAY seconds after the preface. A few clients get their first
 	// trials nevertheless, because the lease of one without an alternative would not outlast the wait.
 	isRepeated := held.lastTrial != trialNone && next.kind == trialRegular
 	mayWait := !next.hasSurplus && !d.hasPartialClients.Load() && (isRepeated || d.frontend.CountHeldConnections() > maxDoubtfulCount)
 	for mayWait && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {
+		held.trialRequest = *d.holds.trialRequest.Load()
 		if !d.waitWhileHeld(key, held, d.timing.surplusHold, true) {
 			return nil, false
 		}
@@ -264,6 +274,9 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 
 // waitWhileHeld waits for duration, or with endsOnRequest until requestTrials. It returns false as soon as the connection must be served instead.
 func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration, endsOnRequest bool) bool {
+	if !endsOnRequest {
+		held.trialRequest = nil
+	}
 	timeout := time.After(duration)
 	for {
 		trialRequest := *d.holds.trialRequest.Load()
@@ -272,9 +285,8 @@ func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration, 
 		}
 		select {
 		case <-trialRequest:
-			if endsOnRequest {
-				timeout = time.After(0)
-			}
+		case <-held.trialRequest:
+			held.trialRequest, timeout = nil, time.After(0)
 		case <-timeout:
 			return true
 		case <-held.inputEnded:

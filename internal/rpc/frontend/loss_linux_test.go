@@ -30,9 +30,41 @@ func TestServedConnectionIsDrainedWhenItStalls(t *testing.T) {
 	f.losePackets(client, conn)
 	f.setAcceptedBytes(client, 1<<20)
 	f.startDrain()
+	f.waitUntil("the connection is drained", conn.IsDraining)
+}
+
+func TestQuietConnectionIsDrainedWhenItStallsAfterARedirect(t *testing.T) {
+	t.Parallel()
+	f := newDrainFixture(t, false)
+	f.drained.timing.busyDuration = 0
+	client, conn := f.connectRawClient()
+	f.losePackets(client, conn)
+	f.setAcceptedBytes(client, 1<<20)
+	f.startDrain()
 	// The client answers no ping.
 	conn.RecordRedirect([]byte("request"))
 	f.waitUntil("the connection is drained", conn.IsDraining)
+}
+
+func TestNoTrialBeginsWhileStreamsOfItsAddressMove(t *testing.T) {
+	t.Parallel()
+	f := newDrainFixture(t, false)
+	f.drained.timing.firstHold = time.Second
+	client, conn := f.connectRawClient()
+	conn.RecordStream()
+	conn.client.lastRequestTime.Store(0)
+	f.losePackets(client, conn)
+	f.startDrain()
+	f.waitUntil("the GOAWAY is sent", conn.IsDraining)
+	time.Sleep(100 * time.Millisecond) // The next connection is expected just after that.
+	testhttp2.Dial(t, f.drained.address)
+	f.waitForHeld(1)
+	time.Sleep(2 * time.Second)
+	if f.drained.CountHeldConnections() != 1 {
+		t.Fatal("the trial began before the client had seen the end of its streams")
+	}
+	f.setAcceptedBytes(client, 1<<20)
+	f.waitForHeld(0)
 }
 
 func TestConnectionThatLosesPacketsSwitchesToBBR(t *testing.T) {

@@ -5,30 +5,84 @@ import (
 	"time"
 )
 
-// A connection of another client keeps the address in the census of a serving peer.
-func TestHeldClientGetsItsTrialWhenAPeerStopsServingOrThePausesEnd(t *testing.T) {
-	for name, requestTrials := range map[string]func(*Frontend){
-		"lost peer":    func(drained *Frontend) { drained.SetServingPeers([]uint64{1}) },
-		"end of pause": func(drained *Frontend) { drained.SetResumed(true) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newDrainFixture(t, false)
-			f.drained.timing.firstHold = 200 * time.Millisecond
-			f.connect(f.drained, f.peer)
-			f.drained.ListConnections()[0].client.check.hasLeft.Store(true)
-			f.startDrain()
-			f.drained.SetServingPeers([]uint64{1, 2})
-			f.waitForHeld(1)
-			time.Sleep(3 * f.drained.timing.firstHold)
-			if drainedCount := f.drained.CountDrainedConnections(); drainedCount != 1 {
-				t.Fatalf("drainedCount=%d, expected 1: a client with a proven alternative needs no first trial", drainedCount)
-			}
-			f.waitUntil("the trial has ended", func() bool {
-				f.drained.SetResumed(false)
-				f.drained.SetServingPeers([]uint64{1, 2})
+var trialRequests = map[string]func(*Frontend){
+	"lost peer":    func(drained *Frontend) { drained.SetServingPeers([]uint64{1}) },
+	"end of pause": func(drained *Frontend) { drained.SetResumed(true) },
+}
+
+// holdProvenClient holds the only connection to f.drained. That of another client keeps its address in the census of a serving peer.
+func (f *drainFixture) holdProvenClient() {
+	f.drained.timing.firstHold, f.drained.timing.trialDuration = 500*time.Millisecond, 200*time.Millisecond
+	f.drained.ListConnections()[0].client.check.hasLeft.Store(true)
+	f.startDrain()
+	f.drained.SetServingPeers([]uint64{1, 2})
+	f.waitForHeld(1)
+}
+
+func TestHeldClientIsServedAfterOneRequestForTrials(t *testing.T) {
+	for name, requestTrials := range trialRequests {
+		// The request may arrive during the first hold or after it.
+		for _, delay := range []time.Duration{0, time.Second} {
+			t.Run(name+" after "+delay.String(), func(t *testing.T) {
+				t.Parallel()
+				f := newDrainFixture(t, false)
+				stranded := f.connect(f.drained)
+				f.connect(f.peer)
+				f.holdProvenClient()
+				time.Sleep(delay)
 				requestTrials(f.drained.Frontend)
-				return f.drained.CountDrainedConnections() >= 2
+				previousCount := f.drained.callCount.Load()
+				go f.callWithRetries(stranded)
+				f.waitUntil("the client is served", func() bool { return f.drained.callCount.Load() > previousCount+10 })
 			})
+		}
+	}
+}
+
+func TestClientWithAnAlternativeGetsOneTrialAndIsHeldAgain(t *testing.T) {
+	for name, requestTrials := range trialRequests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newDrainFixture(t, false)
+			f.connect(f.drained, f.peer)
+			f.holdProvenClient()
+			expectDrainedCount := func(expectedCount uint64, reason string) {
+				time.Sleep(3 * f.drained.timing.firstHold)
+				if drainedCount := f.drained.CountDrainedConnections(); drainedCount != expectedCount {
+					t.Fatalf("drainedCount=%d, expected %d: %s", drainedCount, expectedCount, reason)
+				}
+			}
+			expectDrainedCount(1, "a client with a proven alternative needs no first trial")
+			requestTrials(f.drained.Frontend)
+			f.waitUntil("the trial has ended", func() bool { return f.drained.CountDrainedConnections() == 2 })
+			f.waitForHeld(1)
+			requestTrials(f.drained.Frontend)
+			expectDrainedCount(2, "an unchanged state requests no second trial")
 		})
+	}
+}
+
+func TestGainOfAPeerRequestsNoTrial(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.connect(f.drained, f.peer)
+	f.holdProvenClient()
+	f.drained.SetServingPeers([]uint64{1, 2, 3})
+	time.Sleep(3 * f.drained.timing.firstHold)
+	if drainedCount := f.drained.CountDrainedConnections(); drainedCount != 1 {
+		t.Errorf("drainedCount=%d, expected 1", drainedCount)
+	}
+}
+
+func TestFleetIsNotReleasedAfterAPause(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.startDrain()
+	table := &f.drained.drain.Load().holds
+	for key := range clientKey(maxBurstConnections + 1) {
+		table.expectConnection(key+1, trialNone)
+	}
+	held, _ := table.beginHold(2)
+	f.drained.SetResumed(true)
+	if _, isHeld := table.beginHold(1); !isHeld || (&trial{drain: f.drained.drain.Load(), released: held.released}).isReleased() {
+		t.Error("a connection of a fleet was released")
 	}
 }
