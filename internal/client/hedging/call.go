@@ -72,6 +72,8 @@ type sentCopy struct {
 	sendTime time.Time
 	// isExempt is set if it was sent outside the budget, while another copy was unanswered.
 	isExempt bool
+	// isSpeculative is set if it has Step.LateAfter.
+	isSpeculative bool
 }
 
 // Call is the state of one call, under one request ID if it has any.
@@ -155,6 +157,7 @@ func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 			step.Pings = p.StartPings(min(max(delay, age*3/4), minStallTimeout), now)
 		}
 	}
+	p.checkStrandedCall(c, delay, now)
 	step.WakeTime = c.sendTime.Add(delay)
 	if c.CountPendingCopies() == 0 || !now.Before(step.WakeTime) {
 		step.WakeTime = now.Add(min(max(age/8, minPollInterval), maxPollInterval))
@@ -284,7 +287,7 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 		p.budget.speculationTime, lateAfter = now.Add(delay), delay
 	}
 	p.countCopy(c, !areAllSilent)
-	step := c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllSilent && c.subject == nil})
+	step := c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllSilent && c.subject == nil, isSpeculative: lateAfter > 0})
 	step.LateAfter = lateAfter
 	return step
 }
@@ -298,6 +301,10 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 		if ended.member == c.subject && outcome == OutcomeAnswer {
 			c.lastMember = ended.member
 		}
+		return
+	}
+	// The member has refused only the speculation, which the redirect of the first copy has made obsolete.
+	if ended.isSpeculative && outcome == OutcomeShed && c.lastOutcome == OutcomeRedirect {
 		return
 	}
 	c.lastMember, c.lastOutcome = ended.member, outcome

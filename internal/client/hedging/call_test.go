@@ -145,3 +145,19 @@ func TestRemovedMemberIsReplacedByAnAddedOne(t *testing.T) {
 		t.Errorf("retired %v, expected the member at 0", retired)
 	}
 }
+
+func TestRefusedSpeculationFailsNoRedirectedCall(t *testing.T) {
+	p, now := newConnectedPolicy(), startTime
+	c := p.NewCall(KindWrite, now)
+	first := p.Advance(&c, now)
+	now = first.WakeTime
+	speculative := p.Advance(&c, now)
+	if speculative.LateAfter == 0 {
+		t.Fatalf("step=%+v, expected a speculative copy", speculative)
+	}
+	p.RecordOutcome(&c, first.CopyIndex, OutcomeRedirect, now)
+	p.RecordOutcome(&c, speculative.CopyIndex, OutcomeShed, now)
+	if step := p.Advance(&c, now); step.Target != speculative.Target || step.LateAfter != 0 {
+		t.Errorf("step=%+v, expected an unconditional copy for the second member", step)
+	}
+}

@@ -44,6 +44,8 @@ type Member struct {
 	pingTime                time.Time
 	roundTrip, minRoundTrip time.Duration
 	isPingPending, isSilent bool
+	// hasBacklog is set by CompareBacklog until the next answer to a ping.
+	hasBacklog bool
 	// redirectTime is when the latest answer to a ping arrived if RecordRedirectedPing followed it, and otherwise zero.
 	redirectTime time.Time
 }
@@ -181,7 +183,7 @@ func (p *Policy) RecordPing(m *Member, now time.Time) {
 		m.trialTime = now.Add(p.drawDuration(trialInterval))
 		p.wakeAt(now)
 	}
-	m.isPingPending, m.isSilent, m.roundTrip = false, false, now.Sub(m.pingTime)
+	m.isPingPending, m.isSilent, m.hasBacklog, m.roundTrip = false, false, false, now.Sub(m.pingTime)
 	m.minRoundTrip, m.redirectTime = min(m.minRoundTrip, m.roundTrip), time.Time{}
 }
 
@@ -200,6 +202,9 @@ func (p *Policy) checkSilence(m *Member, timeout time.Duration, now time.Time) b
 	if m.isPingPending && !m.isSilent && slices.ContainsFunc(p.members, isFaster) {
 		m.isSilent = true
 		p.SuspectMember(m, now)
+		if m.hasBacklog {
+			p.setPenalty(m, failedPenalty, now)
+		}
 	}
 	return m.isSilent
 }

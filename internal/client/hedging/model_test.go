@@ -163,7 +163,12 @@ func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 		}
 		for _, m := range step.Pings {
 			p.pingCount++
-			p.schedule(p.drawRoundTrip(m.Endpoint), func() { p.RecordPing(m, p.now) })
+			p.schedule(p.drawRoundTrip(m.Endpoint), func() {
+				p.RecordPing(m, p.now)
+				if p.faults[getIndex(m.Endpoint)].isRedirecting {
+					p.RecordRedirectedPing(m, p.now)
+				}
+			})
 		}
 		if step.Target != nil {
 			outcome, latency := p.drawOutcome(&c, step, commitLatency)

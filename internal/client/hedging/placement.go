@@ -39,6 +39,9 @@ type dialState struct {
 	callCount int
 	// hasStarted is set once the first connections are complete, which are not delayed.
 	hasStarted bool
+	// isUrgent starts the next dial at once. dialUnlessAny does not set it again before nextUrgentTime.
+	isUrgent       bool
+	nextUrgentTime time.Time
 }
 
 // RemoveMember stops using m, whose connection has ended or takes no new calls. A cause counts as a failure of its endpoint.
@@ -114,6 +117,8 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 	}
 	d := &p.dialing
 	d.hasStarted = d.hasStarted || candidate == nil || len(p.members) >= targetMembers
+	isUrgent := d.isUrgent
+	d.isUrgent = false
 	if candidate == nil {
 		d.dueTime = time.Time{}
 		return
@@ -121,7 +126,7 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 	if d.dueTime.IsZero() || d.dueTime.Sub(now) > spread {
 		d.dueTime, d.callCount = now.Add(fixedDelay+p.drawDuration(spread-fixedDelay)), 0
 	}
-	if !d.hasStarted || d.callCount >= callsPerDial || p.isDue(d.dueTime, now) {
+	if !d.hasStarted || isUrgent || d.callCount >= callsPerDial || p.isDue(d.dueTime, now) {
 		p.startDial(candidate, now, plan)
 	}
 }

@@ -77,6 +77,7 @@ func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	p.recordOwnDelay(dueTime, now)
 	p.admitArrivals(now, &plan)
 	p.checkPings(now)
+	p.checkStrandedStreams(now)
 	p.retireSurplus(now, &plan)
 	p.planDials(now, &plan)
 	p.planTrials(now, &plan)

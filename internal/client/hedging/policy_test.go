@@ -131,6 +131,36 @@ func TestProxiesLeaveTwoMembersThatFailTogether(t *testing.T) {
 	}
 }
 
+func TestCallsLeaveTwoSlowMembersWithinTheFirstSecond(t *testing.T) {
+	for name, fault := range map[string]modelFault{"hang": newDelay(never), "delay": newDelay(400 * time.Millisecond), "redirects": {isRedirecting: true, callDelay: time.Second}} {
+		w := newModel(sidecarCount, sidecarInterval, allURLs...)
+		w.runFor(5 * time.Second)
+		w.setFault(0, fault)
+		w.setFault(1, fault)
+		w.runFor(10 * time.Second)
+		if _, worstSecond := w.computeLatencies(); worstSecond > 250*time.Millisecond {
+			t.Errorf("%s: worstSecond=%v, expected at most 250ms; %v", name, worstSecond, w)
+		}
+	}
+}
+
+func TestClientWithoutCallsDialsOnceIfBothPingsAreLate(t *testing.T) {
+	for _, answeringCount := range []int{0, 1} {
+		p := New([]string{"0", "1", "2"}, 1, startTime)
+		for _, e := range p.Maintain(startTime).Dials {
+			p.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, 0, startTime)
+		}
+		p.Maintain(startTime)
+		for _, m := range p.StartPings(0, startTime)[:answeringCount] {
+			p.RecordPing(m, startTime)
+		}
+		earlyCount := len(p.Maintain(startTime.Add(longSilence)).Dials)
+		if dialCount := len(p.Maintain(startTime.Add(2 * longSilence)).Dials); earlyCount != 0 || dialCount != 1-answeringCount {
+			t.Errorf("answeringCount=%d: %d and then %d dials, expected 0 and %d", answeringCount, earlyCount, dialCount, 1-answeringCount)
+		}
+	}
+}
+
 func TestOnlyTheGivenEndpointsNeedToBeReachable(t *testing.T) {
 	w := newModel(sidecarCount, sidecarInterval, "0", "1", "2")
 	w.setFault(3, newDelay(never))

@@ -31,3 +31,10 @@ func (p *Policy) CheckStreamSilence(m *Member, moveDuration time.Duration, now t
 	}
 	return m.isSilent && p.hasAlternative(m)
 }
+
+// CompareBacklog is StartPings for a member whose connection is too slow for its streams. It fails if another one
+// is faster, because it would pass every trial once those streams have left, and get them back.
+func (p *Policy) CompareBacklog(m *Member, now time.Time) []*Member {
+	m.hasBacklog = true
+	return p.StartPings(0, now)
+}

@@ -55,6 +55,7 @@ type Cluster struct {
 	warningTime, routeFailureTime time.Time
 	unknownOutcomeCount           uint64
 	leaderSearch                  leaderSearch
+	backlogBackoff                backlogBackoff
 }
 
 // New returns a Cluster that connects in the background.

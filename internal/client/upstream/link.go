@@ -46,6 +46,7 @@ type link struct {
 	idleTimer   *time.Timer
 	idleTimeout atomic.Int64
 	isProbing   atomic.Bool
+	backlog     backlogProbe
 
 	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
 	responseTimer *time.Timer

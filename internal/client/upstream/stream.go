@@ -100,6 +100,8 @@ func (s *clientStream) RecvMsg(message any) error {
 		event := s.stream.Receive()
 		if s.isKeepAlive && event.Message != nil {
 			s.unansweredCount.Add(-1)
+		} else if !s.awaitsData && event.Message != nil {
+			s.link.recordStreamMessage(len(event.Message.Data))
 		}
 		switch {
 		case event.Message != nil && isEncoded:

@@ -11,7 +11,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -32,7 +31,6 @@ func (c throttledConnection) Read(buffer []byte) (int, error) {
 func TestWideWatchLeavesASlowPath(t *testing.T) {
 	const writeCount, valueBytes, timeout = 200, 10_000, 3 * time.Second
 	t.Parallel()
-	knownbug.AllowFailure(t, 861, "is still behind")
 	cluster, slowAddress := harness.StartCluster(t, harness.Options{MemberCount: 3}), new(atomic.Value)
 	client := newClient(t, cluster, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)

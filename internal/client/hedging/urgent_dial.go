@@ -1,0 +1,53 @@
+package hedging
+
+import (
+	"slices"
+	"time"
+)
+
+// No comparison finds two faulty members, so a third is dialed at once if both are slow by themselves.
+// A stall of the commits is no such case, because it delays no ping.
+
+const (
+	// A call is stranded after strandedFactor times its usual latency, and at least longSilence.
+	strandedFactor = 3
+	// slowPingTime is the added round trip that counts against a member when no other one is faster.
+	slowPingTime = longSilence / 2
+	// urgentDialInterval bounds the handshakes that a fault of all members causes.
+	urgentDialInterval = 10 * time.Second
+)
+
+// checkStrandedCall dials if c is very late, and each member has been slow or has redirected since c began.
+func (p *Policy) checkStrandedCall(c *Call, delay time.Duration, now time.Time) {
+	margin := p.ownDelay.getMargin()
+	if c.subject != nil || now.Sub(c.startTime) < max(longSilence, strandedFactor*delay)+margin {
+		return
+	}
+	p.dialUnlessAny(now, func(m *Member) bool {
+		roundTrip := m.roundTrip
+		if m.isPingPending {
+			roundTrip = max(roundTrip, now.Sub(m.pingTime))
+		}
+		hasRedirected := !m.redirectTime.IsZero() || m.penalty > 0 && !m.penaltyTime.Before(c.startTime)
+		return !m.isSilent && !hasRedirected && roundTrip < 2*m.minRoundTrip+slowPingTime+margin
+	})
+}
+
+// checkStrandedStreams dials if no member has answered its ping for twice longSilence.
+func (p *Policy) checkStrandedStreams(now time.Time) {
+	p.dialUnlessAny(now, func(m *Member) bool {
+		return !m.isPingPending || !p.isDue(m.pingTime.Add(2*m.minRoundTrip+2*longSilence+p.ownDelay.getMargin()), now)
+	})
+}
+
+func (p *Policy) dialUnlessAny(now time.Time, seemsHealthy func(*Member) bool) {
+	d := &p.dialing
+	if len(p.members) != targetMembers || now.Before(d.nextUrgentTime) || slices.ContainsFunc(p.members, seemsHealthy) {
+		return
+	}
+	for _, m := range p.members {
+		p.SuspectMember(m, now)
+	}
+	d.isUrgent, d.nextUrgentTime = true, now.Add(urgentDialInterval)
+	p.wakeAt(now)
+}
