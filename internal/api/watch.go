@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/watch"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -126,11 +128,26 @@ func (w *watchSession) sendQueued() error {
 		if c, isMemberCall := w.call.(*call); isMemberCall && c.isMovedByDrain() {
 			w.stream.FinishWithoutBacklog()
 		} else {
+			w.waitForCompactions()
 			w.stream.Finish()
 		}
 		_ = w.sendRemaining()
 	}
 	return w.call.GetCause()
+}
+
+// waitForCompactions precedes the idle records of a stream that moves. They cover only the compactions that this member
+// has applied, and its next member may have applied more. A member that is far behind would wait in vain.
+func (w *watchSession) waitForCompactions() {
+	c, isMemberCall := w.call.(*call)
+	if !isMemberCall || !errors.Is(c.GetCause(), errStreamMoved) {
+		return
+	}
+	if decision, _ := c.server.member.GetDecision(); decision.Mode <= routing.ModeRedirectCalls {
+		ctx, cancel := context.WithTimeout(context.Background(), forwardProgressTimeout/2)
+		defer cancel()
+		_ = c.server.reader.WaitLinearizable(ctx) // The stream ends in any case.
+	}
 }
 
 // isMovedByDrain reports whether the client resumes the interrupted stream on a member that delivers its events sooner.

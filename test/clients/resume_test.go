@@ -9,9 +9,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -152,12 +154,13 @@ func TestGoClientsGetEachEventOnceAcrossRollingRestarts(t *testing.T) {
 }
 
 func TestGoClientsGetEachEventOnceWhenForwardingEnds(t *testing.T) {
+	const lateUpstream = "restart before the upstream has applied the compaction"
 	t.Parallel()
 	for name, endForwarding := range map[string]func(*testing.T, *harness.Cluster, *harness.Member){
 		"recovery": func(_ *testing.T, cluster *harness.Cluster, member *harness.Member) {
 			cluster.SetFault(member, harness.Fault{})
 		},
-		"restart": stopAndRestart,
+		"restart": stopAndRestart, lateUpstream: stopAndRestart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -174,6 +177,10 @@ func TestGoClientsGetEachEventOnceWhenForwardingEnds(t *testing.T) {
 				harness.RequireNoError(t, err)
 			}
 			f := startResumeFixture(t, writer, forwarder.ClientURL)
+			if name == lateUpstream {
+				upstreamID := cluster.GetMemberID(cluster.ListOthers(leader, forwarder)[0])
+				cluster.SetFault(leader, harness.Fault{Link: transport.LinkFault{Delay: 40 * time.Millisecond, Peers: []uint64{upstreamID}}})
+			}
 			f.compactAtEvent()
 			endForwarding(t, cluster, forwarder)
 			harness.WaitUntil(t, "the member serves every watch itself", func() bool {
