@@ -16,6 +16,9 @@ type Delays struct {
 	BestRoundTrip time.Duration
 	// UnacknowledgedAge concerns the messages from the member or to it, whichever are older.
 	UnacknowledgedAge time.Duration
+	// LeaderRoundTrip is the round trip to the leader that a quorum of followers measure, and
+	// LeaderDistance what their other links or the leader's distance explain of it.
+	LeaderRoundTrip, LeaderDistance time.Duration
 }
 
 // getQuorumDelay returns the lower median of delays, which it sorts.
@@ -54,5 +57,28 @@ func (m *Monitor) MeasureDelays(now time.Duration) (delays Delays) {
 		}
 	}
 	delays.RoundTrip, delays.BaseRoundTrip, delays.UnacknowledgedAge = getQuorumDelay(roundTrips), getQuorumDelay(bases), getQuorumDelay(ages)
+	m.measureLeaderDelays(now, &delays)
 	return delays
+}
+
+// measureLeaderDelays sets nothing on the leader, or without the probes of a quorum of followers.
+func (m *Monitor) measureLeaderDelays(now time.Duration, delays *Delays) {
+	leader := m.findPeer(m.row.report.LeaderID)
+	if leader == nil || m.isLearner {
+		return
+	}
+	var buffer [maxProbeLinks]time.Duration
+	roundTrips := append(buffer[:0], m.measureRoundTrip(now, leader))
+	distance := max(leader.roundTrip.distance.lowest, delays.RoundTrip)
+	for _, p := range m.peers {
+		l := p.row.findLink(leader.ID)
+		if l != nil && m.isWitness(now, p) && p.getSilence(now) < 3*m.config.ProbeInterval {
+			roundTrips = append(roundTrips, l.roundTrip)
+		}
+	}
+	if quorum := m.voterCount/2 + 1; len(roundTrips) >= quorum {
+		own := roundTrips[0]
+		slices.Sort(roundTrips)
+		delays.LeaderRoundTrip, delays.LeaderDistance = min(own, roundTrips[len(roundTrips)-quorum]), distance
+	}
 }

@@ -70,6 +70,8 @@ type Report struct {
 	ClaimsMaintenance bool `json:"claims_maintenance,omitzero"`
 	// HasLargeProposal means that the member has a write whose copies may silence the leader. It too is sent only with AcceptsDeadlines.
 	HasLargeProposal bool `json:"-"`
+	// StandbyID is the follower that may take over from this leader if it becomes slow, or 0. It too is sent only with AcceptsDeadlines.
+	StandbyID uint64 `json:"-"`
 }
 
 // HistoryGap is the range of revisions that a pending backfill lacks. It is zero if there is none or it is unknown.

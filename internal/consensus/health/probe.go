@@ -31,7 +31,7 @@ import (
 //	          connections, time round trip
 //	gap       after clients, during a backfill or before features: v first revision, v last revision
 //	features  boolean accepts deadlines, optional booleans claims maintenance and
-//	          has large proposal, then any
+//	          has large proposal, optional u64 standby, then any
 //	          later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round, except on the links of sparse.go.
@@ -157,11 +157,14 @@ func appendProbeTrailer(data []byte, report *Report) []byte {
 		if report.AcceptsDeadlines {
 			data = wire.AppendBool(data, true)
 		}
-		if report.AcceptsDeadlines && (report.ClaimsMaintenance || report.HasLargeProposal) {
+		if report.AcceptsDeadlines && (report.ClaimsMaintenance || report.HasLargeProposal || report.StandbyID != 0) {
 			data = wire.AppendBool(data, report.ClaimsMaintenance)
 		}
-		if report.AcceptsDeadlines && report.HasLargeProposal {
-			data = wire.AppendBool(data, true)
+		if report.AcceptsDeadlines && (report.HasLargeProposal || report.StandbyID != 0) {
+			data = wire.AppendBool(data, report.HasLargeProposal)
+		}
+		if report.AcceptsDeadlines && report.StandbyID != 0 {
+			data = binary.LittleEndian.AppendUint64(data, report.StandbyID)
 		}
 	}
 	return data
@@ -243,5 +246,8 @@ func decodeProbe(data []byte, p *probe) error {
 	p.row.report.AcceptsDeadlines = reader.Remaining() > 0 && reader.Bool()
 	p.row.report.ClaimsMaintenance = p.row.report.AcceptsDeadlines && reader.Remaining() > 0 && reader.Bool()
 	p.row.report.HasLargeProposal = p.row.report.AcceptsDeadlines && reader.Remaining() > 0 && reader.Bool()
+	if p.row.report.AcceptsDeadlines && reader.Remaining() > 0 {
+		p.row.report.StandbyID = reader.Uint64()
+	}
 	return reader.Err()
 }

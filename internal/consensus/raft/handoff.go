@@ -157,10 +157,24 @@ func (c *Core) tickHandoff() {
 func (c *Core) handleHandoff(message *Message) {
 	// The leader appends nothing during a handoff, so a longer log marks a delayed request.
 	isObsolete := message.From != c.leaderID || message.Index < c.follower.receivedIndex
-	if isObsolete || !c.trust.isPromoted || !c.members.isVoter || !c.canCampaign() || c.declinesLeadership() {
+	if !isObsolete {
+		c.startHandoffPoll(message.Reason)
+	}
+}
+
+// TakeOver acts as if the leader had asked this follower to succeed it. That leader may go on appending, but the poll freezes the voters' logs.
+func (c *Core) TakeOver(now time.Duration) {
+	c.advanceClock(now)
+	if c.role == RoleFollower && c.leaderID != 0 {
+		c.startHandoffPoll(ReasonHandoff)
+	}
+}
+
+func (c *Core) startHandoffPoll(reason LeaderChangeReason) {
+	if !c.trust.isPromoted || !c.members.isVoter || !c.canCampaign() || c.declinesLeadership() {
 		return
 	}
-	c.election.handoffDeadline, c.election.reason = c.clock+c.config.ElectionTimeout/4, message.Reason
+	c.election.handoffDeadline, c.election.reason = c.clock+c.config.ElectionTimeout/4, reason
 	if !c.election.isPolling {
 		c.startPoll(true)
 	}

@@ -24,10 +24,10 @@ const (
 	// CPU starvation is mild below both of these.
 	maxMildPause = 100 * time.Millisecond
 	maxMildShare = 0.5
-	// diskKind and cpuKind are bits of getFaultKinds.
-	diskKind, cpuKind = 1 << 0, 1 << 1
+	// These are bits of getFaultKinds.
+	diskKind, cpuKind, slowLinksKind = 1 << 0, 1 << 1, 1 << 3
 	// saturationKinds has the bits of getFaultKinds for loss and slow links.
-	saturationKinds = 1<<2 | 1<<3
+	saturationKinds = 1<<2 | slowLinksKind
 	// operatorKind is the bit of health.HandoffRecord.FaultKinds which says that an operator chose the successor.
 	operatorKind = 1 << 7
 )

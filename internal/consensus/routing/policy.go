@@ -46,11 +46,6 @@ const (
 	secondDrainSevereTime = 300 * time.Millisecond
 	severeDelay           = 2 * slowDelay
 	severeTimePeriod      = 500 * time.Millisecond
-	// While a recovered member has less than balancedShare of the mean number of streams, the others
-	// end each of theirs once per turnoverPeriod. rebalanceTimeout covers gRPC's longest reconnect backoff.
-	balancedShare    = 0.9
-	turnoverPeriod   = 40 * time.Second
-	rebalanceTimeout = 3 * time.Minute
 )
 
 // With these values of Decision.Cause a member redirects calls, although it is not slow at the moment.
@@ -65,6 +60,8 @@ type Config struct {
 	// HoldDown is the minimum time from a first handoff to the next one, and the time without
 	// a symptom that shows a recovery. Zero selects DefaultHoldDown.
 	HoldDown time.Duration
+	// MinTakeoverByteRate is the rate of commits below which no follower takes over. Zero selects the default.
+	MinTakeoverByteRate float64
 }
 
 // DefaultHoldDown is the default of Config.HoldDown.
@@ -80,6 +77,10 @@ type Output struct {
 	RequestsDrain bool
 	// IsConfirming means that the member drains within a few ticks, unless the peers' probes show that they are slow too.
 	IsConfirming bool
+	// StandbyID goes into the next probe too.
+	StandbyID uint64
+	// Takeover is zero unless this follower must take over now. It is the next Signals.LastHandoff if that succeeds.
+	Takeover health.HandoffRecord
 }
 
 // Policy is one member's routing state. All times are those of Signals.Now.
@@ -88,6 +89,7 @@ type Policy struct {
 	slow       slowTime
 	surges     surgeDetector
 	preference preference
+	takeover   takeover
 	mode       Mode
 	// meanGain is the recent mean of the link delay that a client avoids on another member.
 	meanGain time.Duration
@@ -117,12 +119,15 @@ type Policy struct {
 	handoffRetryCount int
 	servingPeerCount  int
 	rebalanceUntil    time.Duration
+	// A skew starts a rebalancing at skewDeadline, unless that precedes skewHoldUntil.
+	skewDeadline, skewHoldUntil time.Duration
 }
 
 // NewPolicy returns the Policy of a member that starts at now.
 func NewPolicy(config Config, now time.Duration) *Policy {
 	config.HoldDown = cmp.Or(config.HoldDown, DefaultHoldDown)
-	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now, followerTime: now}
+	config.MinTakeoverByteRate = cmp.Or(config.MinTakeoverByteRate, defaultMinTakeoverByteRate)
+	return &Policy{config: config, updatedAt: now, quorumAt: now, availableAt: now, followerTime: now, skewDeadline: now + skewDuration}
 }
 
 // Reset discards all symptoms and hold-downs, and keeps the measurements of the load.
@@ -188,7 +193,12 @@ func (p *Policy) Update(s *Signals) Output {
 		slowness.Code = p.slow.getCode()
 	}
 	isConfirming := !p.isDrained && p.slow.isUnconfirmed() && p.slow.clientTime >= drainClientTime && s.QuorumSilence <= MaxQuorumSilence
-	return Output{decision, p.decideHandoff(s, slowness), slowness, p.requestsDrain, isConfirming}
+	output := Output{Decision: decision, Slowness: slowness, RequestsDrain: p.requestsDrain, IsConfirming: isConfirming, Takeover: p.decideTakeover(s, elapsed)}
+	output.Handoff = p.decideHandoff(s, slowness)
+	if len(output.Handoff.Successors) == 0 {
+		output.StandbyID = p.selectStandby(s)
+	}
+	return output
 }
 
 // updateSymptoms extends the period of each symptom that s shows.
@@ -321,36 +331,4 @@ func (p *Policy) updateDrain(s *Signals, elapsed time.Duration, budget budget) {
 		p.isDrained, p.drainChangedAt, p.drainDuration = true, s.Now, min(max(2*p.drainDuration, minimum), maximum)
 		p.isDrainedAsLeader = s.Self.Report.LeaderID == s.Self.ID
 	}
-}
-
-// computeRebalanceRate returns Decision.RebalanceRate. A client resumes a stream on any of
-// its members, so nearly every stream must move once before a recovered member has its share.
-func (p *Policy) computeRebalanceRate(s *Signals) float64 {
-	ownCount := s.Clients.WatchStreamCount
-	totalCount, lowestCount, reachableCount := ownCount, ownCount, 0
-	isQuiet := p.mode == ModeServe && !s.Self.Report.IsCPUCongested
-	servingCount := s.countPeers(func(peer *health.MemberStatus) bool {
-		report := &peer.Report
-		if !report.IsServing || report.RequestsDrain || !report.Clients.IsKnown {
-			return false
-		}
-		isQuiet = isQuiet && Mode(report.Mode) == ModeServe && !report.IsCPUCongested
-		if peer.Verdict.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount {
-			totalCount, lowestCount, reachableCount = totalCount+report.Clients.StreamCount, min(lowestCount, report.Clients.StreamCount), reachableCount+1
-		}
-		return true
-	})
-	if servingCount > p.servingPeerCount {
-		p.rebalanceUntil = s.Now + rebalanceTimeout
-	}
-	p.servingPeerCount = servingCount
-	mean := float64(totalCount) / float64(reachableCount+1)
-	isBalanced := float64(lowestCount) >= min(balancedShare*mean, math.Floor(mean))
-	if isBalanced && reachableCount == servingCount || ownCount == 0 {
-		p.rebalanceUntil = s.Now
-	}
-	if s.Now >= p.rebalanceUntil || !isQuiet || isBalanced || float64(ownCount) <= mean {
-		return 0
-	}
-	return min(math.Ceil(float64(s.Clients.MovableStreamCount)/turnoverPeriod.Seconds()), ClusterMoveRate/float64(2*servingCount))
 }

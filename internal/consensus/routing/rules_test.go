@@ -282,20 +282,23 @@ func TestRebalanceRules(t *testing.T) {
 	checkProperty(t, func(output Output) bool { return output.Decision.RebalanceRate > 0 }, map[bool]map[string][]phase{
 		true: {
 			"recovery":            recoverPeer(func(*Signals) {}),
+			"lasting skew":        {runTick(), runFor(6*time.Second, changePeers(1, removeStreams))},
 			"no client uses peer": {runTick(stopOnePeer), runTick(changePeers(2, removeStreams), changePeers(1, removeConnections))},
 			"clients return late": {runTick(stopOnePeer), runFor(2*time.Minute, changePeers(1, removeStreams), changePeers(1, removeConnections)), runTick(changePeers(1, removeStreams))},
 		},
 		false: {
 			"lag": recoverPeer(setLag(40 * millisecond)), "congestion": recoverPeer(congestCPU),
-			"streams after the start": {runTick(func(s *Signals) { s.Clients.WatchStreamCount = 0 }, changePeers(4, removeConnections)), runTick(changePeers(1, removeStreams))},
-			"few streams":             recoverPeer(func(s *Signals) { s.Clients.WatchStreamCount = 70 }),
-			"peer stops":              recoverPeer(func(s *Signals) { s.Peers[0].Report.IsServing = false }),
-			"peer drains":             recoverPeer(func(s *Signals) { s.Peers[0].Report.RequestsDrain = true }),
-			"peer has no count":       recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.IsKnown = false }),
-			"peer is lossy":           recoverPeer(func(s *Signals) { s.Peers[0].Verdict = lossyPeer.Verdict }),
-			"clients back off":        recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.ConnectionCount = 400 }),
-			"another peer lags":       recoverPeer(func(s *Signals) { s.Peers[1].Report.Mode = uint8(ModeRedirectCalls) }),
-			"another is busy":         recoverPeer(func(s *Signals) { s.Peers[1].Report.IsCPUCongested = true }),
+			"streams after the start":        {runTick(func(s *Signals) { s.Clients.WatchStreamCount = 0 }, changePeers(4, removeConnections)), runTick(changePeers(1, removeStreams))},
+			"short skew":                     {runTick(), runFor(4*time.Second, changePeers(1, removeStreams))},
+			"skew that moves do not correct": {runTick(), runFor(4*time.Minute, changePeers(1, removeStreams))},
+			"few streams":                    recoverPeer(func(s *Signals) { s.Clients.WatchStreamCount = 70 }),
+			"peer stops":                     recoverPeer(func(s *Signals) { s.Peers[0].Report.IsServing = false }),
+			"peer drains":                    recoverPeer(func(s *Signals) { s.Peers[0].Report.RequestsDrain = true }),
+			"peer has no count":              recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.IsKnown = false }),
+			"peer is lossy":                  recoverPeer(func(s *Signals) { s.Peers[0].Verdict = lossyPeer.Verdict }),
+			"clients back off":               recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.ConnectionCount = 400 }),
+			"another peer lags":              recoverPeer(func(s *Signals) { s.Peers[1].Report.Mode = uint8(ModeRedirectCalls) }),
+			"another is busy":                recoverPeer(func(s *Signals) { s.Peers[1].Report.IsCPUCongested = true }),
 		},
 	})
 }

@@ -65,6 +65,8 @@ type slowTime struct {
 	largeWriteTime, largeWriteUntil time.Duration
 	// isLoad means that the links carry more than they did before they became slow, or a large write.
 	isLoad bool
+	// isTolerant means that congestionFactor applies.
+	isTolerant bool
 }
 
 // slowCodes labels slowTime.sums. Slow client connections are no reason to decline leadership.
@@ -79,6 +81,12 @@ func (t *slowTime) hasJustResumed(now time.Duration) bool { return now-t.resumed
 // isRising reports whether clientTime has begun to grow, and total exceeds peerFactor times the peers' slow time.
 func (t *slowTime) isRising(now time.Duration) bool {
 	return now < t.clientSymptomUntil && t.clientTime >= minSlowTime/3 && t.total+minSlowTime > t.threshold
+}
+
+// expectsDelay reports whether the load would explain a delay or a pause of this member.
+func (t *slowTime) expectsDelay(s *Signals) bool {
+	return t.isLoad || t.isTolerant || s.Now < t.largeWriteUntil || s.Self.Report.HasLargeProposal ||
+		s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.HasLargeProposal }) > 0
 }
 
 // getCode returns the cause with the largest part of total.
@@ -135,7 +143,8 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	}
 	t.heardCount, t.maxHeardCount = heardCount, max(heardCount, t.maxHeardCount)
 	servesCatchUp := s.isLeader() && s.Now < t.catchUpUntil
-	if servesCatchUp || s.Self.Report.IsCPUCongested || 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsCPUCongested }) >= heardCount {
+	t.isTolerant = servesCatchUp || s.Self.Report.IsCPUCongested || 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsCPUCongested }) >= heardCount
+	if t.isTolerant {
 		factor = congestionFactor
 	}
 	t.linkDelay = getExcess(delays.RoundTrip, max(delays.BestRoundTrip, delays.BaseRoundTrip), factor*roundTripTolerance)

@@ -32,6 +32,20 @@ func (r *Replica) updateHealth() {
 		r.monitor.SetLastHandoff(handoff.Record)
 		r.startHandoff(handoff.Successors, cmp.Or(handoff.Cause, handoff.Reason.String()))
 	}
+	r.updateTakeover()
+}
+
+// updateTakeover records a takeover only after its success, because the record would delay the leader's own handoff.
+func (r *Replica) updateTakeover() {
+	s := &r.serving
+	if s.output.Takeover.Term != 0 {
+		s.takeover = s.output.Takeover
+		r.logger.Warn("taking over from a slow leader", "term", r.status.Term, "leader", FormatID(r.status.Leader), "round_trip", s.signals.Delays.LeaderRoundTrip)
+		r.core.TakeOver(r.now)
+	}
+	if r.isLeader() && r.status.Term == s.takeover.Term+1 && r.monitor.GetLastHandoff().Term < s.takeover.Term {
+		r.monitor.SetLastHandoff(s.takeover)
+	}
 }
 
 func (r *Replica) logVerdictChange(previous health.Verdict) {

@@ -23,6 +23,8 @@ type serving struct {
 	// pause and lateness become those of the next routing.Signals.
 	pause    time.Duration
 	lateness atomic.Int64
+	// takeover is the latest routing.Output.Takeover that was not zero.
+	takeover health.HandoffRecord
 	// isDisabled is the argument of ResetRouting.
 	isDisabled bool
 }
@@ -117,7 +119,7 @@ func (r *Replica) buildReport() health.Report {
 		IsPromoted: r.status.IsPromoted && !r.status.MayHaveAbandonedEntries, HasCompleteHistory: environment.HasCompleteHistory,
 		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap, AcceptsDeadlines: true,
 		IsDiskFull: environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
-		ClaimsMaintenance: environment.ClaimsMaintenance, HasLargeProposal: r.proposals.hasLargeBatch(),
+		ClaimsMaintenance: environment.ClaimsMaintenance, HasLargeProposal: r.proposals.hasLargeBatch(), StandbyID: r.serving.output.StandbyID,
 		Clients: health.ClientReport{
 			IsKnown:         true,
 			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,

@@ -62,7 +62,7 @@ func (s *simulation) drawParameters() parameters {
 			MaxAppendBytes:   choose(s, 1, 512, 64*kibibyte),
 		},
 		health:  health.Config{HealthyWindow: choose[time.Duration](s, 300, 2000) * time.Millisecond},
-		routing: routing.Config{HoldDown: choose(s, 200*time.Millisecond, 0)},
+		routing: routing.Config{HoldDown: choose(s, 200*time.Millisecond, 0), MinTakeoverByteRate: 1},
 		storage: storage.Config{
 			Directory: "/data", SegmentBytes: segmentBytes, MinReplayBytes: int64(choose(s, 1, 2, 6) * segmentBytes),
 			StepBytes: choose(s, 256, 4*kibibyte), RestoredLogBytes: choose(s, 1, 2*kibibyte, 1024*kibibyte),

@@ -26,7 +26,7 @@ func (h *host) scheduleSteal(end time.Duration, getShare func() float64) {
 func checkDiskStallsUnderSteal(t *testing.T, seed uint64, shares []float64, period time.Duration) {
 	const faultDuration = 25 * time.Second
 	runSeeded(t, seed, len(shares), func(p *parameters) {
-		p.raft, p.health, p.routing, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, routing.Config{}, 0, 0
+		p.raft, p.health, p.routing, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, routing.Config{MinTakeoverByteRate: 1}, 0, 0
 		p.requestInterval = 30 * time.Millisecond
 	}, func(s *simulation) {
 		end := s.now + 5*time.Second + faultDuration

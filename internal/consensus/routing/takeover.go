@@ -1,0 +1,112 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+)
+
+// A leader's own handoff waits for its peers' reports, and then crosses its fault. So a healthy leader names a standby in
+// its probes, which takes over as soon as the followers measure a severe fault. See journal/takeover.md. The invariants are:
+//
+//   - A takeover is the poll of a handoff, so it changes no rule of votes. One that cannot win raises no term.
+//   - The leader names no standby during a hold-down, or while it can explain a delay by its load.
+//   - A quorum of followers must measure the delay, and the rate of commits must have fallen. Load would raise it.
+//   - One silence never suffices, because the failure detector has learned how long that may last.
+//   - A standby tries once in a term.
+
+const (
+	// takeoverTime is the time with a delayed leader from which the standby takes over. Delays above severeDelay count up to twice.
+	takeoverTime = 80 * time.Millisecond
+	// maxSilenceTime is the most that one silence adds to that sum.
+	maxSilenceTime = 50 * time.Millisecond
+	// commitRatePeriod is the time constant of the current rate of commits, and maxCommitShare its highest share of the earlier one.
+	commitRatePeriod = 50 * time.Millisecond
+	maxCommitShare   = 0.75
+	// defaultMinTakeoverByteRate keeps the gaps between a few writes from passing for a fall of that rate.
+	defaultMinTakeoverByteRate = 128 << 10
+	// standbyPeriod is the time for which a leader keeps its choice, so that all followers know the same.
+	standbyPeriod = time.Second
+)
+
+// takeover has a leader's choice of a standby, and a follower's measurements of the leader of term.
+type takeover struct {
+	standbyID    uint64
+	standbyUntil time.Duration
+
+	term uint64
+	// delayTime is the sum that takeoverTime bounds, and silenceTime the part that the current silence has added.
+	delayTime, silenceTime time.Duration
+	// currentRate and undelayedRate are in committed bytes per second.
+	currentRate, undelayedRate float64
+	committedBytes             uint64
+	hasTried                   bool
+}
+
+// selectStandby returns health.Report.StandbyID.
+func (p *Policy) selectStandby(s *Signals) uint64 {
+	t, last := &p.takeover, &s.LastHandoff
+	isHeldDown := last.Term != 0 && s.Now-last.Time < p.config.HoldDown<<min(last.RepeatCount, maxDoublings)
+	hasFaultyDisk := s.countPeers(func(peer *health.MemberStatus) bool { return peer.Verdict.HasDiskFault() }) > 0
+	if len(s.Successors) == 0 || isHeldDown || hasFaultyDisk || s.Now-p.followerTime < minUndelayedLeadership || p.slow.expectsDelay(s) {
+		t.standbyID = 0
+	} else if s.Now >= t.standbyUntil && s.Now >= p.slow.symptomUntil || !slices.Contains(s.Successors, t.standbyID) {
+		t.standbyID, t.standbyUntil = 0, s.Now+standbyPeriod
+		s.Successors = s.OrderSuccessors(s.Successors, true)
+		if len(s.Successors) > 0 {
+			t.standbyID = s.Successors[0]
+		}
+	}
+	return t.standbyID
+}
+
+// decideTakeover returns the next Signals.LastHandoff if this member must take over now, and otherwise the zero value.
+func (p *Policy) decideTakeover(s *Signals, elapsed time.Duration) health.HandoffRecord {
+	t, own := &p.takeover, &s.Self.Report
+	index := slices.IndexFunc(s.Peers, func(peer health.MemberStatus) bool { return peer.ID == own.LeaderID })
+	if index < 0 {
+		return health.HandoffRecord{}
+	}
+	leader := &s.Peers[index]
+	if t.term != own.Term {
+		*t = takeover{term: own.Term, committedBytes: s.CommittedBytes}
+	}
+	t.measureLeader(s, elapsed)
+	// This is the leader's own threshold, in which this member is one of the peers.
+	peersShare := getMajorityShare(s, func(peer *health.MemberStatus) float64 {
+		if peer == leader {
+			return s.Self.SlowShare
+		}
+		return peer.SlowShare
+	})
+	isSlow := t.delayTime >= takeoverTime+scaleDuration(peerFactor*slowTimePeriod, peersShare)
+	hasRateFallen := t.undelayedRate >= p.config.MinTakeoverByteRate && t.currentRate < maxCommitShare*t.undelayedRate
+	isStandby := leader.Report.StandbyID == s.Self.ID && leader.Report.Term == own.Term && 4*p.slow.total < p.slow.threshold
+	if !isSlow || !hasRateFallen || !isStandby || t.hasTried {
+		return health.HandoffRecord{}
+	}
+	t.hasTried = true
+	return health.HandoffRecord{Term: own.Term, FaultKinds: cpuKind | slowLinksKind, Time: s.Now}
+}
+
+func (t *takeover) measureLeader(s *Signals, elapsed time.Duration) {
+	delay := getExcess(s.Delays.LeaderRoundTrip, s.Delays.LeaderDistance, slowDelay)
+	var addition time.Duration
+	if delay > 0 {
+		addition = elapsed * min(max(delay, severeDelay), redirectAllDelay) / severeDelay
+	}
+	if s.LeaderSilence < 2*health.DefaultProbeInterval {
+		t.silenceTime = 0
+	} else {
+		addition = min(addition, maxSilenceTime-t.silenceTime)
+		t.silenceTime += addition
+	}
+	t.delayTime = scaleDuration(t.delayTime, getDecay(elapsed, severeTimePeriod)) + addition
+
+	rate := float64(s.CommittedBytes-t.committedBytes) / elapsed.Seconds()
+	t.committedBytes, t.currentRate = s.CommittedBytes, rate+(t.currentRate-rate)*getDecay(elapsed, commitRatePeriod)
+	if delay == 0 {
+		t.undelayedRate = rate + (t.undelayedRate-rate)*getDecay(elapsed, recentRatePeriod)
+	}
+}

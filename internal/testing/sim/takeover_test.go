@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+)
+
+func runWithTakeovers(t *testing.T, script func(s *simulation, leader *host)) {
+	t.Parallel()
+	for _, founderCount := range []int{3, 5} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("founderCount=%d,seed=%d", founderCount, seed), func(t *testing.T) {
+				runSeeded(t, seed, founderCount, func(p *parameters) {
+					p.raft, p.health, p.routing = raft.Config{}, health.Config{}, routing.Config{MinTakeoverByteRate: 1}
+				}, func(s *simulation) {
+					s.runFor(3 * time.Second)
+					script(s, s.findLeader().host)
+				})
+			})
+		}
+	}
+}
+
+// scheduleRisingDelay models a queue that fills, so that the leader is never silent.
+func (h *host) scheduleRisingDelay(end time.Duration) {
+	for delay := 10 * time.Millisecond; delay <= 100*time.Millisecond; delay += 10 * time.Millisecond {
+		h.schedule(delay/2, func() { h.degradeLinks(end, 0, 0, delay) })
+	}
+}
+
+func TestStandbyTakesOverFromASlowLeader(t *testing.T) {
+	for name, inject := range map[string]func(*host){
+		"queue": func(h *host) { h.scheduleRisingDelay(h.now + 3*time.Second) },
+		// The first pause raises the followers' silence timeout above the later ones.
+		"quota": func(h *host) {
+			h.pauseFor(55 * time.Millisecond)
+			for offset := 60 * time.Millisecond; offset < 3*time.Second; offset += 100 * time.Millisecond {
+				h.schedule(offset, func() { h.pauseFor(95 * time.Millisecond) })
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTakeovers(t, func(s *simulation, slow *host) {
+				term := slow.process.status.Term
+				s.limitElections(1, func() {
+					inject(slow)
+					s.runFor(260 * time.Millisecond)
+					if leader := s.findLeader(); leader == nil || leader.status.Term == term {
+						s.fail("scenario", "no member has taken over from member %d within 260ms", slow.id)
+					}
+					s.runFor(3 * time.Second)
+				})
+			})
+		})
+	}
+}
+
+func TestNoStandbyTakesOverFromAHealthyLeader(t *testing.T) {
+	for name, inject := range map[string]func(*simulation, *host){
+		"all links": func(s *simulation, _ *host) {
+			for _, h := range s.hosts {
+				h.scheduleRisingDelay(s.now + 3*time.Second)
+			}
+		},
+		"each follower": func(s *simulation, leader *host) {
+			for _, h := range s.hosts {
+				if h != leader && h.process != nil {
+					h.scheduleRisingDelay(s.now + time.Second)
+					s.runFor(2 * time.Second)
+				}
+			}
+		},
+		"one tolerated pause": func(s *simulation, leader *host) {
+			leader.pauseFor(60 * time.Millisecond)
+			s.runFor(time.Second)
+			leader.pauseFor(130 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithTakeovers(t, func(s *simulation, leader *host) {
+				s.limitElections(0, func() {
+					inject(s, leader)
+					s.runFor(4 * time.Second)
+				})
+			})
+		})
+	}
+}
