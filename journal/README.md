@@ -27,6 +27,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [A wiped member that names only itself](wiped-founder.md)
 - [A durable record outside the data directory](host-record.md)
 - [A restore stops the cluster that it replaces](restore-succession.md)
+- [After a lost quorum: a forced cluster, a survivor's backup, a restored majority](lost-quorum.md)
 - [The cluster version](cluster-version.md)
 - [Migrating clusters of version 1 and 2](migration.md)
 

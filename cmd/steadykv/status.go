@@ -276,6 +276,9 @@ func writeNotes(output io.Writer, answers []endpointStatus) {
 			if len(status.Members) == 0 {
 				notes = append(notes, status.Phase)
 			}
+			if status.Recovery != "" && status.LogEnd.Index != 0 {
+				notes = append(notes, fmt.Sprintf("the log ends at term %d, index %d", status.LogEnd.Term, status.LogEnd.Index))
+			}
 		}
 		for _, note := range notes {
 			if note != "" {

@@ -26,6 +26,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/storage/backup"
 )
 
 const (
@@ -71,6 +72,9 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	if err != nil {
 		return fmt.Errorf("--initial-disk-copies: %w", err)
 	}
+	if err := applyForceFlag(ctx, settings, logger, notify); err != nil || ctx.Err() != nil {
+		return err
+	}
 	r.memberConfig.InitialCopyLimit = copyLimit
 	r.apiOptions.ClientTLS = clientTLS.Server
 	r.memberConfig.PeerServerTLS, r.memberConfig.PeerClientTLS, r.memberConfig.GetPeerAuthorities = peerTLS.Server, peerTLS.Client, peerTLS.GetAuthorities
@@ -110,6 +114,21 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 			return nil
 		}
 	}
+}
+
+// applyForceFlag carries out --force-new-cluster, which can take minutes. A stop meanwhile is no error.
+func applyForceFlag(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
+	progressCtx, stopProgress := context.WithCancel(ctx)
+	defer stopProgress()
+	go func() {
+		for wait.Sleep(progressCtx, progressInterval) == nil {
+			notify("EXTEND_TIMEOUT_USEC=30000000\nSTATUS=forcing a new cluster")
+		}
+	}()
+	if err := backup.ApplyForceFlag(ctx, settings.DataDirectory, settings.ForcesNewCluster, logger); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("--force-new-cluster in data directory %q: %w", settings.DataDirectory, err)
+	}
+	return nil
 }
 
 // checkAlive blocks if the consensus loop is stuck.

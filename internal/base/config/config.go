@@ -25,6 +25,7 @@ type Config struct {
 	HostRecordDirectory string
 	// PreviousDataDirectory, unless empty, must have no data.
 	PreviousDataDirectory string
+	ForcesNewCluster      bool
 
 	ListenClientURLs     []url.URL
 	ListenClientHTTPURLs []url.URL

@@ -108,7 +108,6 @@ func TestRejectedFlagsAreNamed(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		"--no-such-flag=1":                                  "--no-such-flag",
 		"--enable-pprof false":                              "--flag=false",
-		"--force-new-cluster":                               "--force-new-cluster",
 		"--discovery-srv=example.invalid":                   "--discovery-srv",
 		"--ca-file=ca.crt":                                  "--ca-file",
 		"--client-cert-auth --trusted-ca-file=ca":           "--client-cert-auth",

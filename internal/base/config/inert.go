@@ -66,7 +66,6 @@ var inertGroups = []inertGroup{
 	},
 	{reason: "the proxy is a command of its own, `steadykv proxy`", valueFlags: `proxy`, isRefused: true},
 	{reason: "use --trusted-ca-file or --peer-trusted-ca-file", valueFlags: `ca-file peer-ca-file`, isRefused: true},
-	{reason: "build a new cluster from a backup with `steadykv snapshot restore`", booleanFlags: `force-new-cluster`, isRefused: true},
 }
 
 // inertValue is the flag.Value of a flag in an inertGroup.

@@ -6,6 +6,14 @@
 // reports that ID the cluster is formed. A wiped member has a new nonce, so it
 // can neither pass for a founder nor start a second cluster while any formed
 // member exists.
+//
+// A majority of restored members may form their cluster without the others, whose
+// nonces are then 0, and who join it later. These invariants make that safe:
+//
+//   - A directory belongs to at most one cluster, so two majorities cannot both serve.
+//   - A process never drops a founder from its tentative ID. Of two IDs that
+//     a common founder has reported, one therefore covers the other's founders,
+//     and the larger set cannot agree once the smaller one has formed.
 package formation
 
 import (
@@ -97,6 +105,11 @@ func (i Identity) IsFounder() bool { return slices.Contains(i.FounderNonces, i.N
 // answers. The caller makes it durable before it answers a query with it.
 // With joinsOnly the member never forms a cluster.
 func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error) {
+	return AdvanceWithMinCount(own, answers, joinsOnly, len(own.Position.Configuration.Members))
+}
+
+// AdvanceWithMinCount is Advance for a cluster that minFounderCount of its members may form, which must be a majority.
+func AdvanceWithMinCount(own Identity, answers []Identity, joinsOnly bool, minFounderCount int) (Identity, error) {
 	var newest *Identity
 	for i := range answers {
 		if answers[i].IsFormed && (newest == nil || answers[i].Position.Index > newest.Position.Index) {
@@ -109,7 +122,7 @@ func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error)
 	case joinsOnly:
 		return own, nil
 	}
-	return formCluster(own, answers)
+	return formCluster(own, answers, minFounderCount)
 }
 
 func joinCluster(own, formed Identity) (Identity, error) {
@@ -145,7 +158,7 @@ func haveCommonURL(a, b []string) bool {
 	return slices.ContainsFunc(a, func(url string) bool { return slices.Contains(b, url) })
 }
 
-func formCluster(own Identity, answers []Identity) (Identity, error) {
+func formCluster(own Identity, answers []Identity, minFounderCount int) (Identity, error) {
 	members := own.Position.Configuration.Members
 	hasSameID := func(a, b raft.Member) bool { return a.ID == b.ID }
 	for _, answer := range answers {
@@ -164,13 +177,17 @@ func formCluster(own Identity, answers []Identity) (Identity, error) {
 		}
 	}
 	all := append([]Identity{own}, answers...)
-	var nonces []uint64
-	for _, member := range members {
-		index := slices.IndexFunc(all, func(identity Identity) bool { return identity.ID == member.ID })
-		if index < 0 {
+	nonces, founderCount := make([]uint64, len(members)), 0
+	for i, member := range members {
+		if index := slices.IndexFunc(all, func(identity Identity) bool { return identity.ID == member.ID }); index >= 0 {
+			nonces[i] = all[index].Nonce
+			founderCount++
+		} else if len(own.FounderNonces) > 0 && own.FounderNonces[i] != 0 {
 			return own, nil
 		}
-		nonces = append(nonces, all[index].Nonce)
+	}
+	if founderCount < minFounderCount {
+		return own, nil
 	}
 	hashed, clusterVersion := appendUint64s(nil, nonces...), own.MaxVersion
 	for _, answer := range answers {

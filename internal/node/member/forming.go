@@ -10,6 +10,8 @@ import (
 
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -19,6 +21,9 @@ const (
 	notAddedTimeout = 10 * time.Second
 	// waitLogInterval is the period of the log line that names the missing members.
 	waitLogInterval = 5 * time.Second
+	// absentFounderTimeout is how long a majority of restored members waits for the others. One that
+	// starts later does not count until it has caught up.
+	absentFounderTimeout = 3 * time.Second
 )
 
 // forming is the state of a member that polls its peers until it has formed or joined a cluster.
@@ -32,12 +37,16 @@ type forming struct {
 	gate      restoreGate
 	// expectedAt is the time of the last dial from a cluster that expects this member's ID.
 	expectedAt time.Time
+	// minorityAt is the last time at which no majority of peers ran.
+	minorityAt time.Time
 }
 
 // round is the result of one poll.
 type round struct {
 	answers []formation.Identity
 	mayForm bool
+	// minFounderCount members, including this one, may form the cluster.
+	minFounderCount int
 	// failures has the reasons why no cluster may result.
 	failures error
 }
@@ -55,6 +64,9 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 		ownURLs = slices.Concat(ownURLs, m.config.AdvertisePeerURLs)
 	}
 	peers := formation.ListRestoredPeers(recorded, m.config.Name, ownURLs)
+	if lineage := m.lineage.current.Load(); lineage.Forced.ClusterID != 0 {
+		peers = m.listForcedPeers(lineage.Source)
+	}
 	if peers == nil {
 		if m.config.FormationError != nil {
 			return nil, m.config.FormationError
@@ -91,7 +103,21 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 	if hasQuarantine && len(peers) == 1 {
 		return nil, m.newUnrepairableError(store)
 	}
-	return &forming{Member: m, identity: identity, peers: peers, joinsOnly: joinsOnly || hasQuarantine, gate: m.newRestoreGate(store)}, nil
+	return &forming{Member: m, identity: identity, peers: peers, joinsOnly: joinsOnly || hasQuarantine, gate: m.newRestoreGate(store), minorityAt: time.Now()}, nil
+}
+
+// listForcedPeers returns this member alone, with its peer URLs in the flags or else in earlier, or nil if neither has any.
+func (m *Member) listForcedPeers(earlier *raft.Configuration) []formation.Peer {
+	peerURLs := m.config.AdvertisePeerURLs
+	for _, member := range earlier.Members {
+		if len(peerURLs) == 0 && member.Name == m.config.Name {
+			peerURLs = member.PeerURLs
+		}
+	}
+	if len(peerURLs) == 0 {
+		return nil
+	}
+	return []formation.Peer{{Name: m.config.Name, PeerURLs: peerURLs}}
 }
 
 // formCluster returns a formed identity with its succession. Neither is recorded yet.
@@ -118,7 +144,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		}
 		// The proposal is public before the cluster ID, so every founder merges all of them.
 		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
-		f.identity, err = formation.Advance(f.identity, current.answers, !current.mayForm)
+		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.answers, !current.mayForm, current.minFounderCount)
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.answers)
 			return f.identity, nil
@@ -149,12 +175,13 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 // pollPeers returns an error only if the member must exit.
 func (f *forming) pollPeers() (current round, err error) {
 	current.answers, current.failures = f.querier.queryPeers(f.ctx, f.config.listOthers(f.peers))
-	current.mayForm = !f.joinsOnly
+	current.mayForm, current.minFounderCount = !f.joinsOnly, len(f.peers)
 	hasFormedAnswer := slices.ContainsFunc(current.answers, func(answer formation.Identity) bool { return answer.IsFormed })
 	isRestored := f.identity.StateDigest != 0
 	if !f.joinsOnly {
 		if isRestored {
-			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedAnswer && current.failures == nil)
+			f.allowMajority(&current)
+			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedAnswer && len(current.answers)+1 >= current.minFounderCount)
 			if conflict != nil {
 				return current, conflict
 			}
@@ -173,6 +200,25 @@ func (f *forming) pollPeers() (current round, err error) {
 	current.answers, err = formation.SelectCluster(f.identity, current.answers)
 	current.failures = errors.Join(current.failures, err)
 	return current, nil
+}
+
+// allowMajority lowers current.minFounderCount once a majority of restored members has waited for the others.
+func (f *forming) allowMajority(current *round) {
+	majority := len(f.peers)/2 + 1
+	// A member that is loading may be of the earlier cluster.
+	if len(current.answers)+1 < majority || errors.Is(current.failures, transport.RejectionUnavailable) {
+		f.minorityAt = time.Now()
+	}
+	if time.Since(f.minorityAt) < absentFounderTimeout {
+		return
+	}
+	// This directory may be a copy from before that cluster formed, and the absent members may have its writes.
+	if record, _ := f.hostRecords.readMembershipRecord(); record.Identity.StateDigest == f.identity.StateDigest {
+		current.failures = errors.Join(current.failures, fmt.Errorf("this machine has already run cluster %x from the same backup, "+
+			"so a majority does not suffice; restore and start every member, or restore with only those that you have in --initial-cluster", record.Identity.ClusterID))
+		return
+	}
+	current.minFounderCount = majority
 }
 
 // seekFormerCluster adds the recorded peers and the dialers to current, because all founders may have been wiped after their cluster grew.

@@ -54,7 +54,8 @@ func (l *lineageState) load(store *storage.Storage) error {
 
 // publishSuccession makes succession visible to peers, and returns the lineage with it.
 func (l *lineageState) publishSuccession(succession formation.Succession) formation.Lineage {
-	lineage := formation.Lineage{Succession: succession, AdoptedAt: time.Now(), Source: l.current.Load().Source}
+	lineage := *l.current.Load()
+	lineage.Succession, lineage.AdoptedAt, lineage.Reinstatement = succession, time.Now(), formation.Succession{}
 	l.current.Store(&lineage)
 	return lineage
 }

@@ -70,12 +70,12 @@ func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
 	return dialers
 }
 
-// checkPredecessors returns a reason to wait, or a conflict, with which the member exits. It decides only once every
-// founder runs, so that the members of a cluster can be restored one after the other.
-func (g *restoreGate) checkPredecessors(own formation.Identity, hasAllFounders bool) (waitReason, conflict error) {
+// checkPredecessors returns a reason to wait, or a conflict, with which the member exits. It decides only once enough
+// founders run, so that the members of a cluster can be restored one after the other.
+func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughFounders bool) (waitReason, conflict error) {
 	m, dialers := g.member, g.takeDialers()
-	g.isOpen = g.isOpen && hasAllFounders
-	if g.isOpen || !hasAllFounders {
+	g.isOpen = g.isOpen && hasEnoughFounders
+	if g.isOpen || !hasEnoughFounders {
 		return nil, nil
 	}
 	if m.transport.GetRemainingDialWait() > 0 {
@@ -83,7 +83,8 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasAllFounders b
 	}
 	found := formation.Predecessors{Own: own, Recorded: g.recorded}
 	peers := formation.ListPredecessorPeers(own, slices.Concat(g.recorded, dialers), m.config.InitialCluster)
-	for _, result := range m.querier.queryEach(m.ctx, peers, nil) {
+	results := m.querier.queryEach(m.ctx, peers, nil)
+	for _, result := range results {
 		if result.err == nil && result.answer.IsFormed {
 			found.Running = append(found.Running, result.answer)
 		} else if errors.Is(result.err, transport.RejectionUnavailable) {
@@ -106,8 +107,22 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasAllFounders b
 	if majority != nil {
 		return fmt.Errorf("this restore replaces a cluster of which a majority still runs; stop %s", formatPeers(majority)), nil
 	}
-	g.isOpen = true
-	return nil, nil
+	waitReason, conflict = g.checkSurvivors(results)
+	g.isOpen = waitReason == nil && conflict == nil
+	return waitReason, conflict
+}
+
+// checkSurvivors is the part of checkPredecessors for --force-new-cluster.
+func (g *restoreGate) checkSurvivors(results []queryResult) (waitReason, conflict error) {
+	answers, _ := splitResults(results)
+	for _, answer := range answers {
+		isFinal, err := g.member.lineage.current.Load().Forced.CheckSurvivor(answer)
+		if isFinal {
+			return nil, g.member.recordConflict(g.store, err.Error(), formation.Succession{})
+		}
+		waitReason = errors.Join(waitReason, err)
+	}
+	return waitReason, nil
 }
 
 func describeServingPredecessor(serving formation.Identity) string {

@@ -39,6 +39,9 @@ type RestoreOptions struct {
 	// members, it refuses to form a cluster alone.
 	Peers              []formation.Peer
 	Name, ClusterToken string
+
+	// forced is set only by ApplyForceFlag.
+	forced formation.ForcedState
 }
 
 // Restore creates a data directory from which a member of a new cluster starts.
@@ -100,7 +103,7 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 		if summary, err = fillMachine(ctx, opened, machine, writeValue, options, origin); err != nil {
 			return err
 		}
-		return creation.WriteLineage(formation.AppendLineage(nil, formation.Lineage{Source: summary.configuration}))
+		return creation.WriteLineage(formation.AppendLineage(nil, formation.Lineage{Source: summary.configuration, Forced: options.forced}))
 	})
 	return summary, err
 }

@@ -1,0 +1,226 @@
+package backup_test
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
+)
+
+const forceFlag = "--force-new-cluster"
+
+func addForceFlag(members ...*harness.Member) {
+	for _, member := range members {
+		member.Arguments = append(slices.Clip(member.Arguments), forceFlag)
+	}
+}
+
+func requireKeys(t *testing.T, client *clientv3.Client, expected ...string) {
+	t.Helper()
+	var actual []string
+	for _, keyValue := range readKeys(t, client, 0).Kvs {
+		actual = append(actual, string(keyValue.Key))
+	}
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("keys are %q, expected %q", actual, expected)
+	}
+}
+
+// putOnAll returns once every running member has applied the put.
+func putOnAll(t *testing.T, cluster *harness.Cluster, key string) (revision int64) {
+	t.Helper()
+	running := slices.DeleteFunc(slices.Clone(cluster.Members), func(member *harness.Member) bool { return !member.IsRunning() })
+	revision = putKey(t, cluster.NewClient(running...), key)
+	for _, member := range running {
+		cluster.WaitForStatus(member, "has synced the put", func(status harness.Status) bool {
+			return status.Revision >= revision && status.DurableIndex >= status.AppliedIndex
+		})
+	}
+	return revision
+}
+
+func waitForStatusError(t *testing.T, cluster *harness.Cluster, member *harness.Member, text string) {
+	t.Helper()
+	harness.WaitUntil(t, member.Name+" reports "+text, func() bool {
+		return strings.Contains(strings.Join(cluster.ReadStatus(member).Errors, "\n"), text)
+	})
+}
+
+func TestForcedClusterServesGrowsAndIgnoresLeftoverFlag(t *testing.T) {
+	t.Parallel()
+	for _, clusterVersion := range []string{"3", "4"} {
+		t.Run("version "+clusterVersion, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-cluster-version=" + clusterVersion}})
+			survivor, second, lost := cluster.Members[0], cluster.Members[1], cluster.Members[2:]
+			putOnAll(t, cluster, "kept")
+			survivor.Kill()
+			lostRevision := putOnAll(t, cluster, "lost")
+			cluster.Kill()
+
+			addForceFlag(survivor, second)
+			cluster.StartMembers(survivor)
+			client := cluster.NewClient(survivor)
+			requireKeys(t, client, "kept")
+			if revision := putKey(t, client, "new"); revision <= lostRevision {
+				t.Fatalf("revision is %d, expected more than the lost %d", revision, lostRevision)
+			}
+			response := <-client.Watch(harness.NewContext(t), "lost", clientv3.WithRev(lostRevision+1))
+			if err := response.Err(); !errors.Is(err, rpctypes.ErrCompacted) {
+				t.Fatalf("a watch that has seen the lost write ends with %v, expected %v", err, rpctypes.ErrCompacted)
+			}
+			requireRefusedStart(t, cluster, replacedText, lost...)
+
+			// The second member has the flag from its first start on an empty directory.
+			members := []*harness.Member{survivor, second}
+			_, err := client.MemberAdd(harness.NewContext(t), []string{second.PeerURL})
+			harness.RequireNoError(t, errors.Join(err, second.Wipe()))
+			second.InitialCluster, second.InitialClusterState = localcluster.FormatInitialCluster(members), "existing"
+			cluster.StartMembers(second)
+			clusterID := cluster.ReadStatus(survivor).ClusterID
+			cluster.Kill()
+			cluster.StartMembers(members...)
+			for _, member := range members {
+				requireKeys(t, cluster.NewClient(member), "kept", "new")
+				if status := cluster.ReadStatus(member); status.ClusterID != clusterID || len(status.Members) != 2 {
+					t.Fatalf("%s has cluster %x with %d members, expected %x with 2", member.Name, status.ClusterID, len(status.Members), clusterID)
+				}
+			}
+
+			// A start without the flag enables it again.
+			survivor.Kill()
+			survivor.Arguments = survivor.Arguments[:len(survivor.Arguments)-1]
+			cluster.StartMembers(survivor)
+			cluster.Kill()
+			addForceFlag(survivor)
+			cluster.StartMembers(survivor)
+			survivor.Kill()
+			cluster.DeleteMarkers(survivor)
+			cluster.StartMembers(survivor)
+			requireKeys(t, cluster.NewClient(survivor), "kept", "new")
+		})
+	}
+}
+
+func TestForcedMemberStopsBesideServingClusterAndKeepsItsState(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	forced, others := cluster.Members[0], cluster.Members[1:]
+	putOnAll(t, cluster, "kept")
+	forced.Kill()
+	cluster.WaitForLeader(others...)
+	addForceFlag(forced)
+	requireRefusedStart(t, cluster, "which still serves", forced)
+	requireServing(t, cluster, others...)
+	paths, err := filepath.Glob(filepath.Join(forced.DataDirectory, "before-force-*"))
+	if err != nil || len(paths) != 1 {
+		t.Fatalf("the earlier states are %q with error %v, expected one", paths, err)
+	}
+	requireExportedKeys(t, paths[0], []string{"kept"})
+}
+
+func TestTwoForcedMembersFormOneCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	first, second, delaying := cluster.Members[0], cluster.Members[1], cluster.Members[2]
+	first.Kill()
+	second.Kill()
+	putOnAll(t, cluster, "later")
+	cluster.Members[3].Kill()
+	cluster.Members[4].Kill()
+	waitForStatusError(t, cluster, delaying, forceFlag)
+	addForceFlag(first, second)
+	startMembers(t, first, second)
+	waitForStatusError(t, cluster, first, "loses the writes that only it has")
+	waitForStatusError(t, cluster, first, "is about to form a new cluster too")
+	delaying.Kill()
+	waitForStatusError(t, cluster, second, "is about to form a new cluster too")
+	second.Kill()
+	cluster.WaitForMembers(first)
+	requireRefusedStart(t, cluster, "already runs the new cluster", second)
+	requireServing(t, cluster, first)
+}
+
+func TestBackupOfRunningSurvivorRestoresWithAMajority(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--bcrypt-cost=4"}})
+	behind, survivor, path := cluster.Members[0], cluster.Members[1], filepath.Join(t.TempDir(), "survivor.db")
+	behind.Kill()
+	putOnAll(t, cluster, "kept")
+	runEtcdctl := func(arguments ...string) {
+		harness.RunCommand(t, cluster.NewEtcdctl(append(arguments, "--endpoints="+survivor.ClientURL)...))
+	}
+	runEtcdctl("user", "add", "root:secret")
+	runEtcdctl("user", "grant-role", "root", "root")
+	runEtcdctl("auth", "enable")
+	requireRefusal := func(expected string, flags ...string) {
+		t.Helper()
+		arguments := append([]string{"snapshot", "save", path, "--without-quorum", "--endpoints=" + survivor.ClientURL}, flags...)
+		if output, err := exec.Command(harness.BuildSteadykv(t), arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+			t.Fatalf("the command ended with %v and %q, expected an error with %q", err, output, expected)
+		}
+	}
+	requireRefusal("has a leader", "--user=root:secret")
+	for _, member := range cluster.Members[2:] {
+		member.Kill()
+	}
+	startMembers(t, behind)
+	waitForStatusError(t, cluster, survivor, "--without-quorum")
+	waitForStatusError(t, cluster, behind, "--without-quorum")
+	requireRefusal("user name is empty")
+	requireRefusal("authentication failed", "--user=root:wrong")
+	runSnapshotCommand(t, "save", path, "--without-quorum", "--user=root:secret", "--endpoints="+strings.Join(cluster.Endpoints(), ","))
+
+	cluster.Kill()
+	restoreMembers(t, path, cluster.Members[:3])
+	cluster.StartMembers(cluster.Members[:3]...)
+	if output := harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+behind.ClientURL, "--user=root:secret", "get", "kept")); output != "kept\nvalue\n" {
+		t.Fatalf("the output is %q, expected the key and its value", output)
+	}
+}
+
+func TestAbsentMembersJoinClusterThatAMajorityRestored(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	putKey(t, cluster.NewClient(), "kept")
+	path, majority, restoredLate, returning := saveSnapshot(t, cluster), cluster.Members[:3], cluster.Members[3], cluster.Members[4]
+	cluster.Kill()
+	restoreMembers(t, path, cluster.Members[:4])
+	startMembers(t, majority[:2]...)
+	harness.WaitUntil(t, "a minority waits", func() bool { return cluster.CountInLog(majority[0], "every initial member") > 0 })
+	startMembers(t, majority[2])
+	cluster.WaitForMembers(majority...)
+	putKey(t, cluster.NewClient(majority...), "new")
+	requireRefusedStart(t, cluster, replacedText, returning)
+	harness.RequireNoError(t, returning.Wipe())
+	cluster.StartMembers(restoredLate, returning)
+	majority[0].Kill()
+	majority[1].Kill()
+	requireKeys(t, cluster.NewClient(restoredLate), "kept", "new")
+}
+
+// The first majority has a write, and its common member with the second returns to the restored state.
+func TestSecondMajorityFormsNoClusterFromTheSameRestore(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	path, members := saveSnapshot(t, cluster), cluster.Members
+	cluster.Kill()
+	restoreMembers(t, path, members)
+	cluster.StartMembers(members[:2]...)
+	putKey(t, cluster.NewClient(members[:2]...), "new")
+	cluster.Kill()
+	restoreMembers(t, path, members[1:2])
+	startMembers(t, members[1:]...)
+	waitForStatusError(t, cluster, members[1], "a majority does not suffice")
+	if phase := cluster.ReadStatus(members[2]).Phase; phase != "forming" {
+		t.Fatalf("phase is %q, expected forming", phase)
+	}
+}
