@@ -138,14 +138,13 @@ func (n *node) checkReplacementAtStart() error {
 	return nil
 }
 
-// detectReplacement repeats the survey from the time at which another cluster answers at a peer URL until every peer is connected.
+// detectReplacement surveys the peers whenever one is unconnected, once another cluster has answered at a peer URL.
+// The transport reports that only once, and the earlier session with that peer can still count as connected then.
 func (n *node) detectReplacement(ctx context.Context) error {
-	startedAt, hasForeignPeer := time.Now(), false
-	for ctx.Err() == nil {
-		unconnected, _ := n.listUnconnectedPeers()
-		if !hasForeignPeer || len(unconnected) == 0 {
-			waitForSignal(ctx, n.guard.foreignPeerFound)
-			hasForeignPeer = true
+	startedAt := time.Now()
+	waitForSignal(ctx, n.guard.foreignPeerFound)
+	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
+		if unconnected, _ := n.listUnconnectedPeers(); len(unconnected) == 0 {
 			continue
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
@@ -155,7 +154,6 @@ func (n *node) detectReplacement(ctx context.Context) error {
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {
 			return n.stopAsReplaced(survey.Own, *replacement)
 		}
-		_ = wait.Sleep(ctx, directoryCheckInterval)
 	}
 	return nil
 }
