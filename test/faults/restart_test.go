@@ -154,10 +154,10 @@ func TestCorruptValueIsNeverServed(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
 	member := cluster.Members[0]
 	countCheckpoints := func() float64 { return cluster.ReadMetric(member, "steadykv_checkpoints_total") }
-	initialCount := countCheckpoints()
 	load.Fill(200, 16<<10)
-	// Those values alone can be too few for a checkpoint, so the load must still run.
-	harness.WaitUntil(t, "a checkpoint covers the first values", func() bool { return countCheckpoints() > initialCount })
+	// The next checkpoint may have begun before those values. The load must still run, so that a second one follows.
+	filledCount := countCheckpoints()
+	harness.WaitUntil(t, "a checkpoint covers the first values", func() bool { return countCheckpoints() >= filledCount+2 })
 	load.Check()
 	response, err := cluster.NewClient().Get(harness.NewContext(t), "fill/00000")
 	harness.RequireNoError(t, err)
