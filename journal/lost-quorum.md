@@ -31,5 +31,5 @@ The explicit command uses HTTP, because no token can be issued without a leader.
 A member that starts later is no founder, so it is stale until it has caught up. The majority waits 3 s, so that members which start together are all founders.
 If a founder dies in the few rounds of the agreement, the others wait for it until they are restarted.
 
-A founder that returns to its restored directory could form a second cluster with the absent members, and lose the first one's writes. Its host record has the first cluster's origin, so it then requires all members.
+A founder that returns to its restored directory could form a second cluster with the absent members, and lose the first one's writes. Its host record has the first cluster's origin, so it then waits for that cluster's members.
 A cluster that begins empty still needs all: it has no origin by which to recognize that case.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/storage/backup"
 )
@@ -37,6 +39,9 @@ func newSnapshotSaveCommand() *cobra.Command {
 				progress.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "saving: %d MB\n", byteCount/1e6) })
 			})
 		})
+		if status.Code(err) == codes.Unavailable {
+			return fmt.Errorf("%w; if `steadykv status` shows that the quorum is lost, pass --without-quorum", err)
+		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Saved %q.\n", arguments[0])
 		}

@@ -23,3 +23,13 @@ func DropReplacedClusters(own, predecessor Identity, answers []Identity) (kept [
 	}
 	return kept, err
 }
+
+// MayHaveFormed reports whether predecessor's cluster began with the restored state of the unformed member i, and has a
+// member that is not among answers. That member may have its writes, and i may be a directory from before it formed.
+func (i Identity) MayHaveFormed(predecessor Identity, answers []Identity) bool {
+	running := []Peer{{PeerURLs: i.getPeerURLs()}}
+	for _, answer := range answers {
+		running = append(running, Peer{PeerURLs: answer.getPeerURLs()})
+	}
+	return predecessor.StateDigest == i.StateDigest && slices.ContainsFunc(predecessor.ListPeers(), func(peer Peer) bool { return !hasPeerAt(running, peer.PeerURLs) })
+}

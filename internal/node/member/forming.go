@@ -212,10 +212,9 @@ func (f *forming) allowMajority(current *round) {
 	if time.Since(f.minorityAt) < absentFounderTimeout {
 		return
 	}
-	// This directory may be a copy from before that cluster formed, and the absent members may have its writes.
-	if record, _ := f.hostRecords.readMembershipRecord(); record.Identity.StateDigest == f.identity.StateDigest {
+	if record, _ := f.hostRecords.readMembershipRecord(); f.identity.MayHaveFormed(record.Identity, current.answers) {
 		current.failures = errors.Join(current.failures, fmt.Errorf("this machine has already run cluster %x from the same backup, "+
-			"so a majority does not suffice; restore and start every member, or restore with only those that you have in --initial-cluster", record.Identity.ClusterID))
+			"so a majority does not suffice; restore and start every member, or restore with only those that you have in --initial-cluster", record.ClusterID))
 		return
 	}
 	current.minFounderCount = majority
