@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -51,7 +52,8 @@ func newBackupRunCommand() *cobra.Command {
 		if settings.Store, err = store.openStore(command.Context(), arguments[0]); err != nil {
 			return err
 		}
-		etcdClient, err := client.newEtcdClient(command.Context())
+		// The client outlasts a signal, for the last increment.
+		etcdClient, err := client.newEtcdClient(context.WithoutCancel(command.Context()))
 		if err != nil {
 			return err
 		}

@@ -356,6 +356,19 @@ func TestContinuousBackupWorksThroughProxy(t *testing.T) {
 	}
 }
 
+func TestPlannedStopSavesEveryEarlierWrite(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
+	writer := backups.startWriter(source, "--interval=10s")
+	writer.waitForOutput("wrote and verified a full backup")
+	revision := putKey(t, source.NewClient(), "key")
+	harness.RequireNoError(t, writer.command.Process.Signal(unix.SIGTERM))
+	<-writer.exited
+	if last := backups.listTimelines()[0].Last; last.Revision != revision || !writer.command.ProcessState.Success() {
+		t.Errorf("the writer ended with %v at %v, expected success at revision %d", writer.command.ProcessState, last, revision)
+	}
+}
+
 func TestOlderClustersRefuseContinuousBackup(t *testing.T) {
 	t.Parallel()
 	for _, options := range []harness.Options{

@@ -18,6 +18,8 @@ const (
 	// round of failures, up to maxIncrementTimeout, because a member counts all changes before it sends the first.
 	minMemberTimeout    = 2500 * time.Millisecond
 	maxIncrementTimeout = 30 * time.Second
+	// lastIncrementTimeout bounds the delay of a stop.
+	lastIncrementTimeout = 5 * time.Second
 	// The delay after a failure doubles in the same way.
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 3 * time.Second
 )
@@ -41,6 +43,7 @@ func (l *incrementLoop) run(ctx context.Context) error {
 		delay := l.config.Interval - time.Since(startTime)
 		switch {
 		case ctx.Err() != nil:
+			l.writeLastIncrement(ctx)
 			return nil
 		case isPermanent(err):
 			return err
@@ -53,6 +56,20 @@ func (l *incrementLoop) run(ctx context.Context) error {
 		}
 		_ = wait.Sleep(ctx, delay) // The next attempt notices the end of ctx.
 	}
+}
+
+// writeLastIncrement follows the end of ctx, so that a planned stop loses no write that preceded it.
+func (l *incrementLoop) writeLastIncrement(ctx context.Context) {
+	if l.start == nil || errors.Is(context.Cause(ctx), errForeignCluster) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastIncrementTimeout)
+	defer cancel()
+	if err := l.writeIncrement(ctx); err != nil {
+		l.config.Logger.Warn("stopped without the latest writes", "revision", l.start.point.Revision, "error", err)
+		return
+	}
+	l.config.Logger.Info("stopped after a last increment", "revision", l.start.point.Revision)
 }
 
 func (l *incrementLoop) scaleByFailures(lowest, highest time.Duration) time.Duration {

@@ -77,6 +77,9 @@ func (f *verifiedFile) verify(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if info.IsDir() {
+		return errors.New("it is a directory; `steadykv backup extract` makes a file of a continuous backup, and `steadykv snapshot export` of a data directory")
+	}
 	f.size = info.Size()
 	if f.size < alignment {
 		return fmt.Errorf("the file has only %d bytes, so it is truncated or not a backup", f.size)
