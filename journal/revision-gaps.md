@@ -89,10 +89,29 @@ The first is the lesser. It errs only after a majority of the disks has lost ack
 and Kubernetes makes every update with such a compare. The last two fail in an ordinary power loss under load.
 `faults.TestOneCopyKeepsRevisionsOfWritesThatOnlyOneDiskHas` is *Acknowledged*. `faults.TestRollbackBesideUncommittedWriteFailsStaleCompare` is *Reused*, and an expected failure.
 
-The proof covers every rule of recovery. Two changes of normal operation would make the disks differ, and neither was built:
+The proof covers every rule of recovery. Two changes of normal operation would make the disks differ, and neither is in the product:
 
 - Every leader that is elected without all voters skips revisions, so B and C never use *r*. Each failover would then leave a gap, where etcd's revisions are consecutive.
 - No client sees a write until every voter has it, or a majority has synced that it committed. Recovery could then drop *e*. Each write would wait for the slowest voter or for a second round of syncs.
+
+The first is excluded, because apart from recoveries each revision must change a key. The second was measured with the commit "Prototype a second round of syncs before a write is visible".
+Its leader appends an empty entry as the commit record, and publishes a write once a quorum has that entry or every voter has the write. It has no rule of recovery.
+
+`steadykv-bench faults --baseline-fsync` ran the reference rates and value sizes on five members, but with 50,000 keys, 10,000 watches and the lean client, on 12 vCPUs with 0-12% steal.
+Each cell has three alternating runs of 8 s, in ms. No write failed, and the CPU per write was 0.40-0.42 ms in all cells.
+
+| Fault | Rounds | Write p50, worst run | Write p99 | Worst second's p99 | Watch p99, worst run |
+|---|---|---|---|---|---|
+| None | One | 9.7 | 20.0, 17.4, 20.7 | 31.0 | 22.3 |
+| None | Two | 13.1 | 22.0, 19.7, 18.9 | 24.3 | 23.3 |
+| Stalling leader | One | 9.6 | 16.6, 13.1, 20.2 | 24.3 | 21.2 |
+| Stalling leader | Two | 14.2 | 23.6, 20.5, 28.2 | 38.9 | 30.0 |
+
+**It was rejected.** Without a fault the p99 is within the noise. With a stalling disk, which is the main job, no write can take the path of all voters, and the p99 rose by 7-8 ms in each pair, past the goal of 20 ms.
+Every write would pay that for a wrong answer that needs a majority of disks from copies, and so follows a loss of acknowledged writes anyway.
+
+One idea is not built. Each member could note in its [host record](host-record.md), once per term, where a committed term began. If only data volumes are rolled back, B's record would then prove that *e* never committed,
+at no cost to writes. Recovery would have to elect a shorter log over A's, and images of whole machines would remain undetected.
 
 With a wrong clock, each jump adds up to one period. A lost history with two jumps therefore ends above the jump that replaces it, although the clock runs.
 With clocks in 1970, three of three random series of rollbacks on real processes left a watch waiting at a future revision.

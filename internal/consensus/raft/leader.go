@@ -19,9 +19,7 @@ type leaderState struct {
 	confirmedRound uint64
 	// progressTime is the last time at which the commit index advanced, a voter
 	// advanced toward it, or no other leader could have done better.
-	progressTime   time.Duration
-	recordedIndex  uint64
-	pendingCommits []pendingCommit
+	progressTime time.Duration
 	// commitTime is the last time at which the commit index advanced or was the last index.
 	commitTime time.Duration
 	// unblockedTime is the last time at which no commit was waiting only because of unverified disks.
@@ -105,7 +103,6 @@ func (c *Core) checkCanAppend() error {
 // on a quorum. The leader need not be part of that quorum.
 func (c *Core) advanceLeaderCommit() {
 	index := c.getQuorumValue(c.log.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
-	index = c.findVisibleIndex(index)
 	if index > c.log.commitIndex && index >= c.leader.firstIndex {
 		c.leader.progressTime, c.leader.commitTime, c.leader.unblockedTime = c.clock, c.clock, c.clock
 		// The operator's command has had its effect. It does not cover the disks of a later outage.
