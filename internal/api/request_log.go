@@ -97,13 +97,14 @@ func (a *callAdmission) selectLog(duration time.Duration, err error) *limitedLog
 	const alarmActionField = 1
 	c, logs, settings := a.call, a.call.server.requestLogs, a.call.server.config
 	isAdministrative := c.method.isAdministrative &&
-		(c.method.fullName != pb.Maintenance_Alarm_FullMethodName || wire.FindField(c.getRequest(), alarmActionField).Varint != uint64(pb.AlarmRequest_GET)) &&
-		(c.method.fullName != pb.Maintenance_Snapshot_FullMethodName || err != nil || !backup.IsIncrementRequested(c.getRequest()))
+		(c.method.fullName != pb.Maintenance_Alarm_FullMethodName || wire.FindField(c.getRequest(), alarmActionField).Varint != uint64(pb.AlarmRequest_GET))
 	isSlow := duration > settings.WarningUnaryDuration || a.fairCall.Kind != fairness.KindOther && duration-a.record.queueDuration > settings.WarningApplyDuration
 	switch {
 	case a.record.deletedKeyCount >= largeDeleteKeyCount:
 		return &logs.largeDelete
 	case c.origin == originPeer:
+		return nil
+	case err == nil && c.method.fullName == pb.Maintenance_Snapshot_FullMethodName && backup.IsIncrementRequested(c.getRequest()):
 		return nil
 	case isAdministrative && err == nil:
 		return &logs.administrative

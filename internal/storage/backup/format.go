@@ -68,14 +68,20 @@ type VersionScanner func(visit func(mvcc.Version) error) error
 
 // WriteVersions writes a backup in the compact format of the state that capture and scan describe.
 func WriteVersions(destination io.Writer, capture *state.Capture, scan VersionScanner) error {
-	return writeFile(destination, magic, runtime.GOMAXPROCS(0), state.AppendCapture(nil, capture), scan)
+	return writeFile(destination, magic, countEncoderThreads(), state.AppendCapture(nil, capture), scan)
+}
+
+// countEncoderThreads is for a process other than a member. One thread compresses about 130 MB/s, which is only twice the reference load.
+func countEncoderThreads() int {
+	const maxThreadCount = 4
+	return min(runtime.GOMAXPROCS(0), maxThreadCount)
 }
 
 // writeFile writes the compact format with fileMagic and firstRecord.
 func writeFile(destination io.Writer, fileMagic string, threadCount int, firstRecord []byte, scan VersionScanner) error {
 	return writeEnvelope(destination, fileMagic, func(body io.Writer) error {
 		encoder, err := zstd.NewWriter(body, zstd.WithEncoderLevel(zstd.SpeedFastest),
-			zstd.WithEncoderConcurrency(threadCount), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
+			zstd.WithEncoderConcurrency(threadCount), zstd.WithConcurrentBlocks(true), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/wire"
@@ -112,7 +111,12 @@ func OpenSegmentStream(source io.Reader) (*SegmentStream, error) {
 // WriteSegment reads the rest of s, and writes what ReadSegment reads. It writes no trailer unless s is intact.
 func (s *SegmentStream) WriteSegment(destination io.Writer) error {
 	var decoder mvcc.ValueDecoder
-	return writeFile(destination, segmentMagic, runtime.GOMAXPROCS(0), appendSegmentHeader(nil, s.Header), func(visit func(mvcc.Version) error) error {
+	threadCount := countEncoderThreads()
+	if s.Header.Start == (Point{}) {
+		// A full backup leaves processors to the increments, which must not fall behind.
+		threadCount = max(threadCount/2, 1)
+	}
+	return writeFile(destination, segmentMagic, threadCount, appendSegmentHeader(nil, s.Header), func(visit func(mvcc.Version) error) error {
 		err := s.records.readVersions(func(version mvcc.Version) (err error) {
 			if version.Value, err = decoder.Decode(version.Value); err != nil {
 				return fmt.Errorf("the value of revision %d: %w", version.ModRevision, err)
