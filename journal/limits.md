@@ -20,7 +20,8 @@ them. A limit of 100 writes/s on three members passed 401 in 4 s, of 17,000. Rea
 **Keys have no owner**, and one per version would cost every put, so bytes and keys are limited only by prefix. A lease records its user only while that user has a limit of leases.
 
 **Priority is a weight**, not a bypass, so that a critical flood starves nobody. Two floods of 100 KB puts shared a cluster 9,938 to 9,928, and 2,264 to 17,825 once the second was critical.
-The proxy's own queue does not know priorities.
+A flood through a proxy queues there, and only root may list the limits. So a member marks the response to a critical write with the length of its prefix, and the proxy remembers that for the caller's token.
+A caller without permission gains nothing, and a change applies after one write. The first write of each token has the normal weight.
 
 ## The reserve
 

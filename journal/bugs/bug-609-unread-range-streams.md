@@ -23,6 +23,9 @@ The cause was that a stream kept its memory for as long as its client chose. Aft
 `TestRangeStreamsWithShorterPausesBlockNoOtherClient`, `TestSlowRangeStreamsOnManyConnectionsBlockNoOtherClient` and `TestSlowRangeStreamsBlockNoOtherClientOfTheirProxy` fail without that.
 
 During a shortage, slow streams therefore take turns and last longer, so a compaction overtakes more of them. Faster ones do not yield, or all lists of a burst would finish last.
-Backups, and streams that a member forwards, do not yield either.
-With 256 MiB for responses, 10 backups read at 0.8 MiB/s, or 30 forwarded RangeStreams that pause 2 s after each chunk, delay a list of 20 MB by over 10 s.
-`TestSlowlyReadBackupsBlockNoOtherClient` and `TestSlowForwardedRangeStreamsBlockNoOtherClient` are the expected failures. Each showed it in 20 of 20 runs.
+
+**Streams that cannot yield.** A backup keeps its encoder, and the chunks of a forwarded stream keep arriving. With 256 MiB for responses, 10 backups read at 0.8 MiB/s, or 30 forwarded
+RangeStreams that pause 2 s after each chunk, delayed a list of 20 MB by over 10 s in 20 of 20 runs. They now have an eighth of that memory, taken from the part for pages, and wait only for each other.
+A cap within the part for large responses was rejected: a list that needs all of it would wait at the head of its queue.
+The tests are `TestSlowlyReadBackupsBlockNoOtherClient` and `TestSlowForwardedRangeStreamsBlockNoOtherClient`. They waited until the streams held 140 MiB, which no longer happens, and now wait until that memory stops growing.
+The cost is fewer such streams at once: one backup or five forwarded RangeStreams with that budget.
