@@ -72,11 +72,13 @@ func (g *overloadGuard) isLimiting(now time.Time) bool {
 	return int64(offset) < g.limitedUntil.Load()
 }
 
-// gatesReads reports whether the CPU is congested, or was so at some time since calls have been waiting in the gate.
+// gatesReads reports whether the CPU is congested, or was so at some time since the gate has been overloaded.
+// With many calls it precedes shouldShed, so that the gate knows their sources by then.
 func (g *overloadGuard) gatesReads(now time.Time) bool {
 	offset := int64(now.Sub(g.startTime))
 	isGating := offset < g.readsGatedUntil.Load()
-	if offset < g.limitedUntil.Load() || isGating && g.gate.CountWaiting() > 0 {
+	isCongested := offset < g.limitedUntil.Load() || g.callCount.Load() >= minCallLimit/2 && g.monitor.GetCongestion(now).IsCurrent
+	if isCongested || isGating && g.gate.IsOverloaded(now) {
 		g.readsGatedUntil.Store(offset + int64(congestionHoldTime))
 		return true
 	}
@@ -112,13 +114,20 @@ func (g *overloadGuard) shouldShed(now time.Time) bool {
 		!g.monitor.GetCongestion(now).HasIdleProcessor
 }
 
-// shouldShedFrom reports whether to refuse a call of account. While calls wait in the gate, that
-// knows who causes the overload. Otherwise only the number of calls tells.
+// shouldShedFrom reports whether to refuse a call of account. While the gate is overloaded, it
+// knows who causes that. Otherwise only the number of calls tells.
 func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time) bool {
-	if g.gate.CountWaiting() == 0 {
-		return g.shouldShed(now) && !account.IsLight()
+	pressure := fairness.PressureNone
+	if g.shouldShed(now) {
+		pressure = fairness.PressureExcessive
+		g.gate.ShrinkWindow()
+	} else if int64(now.Sub(g.startTime)) < g.limitedUntil.Load() {
+		pressure = fairness.PressureCongested
 	}
-	return g.gate.ShouldRefuse(&account.Source, now, g.isLimiting(now)) || g.shouldShed(now) && g.gate.IsFlooding(&account.Source, now)
+	if g.gate.IsOverloaded(now) {
+		return g.gate.ShouldRefuse(&account.Source, now, pressure)
+	}
+	return pressure == fairness.PressureExcessive && !account.IsLight()
 }
 
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.
@@ -149,10 +158,10 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	refused.sampleRefusals(err, 1)
 	s.counters.countRedirect(err)
 	m.counters.CountRefusals(status.Code(err), 1)
-	if errors.Is(err, apierror.ErrRedirect) || s.overload.gate.CountWaiting() == 0 {
+	if errors.Is(err, apierror.ErrRedirect) {
 		return err
 	}
-	return &grpcserver.FloodRefusal{ReadDelay: s.overload.gate.GetReadDelay(), CountRepetitions: func(callCount int) {
+	return &grpcserver.FloodRefusal{ReadDelay: s.overload.gate.GetReadDelay(&account.Source, time.Now()), CountRepetitions: func(callCount int) {
 		account.Source.CountRefusals(callCount)
 		refused.countShedCalls(callCount)
 		refused.sampleRefusals(err, callCount)

@@ -34,9 +34,9 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
 	isWrite := class == admission.CallWorking && fairness.MayWrite(fullMethodName)
-	if isWrite && s.gate.ShouldRefuse(&account.Source, time.Now(), false) {
+	if isWrite && s.gate.ShouldRefuse(&account.Source, time.Now(), fairness.PressureNone) {
 		s.shedCount.Add(1)
-		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(), CountRepetitions: func(callCount int) {
+		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(&account.Source, time.Now()), CountRepetitions: func(callCount int) {
 			account.Source.CountRefusals(callCount)
 			s.shedCount.Add(uint64(callCount))
 		}}

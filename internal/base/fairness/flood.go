@@ -7,9 +7,6 @@ import (
 )
 
 const (
-	// A source floods once it has minFloodCalls waiting, or its backlog has outlasted the admission of as many.
-	// The backlog of a flow within its share ends sooner.
-	minFloodCalls = 256
 	// readDelayPerSource lets all flooding connections together be read about 4,000 times a second.
 	readDelayPerSource = 300 * time.Microsecond
 	// A delay below minReadDelay saves less than its timer costs. maxReadDelay bounds the wait of a renewal on such a connection.
@@ -26,8 +23,6 @@ type Source struct {
 	refusedCount atomic.Int32
 	// mixedAt is when a usual call last overtook a waiting one, and floodedAt the last evidence of a flood.
 	mixedAt, floodedAt atomic.Int64
-	// backlogStart is Gate.servedCount as of the first of the waiting calls. Gate.mutex guards it.
-	backlogStart int64
 }
 
 // CountRefusals takes the calls that were refused because of an earlier result of ShouldRefuse.
@@ -41,12 +36,11 @@ func (g *Gate) countOffered(source *Source) int64 {
 	return 1 + int64(max(source.refusedCount.Swap(0), 0))
 }
 
-// detectFlood follows the addition of a call of source to the queue.
-func (g *Gate) detectFlood(source *Source, now time.Time) {
-	if count := source.waitingCount.Load(); count == 1 {
-		source.backlogStart = g.servedCount
-	} else if count >= minFloodCalls || g.servedCount-source.backlogStart >= minFloodCalls {
-		source.floodedAt.Store(int64(now.Sub(g.startTime)))
+// detectFlood follows the addition of added to the queue. The calls of other
+// clients wait too at times, as after a pause, but not in the heavy part of a long queue.
+func (g *Gate) detectFlood(added *waiter, now time.Time) {
+	if 2*g.waitingCount.Load() >= g.overflowCount.Load() && !added.leaf.isLight() {
+		added.call.Source.floodedAt.Store(int64(now.Sub(g.startTime)))
 	}
 }
 
@@ -55,14 +49,38 @@ func (g *Gate) recordRefusal(source *Source, now time.Time) {
 	source.floodedAt.Store(int64(now.Sub(g.startTime)))
 }
 
+// Pressure is the state of the CPU before a Gate.
+type Pressure uint8
+
+const (
+	PressureNone Pressure = iota
+	PressureCongested
+	// PressureExcessive also has more calls in progress than the processors can run in time.
+	PressureExcessive
+)
+
+// IsOverloaded reports whether calls wait or were recently refused, so that ShouldRefuse knows their sources. It takes no lock.
+func (g *Gate) IsOverloaded(now time.Time) bool {
+	return g.waitingCount.Load() > 0 || g.isRecent(g.refusedAt.Load(), now)
+}
+
+// ShrinkWindow follows PressureExcessive. The latency of a call does not show its wait for a processor
+// before the gate, so the window could stay too large for a queue to form. It does not block.
+func (g *Gate) ShrinkWindow() {
+	if g.mutex.TryLock() {
+		g.window.limit = min(g.window.limit, max(g.occupiedCost/2, idleWindowCost))
+		g.mutex.Unlock()
+	}
+}
+
 // ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.
-// That applies once a long queue has overflowed or meets a congested CPU. It takes no lock.
-func (g *Gate) ShouldRefuse(source *Source, now time.Time, isCPUCongested bool) bool {
+// That applies once a long queue has overflowed or meets a congested CPU, and at PressureExcessive. It takes no lock.
+func (g *Gate) ShouldRefuse(source *Source, now time.Time, pressure Pressure) bool {
 	if !g.isRecent(source.floodedAt.Load(), now) {
 		return false
 	}
-	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (isCPUCongested || g.isRecent(g.refusedAt.Load(), now))
-	if !isOverflowing || !g.IsFlooding(source, now) {
+	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.refusedAt.Load(), now))
+	if !isOverflowing && pressure != PressureExcessive || !g.hasMuchOfTheQueue(source, now) {
 		g.unqueuedCount.Add(1)
 		source.unqueuedCount.Add(1)
 		return false
@@ -73,19 +91,18 @@ func (g *Gate) ShouldRefuse(source *Source, now time.Time, isCPUCongested bool) 
 	return true
 }
 
-// IsFlooding reports whether source has flooded recently, has at least half as many waiting calls as the mean Source
-// that has any, and has had no usual load beside them, as the connection of a proxy may. It takes no lock.
-func (g *Gate) IsFlooding(source *Source, now time.Time) bool {
+// hasMuchOfTheQueue reports whether source has at least half as many waiting calls as the mean Source
+// that has any, and has had no usual load beside them, as the connection of a proxy may.
+func (g *Gate) hasMuchOfTheQueue(source *Source, now time.Time) bool {
 	count := int64(source.waitingCount.Load() + source.unqueuedCount.Load())
-	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() &&
-		g.isRecent(source.floodedAt.Load(), now) && !g.isRecent(source.mixedAt.Load(), now)
+	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() && !g.isRecent(source.mixedAt.Load(), now)
 }
 
 // GetReadDelay returns the time for which to leave a connection unread after ShouldRefuse, so that
 // many refusals share one read and one write. It is random, or the connections would all be read at once.
-func (g *Gate) GetReadDelay() time.Duration {
-	delay := min(time.Duration(g.waitingSourceCount.Load())*readDelayPerSource, maxReadDelay)
-	if delay < minReadDelay {
+func (g *Gate) GetReadDelay(source *Source, now time.Time) time.Duration {
+	delay := min(time.Duration(g.peakSourceCount.Load())*readDelayPerSource, maxReadDelay)
+	if delay < minReadDelay || !g.isRecent(source.floodedAt.Load(), now) {
 		return 0
 	}
 	return delay - rand.N(delay/2)

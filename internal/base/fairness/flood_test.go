@@ -15,7 +15,7 @@ func (c *testCluster) refuseEarly(gate *Gate, call *Call) (isRefused bool) {
 		connection := testConnection{gate, call.Connection}
 		call.Source = cmp.Or(c.sources[connection], call.Source)
 		c.sources[connection] = call.Source
-		isRefused = gate.CountWaiting() > 0 && gate.ShouldRefuse(call.Source, time.Now(), true)
+		isRefused = gate.CountWaiting() > 0 && gate.ShouldRefuse(call.Source, time.Now(), PressureCongested)
 		if isRefused {
 			c.earlyRefusalCount++
 		}
@@ -50,25 +50,26 @@ func TestFloodOfEstablishedConnectionsIsRefusedEarlyAndNotUsual(t *testing.T) {
 	}
 }
 
-func TestShortBacklogIsNoFlood(t *testing.T) {
-	gate, now := NewGate(nil), time.Now()
-	// The mean source has one waiting call.
-	for range maxOverflowCalls {
-		gate.countWaiting(new(Source), 1)
-	}
-	source := new(Source)
-	addCall := func() (isRefused bool) {
+func TestBacklogInALightFlowIsNoFlood(t *testing.T) {
+	gate := NewGate(nil)
+	now := time.Now().Add(time.Millisecond)
+	addCall := func(key string, connection int, source *Source) {
+		call := &Call{Class: Class{Key: []byte(key), Connection: uint64(connection), Cost: CallCost}, Source: source}
+		added := newWaiter(call.Cost)
+		added.call = call
+		gate.queue.add(new(NewFlow(call.Class)), added)
 		gate.countWaiting(source, 1)
-		gate.detectFlood(source, now.Add(time.Millisecond))
-		return gate.ShouldRefuse(source, now.Add(time.Millisecond), true)
+		gate.detectFlood(added, now)
 	}
-	for range 20 {
-		if addCall() {
-			t.Fatalf("a call is refused behind %d others of a new backlog", source.waitingCount.Load())
-		}
+	var flooding [maxOverflowCalls / 4]Source
+	for index := range maxOverflowCalls {
+		addCall("/flood/key", 1+index%len(flooding), &flooding[index%len(flooding)])
 	}
-	gate.servedCount += minFloodCalls
-	if !addCall() {
-		t.Errorf("no call is refused after the backlog has outlasted %d admissions", minFloodCalls)
+	var protected Source
+	for range 100 {
+		addCall("/registry/key", 0, &protected)
+	}
+	if gate.ShouldRefuse(&protected, now, PressureCongested) || !gate.ShouldRefuse(&flooding[0], now, PressureCongested) {
+		t.Error("expected a refusal of the connection with 4 calls of the flood, and none of that with 100 calls of another prefix")
 	}
 }

@@ -74,6 +74,8 @@ type Gate struct {
 	startTime time.Time
 	// waitingCount and waitingSourceCount are written under mutex.
 	waitingCount, waitingSourceCount atomic.Int64
+	// peakSourceCount is the highest waitingSourceCount of the last sweeps. It is written under mutex.
+	peakSourceCount atomic.Int64
 	// overflowCount is the length of the queue from which ShouldRefuse applies. It is written under mutex.
 	overflowCount atomic.Int64
 	// unqueuedCount is the sum of that of all sources, since the last arrival of a call.
@@ -190,7 +192,7 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 	g.history.setShares(flow)
 	g.queue.add(flow, added)
 	g.countWaiting(call.Source, 1)
-	g.detectFlood(call.Source, now)
+	g.detectFlood(added, now)
 	if g.arrivals.Len() > maxWaitingCalls {
 		g.refuseOldest(now)
 	}
@@ -291,6 +293,7 @@ func (g *Gate) sweep() {
 		g.finishAll(now, err)
 	}
 	g.sweptAt = now
+	g.peakSourceCount.Store(max(g.waitingSourceCount.Load(), g.peakSourceCount.Load()*31/32))
 	maxDelay := maxBurstDelay
 	if g.isRecent(g.refusedAt.Load(), now) || g.expectsOverflow() {
 		maxDelay = maxQueueDelay

@@ -383,11 +383,11 @@ func TestOnlyAFloodingConnectionIsRefusedEarly(t *testing.T) {
 	for _, source := range []*Source{flooding, mixed, light} {
 		source.floodedAt.Store(1)
 	}
-	if gate.ShouldRefuse(flooding, now, false) {
+	if gate.ShouldRefuse(flooding, now, PressureNone) {
 		t.Error("a long queue alone caused a refusal")
 	}
 	for source, expected := range map[*Source]bool{flooding: true, mixed: false, light: false, new(Source): false} {
-		if actual := gate.ShouldRefuse(source, now, true); actual != expected {
+		if actual := gate.ShouldRefuse(source, now, PressureCongested); actual != expected {
 			t.Errorf("ShouldRefuse returned %t for %d waiting calls, expected %t", actual, source.waitingCount.Load(), expected)
 		}
 	}

@@ -75,6 +75,8 @@ type node struct {
 	isCritical bool
 	// hasOverflowed is set by Turns on a leaf.
 	hasOverflowed bool
+	// waitingCost is that of all calls below this node.
+	waitingCost int64
 	// next is the call that this node would serve.
 	next *waiter
 	// start and finish are those of next in the parent's virtualTime.
@@ -108,7 +110,7 @@ func (q *queue) add(flow *Flow, added *waiter) {
 	if added.isLeading {
 		parent.waiters.MoveToFront(added.element)
 	}
-	q.updatePath(parent)
+	q.updatePath(parent, added.cost)
 }
 
 // serveNext removes the result of getNext, and charges its flow.
@@ -125,15 +127,17 @@ func (q *queue) remove(removed *waiter) {
 	leaf := removed.leaf
 	leaf.waiters.Remove(removed.element)
 	removed.leaf = nil
-	q.updatePath(leaf)
+	q.updatePath(leaf, -removed.cost)
 }
 
-func (q *queue) updatePath(leaf *node) {
+func (q *queue) updatePath(leaf *node, addedCost int64) {
+	q.root.waitingCost += addedCost
 	leaf.next = nil
 	if first := leaf.waiters.Front(); first != nil {
 		leaf.next = first.Value.(*waiter)
 	}
 	for n := leaf; n.parent != nil; n = n.parent {
+		n.waitingCost += addedCost
 		siblings := &n.parent.children
 		if n.next == nil {
 			heap.Remove(siblings, n.heapIndex)
@@ -157,6 +161,16 @@ func (n *node) getWeight() float64 {
 		return criticalWeight * max(1, float64(len(n.parent.children)-1))
 	}
 	return max(1, float64(len(n.parent.children)-1)*min(1, 2*float64(n.share)))
+}
+
+// isLight reports whether n or an ancestor has under half of its part of its parent's backlog. That part is equal among siblings, or from the history.
+func (n *node) isLight() bool {
+	for ; n.parent != nil; n = n.parent {
+		if part := max(float64(n.share), 1/float64(len(n.parent.children))); 2*float64(n.waitingCost) < part*float64(n.parent.waitingCost) {
+			return true
+		}
+	}
+	return false
 }
 
 // nodeHeap implements heap.Interface, in the order of finish.
