@@ -37,4 +37,6 @@ now announces it in its probes for 30 ms, and all members give the leader the 60
 
 **A lasting flood.** [Admission](../fairness.md) paces large puts, and the rate beside them no longer becomes the leader's normal one, so their queue stays load beyond the 7 s (`routing.TestPacedFloodOfLargeWritesCausesNoHandoff`).
 
-**Open.** Puts that add under 4 MB/s and still saturate the links for over 7 s can cause a handoff, as other load does. The leader sees only the first link of a relayed route.
+**Slow links.** Puts that added under 4 MB/s did not count as load, so on links of 4 MiB/s a loop of 1 MiB puts caused two handoffs in 21 s. Large writes now use none of the 7 s while they occupy
+the links for a third of the time and the committed rate is 1.5 times its earlier value (`routing/large_write_load.go`). A fault raises no rate, so it still ends in a handoff, unless it begins during such a load and leaves that much of it.
+The tests are `TestLargePutsThatSaturateSlowLinksKeepTheLeader` and `routing.TestLargeWritesThatSaturateSlowLinksCauseNoHandoffUntilTheirRateFalls`. The leader sees only the first link of a relayed route.

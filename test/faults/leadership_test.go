@@ -82,6 +82,24 @@ func TestLargeWriteKeepsTheLeader(t *testing.T) {
 	}
 }
 
+func TestLargePutsThatSaturateSlowLinksKeepTheLeader(t *testing.T) {
+	t.Parallel()
+	// duration is three times that for which a large write excuses any queue.
+	const duration = 21 * time.Second
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 4 << 20}})
+	}
+	client, term, value := cluster.NewClient(cluster.WaitForLeader()), readTerm(t, cluster), harness.NewRandomValue(1<<20)
+	for startTime := time.Now(); time.Since(startTime) < duration; {
+		_, err := client.Put(harness.NewContext(t), "key", value)
+		harness.RequireNoError(t, err)
+	}
+	if current := readTerm(t, cluster); current != term {
+		t.Errorf("the term rose from %d to %d", term, current)
+	}
+}
+
 func TestPutOf30MegabytesCausesNoElection(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 30_000_000

@@ -174,6 +174,21 @@ func TestLargeWritesExcuseAFaultOnlyForTheirBudget(t *testing.T) {
 	}
 }
 
+// The links commit one put of 1.4 MB in 1.4 s, far below minSurgeByteRate.
+func TestLargeWritesThatSaturateSlowLinksCauseNoHandoffUntilTheirRateFalls(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.byteRate = 100_000
+	c.run(time.Minute)
+	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
+	for range 40 {
+		c.run(1400 * millisecond)
+		c.committedBytes += 1_400_000
+	}
+	c.expectHandoffs(0)
+	c.run(3 * largeWriteBudget)
+	c.expectHandoffs(1)
+}
+
 func TestLargeCopiesExcusePausesOnlyForTheirBudget(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	c.setFault(1, fault{pauseHasLargeCopy: true, stopDuration: 300 * millisecond, stopPeriod: 400 * millisecond})

@@ -61,7 +61,8 @@ type slowTime struct {
 	catchUpUntil              time.Duration
 	heardCount, maxHeardCount int
 	throughput                throughput
-	// largeWriteTime is the used part of largeWriteBudget.
+	largeWriteLoad            largeWriteLoad
+	// largeWriteTime is the used part of largeWriteBudget, which largeWriteLoad does not use.
 	largeWriteTime, largeWriteUntil time.Duration
 	// isLoad means that the links carry more than they did before they became slow, or a large write.
 	isLoad bool
@@ -119,15 +120,16 @@ func getExcess(delay, expected, tolerance time.Duration) time.Duration {
 
 // updateLargeWrites reports whether a large write explains a queue on the links.
 func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
+	isLoad := t.largeWriteLoad.update(s, elapsed)
 	if s.IsSendingLargeWrite {
 		t.largeWriteUntil = s.Now + recoveryDelay
 	}
 	if s.PauseHasLargeCopy && s.Pause > 0 {
 		t.largeWriteUntil, elapsed = s.Now+recoveryDelay, elapsed+s.Pause
 	}
-	if s.Now >= t.largeWriteUntil {
+	if isLoad || s.Now >= t.largeWriteUntil {
 		t.largeWriteTime = max(t.largeWriteTime-elapsed, 0)
-		return false
+		return s.Now < t.largeWriteUntil
 	}
 	t.largeWriteTime = min(t.largeWriteTime+elapsed, largeWriteBudget)
 	return t.largeWriteTime < largeWriteBudget
