@@ -24,14 +24,12 @@ func (s *Store) beginRead(scratch *Scratch) (session, error) {
 	return x, err
 }
 
-// askGovernor releases the lock, and meanwhile calls ask if the session has a Governor.
-func (x *session) askGovernor(ask func(Governor) error) (err error) {
-	lockErr := x.runUnlocked(func() {
-		if scratch := x.buffer.scratch; scratch != nil && scratch.Governor != nil {
-			err = ask(scratch.Governor)
-		}
-	})
-	return cmp.Or(lockErr, err)
+// getGovernor returns nil if the session has none.
+func (x *session) getGovernor() Governor {
+	if x.buffer.scratch == nil {
+		return nil
+	}
+	return x.buffer.scratch.Governor
 }
 
 // reserveSort precedes the sort that decides a tie of an extremum.
@@ -43,7 +41,12 @@ func (x *session) reserveSort(query *rangeQuery, revision int64) error {
 	if err != nil {
 		return err
 	}
-	return x.askGovernor(func(g Governor) error { return g.ReserveSort(cost) })
+	lockErr := x.runUnlocked(func() {
+		if governor := x.getGovernor(); governor != nil {
+			err = governor.ReserveSort(cost)
+		}
+	})
+	return cmp.Or(lockErr, err)
 }
 
 // MaxComparedKeys is the ApplyOptions.MaxComparedKeys of cluster version 2. It ends a transaction

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"runtime"
 
@@ -13,6 +14,10 @@ import (
 const (
 	// minBatchWork is the work that a scan does before it yields to the applier.
 	minBatchWork = 16
+	// A scan that has yielded lets the applier hold the lock for maxDeferredRevisions, but at most maxDeferredHolds
+	// times. Its next batch is larger by one unit of work for each of those revisions.
+	maxDeferredRevisions = 128
+	maxDeferredHolds     = 16
 	// maintenanceWorkFactor raises that for background work, relative to the applier's
 	// latest batch. Trimming must keep up with an applier that has large entries, and
 	// an applier that takes the lock for each small entry must not wait long for it.
@@ -54,6 +59,8 @@ type session struct {
 	isLocked, isPinned  bool
 	work                int
 	buffer              byteBuffer
+	// deferredRevisions were applied during the last yield.
+	deferredRevisions int
 	// isPoint marks the session of a pointRead, which does not own the lock and never yields.
 	isPoint bool
 	// hasUncopiedValues is set once the session has left a value to makeKeyValues.
@@ -156,16 +163,38 @@ func (x *session) runUnlocked(function func()) error {
 // addWork counts one unit of work and reports whether the batch is complete.
 func (x *session) addWork() (isBatchComplete bool) {
 	x.work++
-	minWork := minBatchWork
+	minWork := minBatchWork + x.deferredRevisions
 	if x.mode >= modeInspect {
-		minWork = max(minWork, maintenanceWorkFactor*x.lastApplyWork)
+		minWork = max(minWork, maintenanceWorkFactor*max(x.lastApplyWork, 2*x.deferredRevisions))
 	}
 	return x.work >= x.config.BatchKeys || x.work >= minWork && x.isApplyWaiting.Load()
 }
 
 // yield lets other goroutines take the lock, and the Governor delay or end the session.
-func (x *session) yield() error {
-	return x.askGovernor(func(g Governor) error { return g.PaceScan(x.work) })
+func (x *session) yield() (err error) {
+	startRevision := x.Revision()
+	lockErr := x.runUnlocked(func() {
+		if governor := x.getGovernor(); governor != nil {
+			err = governor.PaceScan(x.work)
+		}
+		if x.mode == modeRead || x.mode == modeInspect {
+			x.deferToApplier(startRevision)
+		}
+	})
+	x.deferredRevisions = int(min(max(x.Revision()-startRevision, 0), maxDeferredRevisions))
+	return cmp.Or(lockErr, err)
+}
+
+// deferToApplier returns once the lock is free or the store has advanced by maxDeferredRevisions. Each turn of a
+// reader costs the applier two waits for the scheduler, which exceeded the time of a small entry.
+func (s *Store) deferToApplier(startRevision int64) {
+	for i := 0; i < maxDeferredHolds && s.Revision()-startRevision < maxDeferredRevisions; i++ {
+		if s.mutex.TryRLock() {
+			s.mutex.RUnlock()
+			return
+		}
+		s.mutex.runShortRead(func() {})
+	}
 }
 
 // yieldIfDue counts one unit of work and yields if the batch is complete.
