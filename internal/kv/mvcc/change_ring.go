@@ -30,7 +30,7 @@ const (
 	ringRevisionDivisor = 8
 	cacheLineBytes      = 64
 	// PrefetchGroupKeys is the largest number of keys for one ChangeQuery.Prefetch.
-	PrefetchGroupKeys = 32
+	PrefetchGroupKeys = PrefetchGroupTxns
 )
 
 // ringEntry is one change. Its bytes are the key, the stored value of version and that of

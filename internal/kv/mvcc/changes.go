@@ -181,10 +181,12 @@ func (r *changeReader) listNewestVersions(ranges []keyrange.Range, maxKeys int64
 		return nil, false, nil
 	}
 	for _, keys := range ranges {
-		if !keys.IsSingleKey() && r.countLatest(keys) > remainingKeys {
-			return nil, false, nil
-		}
+		// A count takes two descents of the tree, so it waits until the range has shown several keys.
+		countedAtKeys := remainingKeys - maxProbedKeys
 		err := r.scanKeys(keys, r.nextRevision-1, func(keyID uint32, _ []byte) bool {
+			if remainingKeys == countedAtKeys && r.countLatest(keys) > remainingKeys+maxProbedKeys {
+				remainingKeys = 0
+			}
 			if version := r.seekRevision(r.getLatest(keyID), r.lastRevision); version != nil && version.modRevision >= r.nextRevision {
 				versions = append(versions, version)
 			}

@@ -77,7 +77,29 @@ func (s *Store) PrefetchTxns(transactions [][]byte) {
 //
 //go:noinline
 func (x *index) prefetchPuts(keys [][]byte, copiesPrevious bool) (sum uint32) {
-	var hashes, idBuffer [PrefetchGroupTxns]uint32
+	keyIDs, _ := x.prefetchKeyLookups(keys)
+	absentKeys := keys[:0]
+	for i, key := range keys {
+		if keyIDs[i] == 0 {
+			absentKeys = append(absentKeys, key)
+		} else if copiesPrevious {
+			stored := x.getResidentValue(x.getLatest(keyIDs[i]))
+			for offset := 0; offset < min(len(stored), maxPrefetchedValueBytes); offset += cacheLineBytes {
+				sum += uint32(stored[offset])
+			}
+		}
+	}
+	if len(absentKeys) > 1 {
+		sum += x.prefetchSplitKeys(len(absentKeys)) + x.prefetchSearches(absentKeys)
+	}
+	return sum
+}
+
+// prefetchKeyLookups loads the records, the bytes and the latest versions of keys. It returns the probable ID of each, or 0.
+//
+//go:noinline
+func (x *index) prefetchKeyLookups(keys [][]byte) (idBuffer [PrefetchGroupTxns]uint32, sum uint32) {
+	var hashes [PrefetchGroupTxns]uint32
 	keyIDs := idBuffer[:len(keys)]
 	for i, key := range keys {
 		hashes[i] = uint32(maphash.Bytes(x.keySeed, key))
@@ -98,25 +120,16 @@ func (x *index) prefetchPuts(keys [][]byte, copiesPrevious bool) (sum uint32) {
 			}
 		}
 	}
-	absentKeys, presentIDs := keys[:0], keyIDs[:0]
-	for i, keyID := range keyIDs {
-		if keyID == 0 {
-			absentKeys = append(absentKeys, keys[i])
-		} else {
+	presentIDs := make([]uint32, 0, PrefetchGroupTxns)
+	for _, keyID := range keyIDs {
+		if keyID != 0 {
 			presentIDs = append(presentIDs, keyID)
 		}
 	}
 	for _, keyID := range presentIDs {
 		sum += x.getLatest(keyID).prefetch()
 	}
-	sum += x.prefetchKeyBytes(presentIDs)
-	for i := 0; i < len(presentIDs) && copiesPrevious; i++ {
-		stored := x.getResidentValue(x.getLatest(presentIDs[i]))
-		for offset := 0; offset < min(len(stored), maxPrefetchedValueBytes); offset += cacheLineBytes {
-			sum += uint32(stored[offset])
-		}
-	}
-	return sum + x.prefetchInserts(absentKeys)
+	return idBuffer, sum + x.prefetchKeyBytes(presentIDs)
 }
 
 //go:noinline
@@ -145,14 +158,10 @@ type treeSearch struct {
 
 func (s *treeSearch) getMiddle() int { return (s.low + s.high) / 2 }
 
-// prefetchInserts loads the keys that keyTree.search compares on the way to each of keys. It runs the searches in lockstep.
+// prefetchSearches loads the keys that keyTree.search compares on the way to each of keys. It runs the searches in lockstep.
 //
 //go:noinline
-func (x *index) prefetchInserts(keys [][]byte) (sum uint32) {
-	if len(keys) <= 1 {
-		return 0
-	}
-	sum += x.prefetchSplitKeys(len(keys))
+func (x *index) prefetchSearches(keys [][]byte) (sum uint32) {
 	searches, keyIDs := make([]treeSearch, 0, PrefetchGroupTxns), make([]uint32, 0, PrefetchGroupTxns)
 	for _, key := range keys {
 		searches = append(searches, treeSearch{key, &x.tree.root, 0, len(x.tree.root.entries)})
@@ -187,6 +196,8 @@ func (x *index) prefetchInserts(keys [][]byte) (sum uint32) {
 }
 
 // prefetchSplitKeys loads the keys that the next count inserts into keyIndex move between buckets.
+//
+//go:noinline
 func (x *index) prefetchSplitKeys(count int) (sum uint32) {
 	keyIDs := make([]uint32, 0, PrefetchGroupTxns)
 	for i := range uint32(count) {

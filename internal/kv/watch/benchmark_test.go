@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
@@ -25,6 +26,13 @@ func (s *syntheticSource) Revision() int64                 { return s.revision }
 func (s *syntheticSource) CompactRevision() int64          { return 0 }
 func (s *syntheticSource) RevisionGaps() mvcc.RevisionGaps { return nil }
 func (s *syntheticSource) RetainHistory(int64)             {}
+
+func (s *syntheticSource) FindLastChanges(ranges []keyrange.Range) (revisions [mvcc.PrefetchGroupKeys]int64) {
+	for i := range ranges {
+		revisions[i] = mvcc.UnknownRevision
+	}
+	return revisions
+}
 
 func (s *syntheticSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, int64, error) {
 	s.selected = s.selected[:0]

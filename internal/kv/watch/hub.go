@@ -25,6 +25,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
@@ -59,6 +60,7 @@ type Source interface {
 	CompactRevision() int64
 	RevisionGaps() mvcc.RevisionGaps
 	ReadChanges(mvcc.ChangeQuery) (events []*mvccpb.Event, nextRevision int64, err error)
+	FindLastChanges(ranges []keyrange.Range) [mvcc.PrefetchGroupKeys]int64
 	RetainHistory(fromRevision int64)
 }
 

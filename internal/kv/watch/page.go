@@ -34,6 +34,7 @@ type stepStorage struct {
 	batch    eventBatch
 	selector keySelector
 	buckets  []bucketID
+	ranges   [mvcc.PrefetchGroupKeys]keyrange.Range
 }
 
 var stepStorages = sync.Pool{New: func() any { return new(stepStorage) }}

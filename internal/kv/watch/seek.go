@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
 // A seek reads the history of one range through the store's key index, for all
@@ -39,8 +40,11 @@ func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplet
 	h := c.hub
 	recentRevision := h.config.Source.RevisionGaps().AddRevisions(h.revision.Load(), 1-int64(h.config.MaxStepChanges))
 	step := seekStep{scan: c, storage: storage, batchSize: c.readerCount, recentRevision: recentRevision}
-	for _, g := range slices.Clone(c.groups) {
-		step.seekGroup(g)
+	for groups := range slices.Chunk(slices.Clone(c.groups), mvcc.PrefetchGroupKeys) {
+		step.skipUnchanged(groups)
+		for _, g := range groups {
+			step.seekGroup(g)
+		}
 	}
 	// The readers that got nothing go first, so that they precede the others in the next batch.
 	c.filterReaders(func(_ *group, r *reader) bool { return !step.needsSeek(*r) || r.returnToStream() })
@@ -62,6 +66,30 @@ func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplet
 func (k *seekStep) needsSeek(r reader) bool { return r.nextRevision < k.recentRevision }
 
 func (k *seekStep) isExhausted() bool { return k.eventCount >= k.hub.config.MaxStepChanges }
+
+// skipUnchanged advances the readers of groups that have missed no change, so that they need no seek.
+func (k *seekStep) skipUnchanged(groups []*group) {
+	ranges, probed := k.storage.ranges[:0], make([]*group, 0, mvcc.PrefetchGroupKeys)
+	for _, g := range groups {
+		if slices.ContainsFunc(g.readers, k.needsSeek) {
+			ranges, probed = append(ranges, k.getRange(g)), append(probed, g)
+		}
+	}
+	// One range gains nothing.
+	if len(probed) <= 1 {
+		return
+	}
+	// The store has at least this revision during the probe.
+	liveRevision := k.hub.revision.Load()
+	lastChanges := k.hub.config.Source.FindLastChanges(ranges)
+	for i, g := range probed {
+		for j := range g.readers {
+			if r := &g.readers[j]; k.needsSeek(*r) && r.nextRevision > lastChanges[i] {
+				r.nextRevision = liveRevision + 1
+			}
+		}
+	}
+}
 
 // seekGroup seeks for the reader that has waited longest, which thus does not wait for
 // the history of an older one, and then for the oldest reader.

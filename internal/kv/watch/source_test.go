@@ -84,6 +84,23 @@ func (f *fakeSource) RetainHistory(fromRevision int64) {
 	f.retainedRevision = fromRevision
 }
 
+func (f *fakeSource) FindLastChanges(ranges []keyrange.Range) (revisions [mvcc.PrefetchGroupKeys]int64) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	for i, keys := range ranges {
+		revisions[i] = mvcc.UnknownRevision
+		if f.requiresScan || f.readError != nil || keys.IsUnbounded() || f.firstAvailable > f.compactRevision {
+			continue
+		}
+		isMatch := func(event *mvccpb.Event) bool { return keys.Contains(event.Kv.Key) }
+		revisions[i] = int64(len(f.revisions) - 1)
+		for revisions[i] >= max(f.compactRevision, 1) && !slices.ContainsFunc(f.revisions[revisions[i]], isMatch) {
+			revisions[i]--
+		}
+	}
+	return revisions
+}
+
 func (f *fakeSource) ReadChanges(query mvcc.ChangeQuery) (events []*mvccpb.Event, next int64, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

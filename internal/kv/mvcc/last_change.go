@@ -1,0 +1,72 @@
+package mvcc
+
+import (
+	"bytes"
+	"math"
+
+	"steadykv.example/steadykv/internal/base/keyrange"
+)
+
+const (
+	// UnknownRevision is the result of FindLastChanges for a range that needs ReadChanges.
+	UnknownRevision = math.MaxInt64
+	// maxProbedKeys bounds the keys that FindLastChanges visits in one range.
+	maxProbedKeys = 32
+)
+
+// FindLastChanges returns for each of at most PrefetchGroupKeys ranges a revision after which the range has no change
+// up to the current revision, and after which ReadChanges could read it. Most resumed watches have missed nothing.
+// This shows that with one hold of the lock for all of them, and with overlapping cache misses.
+func (s *Store) FindLastChanges(ranges []keyrange.Range) (revisions [PrefetchGroupKeys]int64) {
+	x, err := s.beginSession(modeRead)
+	defer x.end()
+	if err != nil || x.keyIndex.count == 0 || !s.transfer.hasChangesFrom(max(x.baseCompactRevision, 1)) {
+		for i := range ranges {
+			revisions[i] = UnknownRevision
+		}
+		return revisions
+	}
+	singleKeys, startKeys := make([][]byte, 0, PrefetchGroupKeys), make([][]byte, 0, PrefetchGroupKeys)
+	for _, keys := range ranges {
+		if keys.IsSingleKey() {
+			singleKeys = append(singleKeys, keys.Key)
+		} else {
+			startKeys = append(startKeys, keys.Key)
+		}
+	}
+	x.prefetchKeyLookups(singleKeys)
+	x.prefetchSearches(startKeys)
+	for i, keys := range ranges {
+		// A key whose tombstone is compacted may be gone.
+		revisions[i] = x.findLastChange(keys, max(x.baseCompactRevision-1, 0))
+	}
+	return revisions
+}
+
+// findLastChange returns the revision of the last change in keys, but at least minRevision, or UnknownRevision.
+func (x *index) findLastChange(keys keyrange.Range, minRevision int64) int64 {
+	revision, keyCount := minRevision, 0
+	addKey := func(keyID uint32) {
+		latest := x.getLatest(keyID)
+		latest.verifyChecksum()
+		revision = max(revision, latest.modRevision)
+	}
+	if keys.IsSingleKey() {
+		if keyID := x.findKey(keys.Key); keyID != 0 {
+			addKey(keyID)
+		}
+		return revision
+	}
+	x.tree.ascendBelow(&x.tree.root, keys.Key, minRevision, func(keyID uint32) bool {
+		if !keys.IsUnbounded() && bytes.Compare(x.getVerifiedKey(keyID), keys.End) >= 0 {
+			return false
+		}
+		addKey(keyID)
+		keyCount++
+		return keyCount <= maxProbedKeys
+	})
+	if keyCount > maxProbedKeys {
+		return UnknownRevision
+	}
+	return revision
+}
