@@ -164,6 +164,9 @@ func (r *changeReader) collect(query *ChangeQuery) (err error) {
 	}
 	for ; r.nextRevision <= r.lastRevision && r.remainingChanges > 0 && r.remainingBytes > 0; r.nextRevision, r.nextSequence = r.nextRevision+1, 0 {
 		r.nextRevision = min(r.gaps.RoundUp(r.nextRevision), r.lastRevision)
+		if r.nextRevision%PrefetchGroupKeys == 0 {
+			r.prefetchRevisions(r.nextRevision, min(r.nextRevision+PrefetchGroupKeys-1, r.lastRevision))
+		}
 		if isComplete, err := r.scanChanges(changeID{r.nextRevision, r.nextSequence}, r.visitChange); !isComplete {
 			return err
 		}

@@ -291,3 +291,20 @@ func (x *index) prefetchTrim(firstID, endID uint32, floor int64) (sum uint32) {
 	}
 	return sum
 }
+
+// prefetchRevisions loads the first change of each of at most PrefetchGroupKeys revisions, and its key.
+//
+//go:noinline
+func (x *index) prefetchRevisions(firstRevision, lastRevision int64) (sum uint32) {
+	versions, keyIDs := make([]*versionRecord, 0, PrefetchGroupKeys), make([]uint32, 0, PrefetchGroupKeys)
+	for revision := firstRevision; revision <= lastRevision; revision++ {
+		if id := x.timeline.getFirst(changeID{revision: revision}.getHash()); id != 0 {
+			versions = append(versions, x.versions.get(id))
+		}
+	}
+	sum += prefetchVersions(versions)
+	for _, version := range versions {
+		keyIDs = append(keyIDs, version.keyID)
+	}
+	return sum + prefetchKeyRecords(&x.keys, keyIDs) + x.prefetchKeyBytes(keyIDs)
+}
