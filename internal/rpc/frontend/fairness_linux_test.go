@@ -26,9 +26,8 @@ func TestBusyConnectionStarvesNoOtherOnItsPoller(t *testing.T) {
 		return errors.ErrUnsupported
 	}})
 	f.config.GRPCServer.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{StreamName: "Echo"}, {StreamName: "Large"}}}, nil)
-	// Connections get the pollers in rotation, so the first and the last share one.
 	var clients []testhttp2.Client
-	for range len(f.pollers) + 1 {
+	for range 2 {
 		client := testhttp2.Dial(t, f.address)
 		// Only the first ping can be part of the input that precedes polling.
 		for range 2 {

@@ -60,7 +60,7 @@ type Config struct {
 	Descriptors admission.Descriptors
 	// IsCongested reports whether the CPU has no headroom.
 	IsCongested func() bool
-	// IsBatching, if not nil, reports whether requests wait a millisecond for others anyway. Only then are the pollers paced.
+	// IsBatching, if not nil, reports whether requests wait a millisecond for others anyway. Only then is the poller paced.
 	IsBatching func() bool
 	// PriorityGate, if not nil, delays reading and accepting while it is closed.
 	PriorityGate *processors.Gate
@@ -100,8 +100,8 @@ type Frontend struct {
 	// pendingCount is the number of accepted connections that no server has yet.
 	pendingCount   atomic.Int64
 	handshakeSlots *handshakeSlots
-	// pollers is empty where the system has none.
-	pollers        []*poller
+	// poller is nil where the system has none.
+	poller         *poller
 	disconnections disconnectionQueue
 	closeDetector  closeDetector
 	warningLimiter *rate.Limiter
@@ -111,7 +111,7 @@ type Frontend struct {
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
-	// addedCount selects the poller of the next connection.
+	// addedCount is the number of connections that were ever added.
 	addedCount int
 	isStopping bool
 }
@@ -135,16 +135,12 @@ func New(config Config) *Frontend {
 		connections:    make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
-	for range min(maxPollers, runtime.GOMAXPROCS(0)) {
-		p, err := newPoller()
-		if err != nil {
-			config.Logger.Warn("cannot create a poller for client connections", "error", err)
-			break
-		}
-		f.pollers = append(f.pollers, p)
-		go p.run(&pollPacer{isBatching: config.IsBatching})
+	var err error
+	f.poller, err = startPoller(config.IsBatching)
+	if err != nil {
+		config.Logger.Warn("cannot create a poller for client connections", "error", err)
 	}
-	events, _ := newEventQueue() // The pollers have logged the same failure.
+	events, _ := newEventQueue() // The poller has logged the same failure.
 	f.closeDetector = closeDetector{events: events, callbacks: make(map[int32]func())}
 	return f
 }
@@ -383,7 +379,7 @@ func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 	conn.startOffset = time.Since(clockOrigin)
 	f.addedCount++
 	f.census.addConnection(conn)
-	if ctx := f.config.NewContext(conn); len(f.pollers) > 0 && f.pollers[f.addedCount%len(f.pollers)].addConnection(conn) == nil {
+	if ctx := f.config.NewContext(conn); f.poller != nil && f.poller.addConnection(conn) == nil {
 		conn.grpc = f.config.GRPCServer.AddTransport(ctx, conn)
 	} else {
 		conn.grpc = f.config.GRPCServer.AddConnection(ctx, conn)
@@ -436,8 +432,8 @@ func (f *Frontend) Close() {
 	f.httpQueue.Close()
 	f.metricsQueue.Close()
 	f.config.GRPCServer.Stop()
-	for _, p := range f.pollers {
-		p.events.close()
+	if f.poller != nil {
+		f.poller.close()
 	}
 	if f.closeDetector.events != nil {
 		f.closeDetector.events.close()

@@ -82,7 +82,7 @@ func TestKeyUpdateBehindABlockedWrite(t *testing.T) {
 	client := testhttp2.NewClient(t, conn)
 	f.blockWriter(t, client)
 	_ = conn.updateKeys()
-	f.checkEveryPoller(t)
+	f.checkNewConnections(t)
 	checkLargeResponse(t, client)
 	for streamID := uint32(3); streamID < 10; streamID += 2 {
 		_ = conn.updateKeys()

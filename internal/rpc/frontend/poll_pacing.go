@@ -10,7 +10,7 @@ const (
 	wakeWindow        = 10 * pollPeriod
 )
 
-// pollOrigin aligns the periods of all pollers, so that they share their wake-ups.
+// pollOrigin is the start of the first period.
 var pollOrigin = time.Now()
 
 // pollPacer makes a busy poller read once in each pollPeriod, and not whenever a packet arrives.

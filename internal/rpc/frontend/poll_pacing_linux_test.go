@@ -1,10 +1,19 @@
 package frontend
 
 import (
-	"os"
+	"bytes"
+	"context"
+	"errors"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
+	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
 func TestPollerIsPacedOnlyWhileBusyAndBatching(t *testing.T) {
@@ -31,41 +40,95 @@ func TestPollerIsPacedOnlyWhileBusyAndBatching(t *testing.T) {
 	checkPauses("frequent events without batching", step, 100, true, 0)
 }
 
-func TestQueueReportsEventsAfterPacingHasEnded(t *testing.T) {
-	queue, err := newPolledQueue()
+func (p *poller) isPaced() bool {
+	p.wakeMutex.Lock()
+	defer p.wakeMutex.Unlock()
+	return p.pacer.isPaced
+}
+
+// startPacing has the effect of frequent events.
+func (p *poller) startPacing() {
+	p.wakeMutex.Lock()
+	defer p.wakeMutex.Unlock()
+	p.pacer.isBatching, p.pacer.isPaced = func() bool { return true }, true
+	p.events.setWakesSuspended(true)
+}
+
+func TestPacedPollerLeavesNoBacklogAndResumesItsWakes(t *testing.T) {
+	f := startEchoFrontend(t, 0)
+	client := testhttp2.Dial(t, f.address)
+	checkEcho(t, client, 1)
+	raw, err := client.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		t.Fatal(err)
 	}
-	reader, writer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
+	// The server ignores frames of an unknown type. They fill its buffer.
+	var frames bytes.Buffer
+	framer := http2.NewFramer(&frames, nil)
+	for frames.Len() < recordBufferBytes {
+		_ = framer.WriteRawFrame(0xee, 0, 0, make([]byte, 1000))
 	}
-	defer reader.Close()
-	defer writer.Close()
-	if err := queue.changeInterest(int(reader.Fd()), 0, readable); err != nil {
-		t.Fatal(err)
+	_ = framer.WritePing(false, [8]byte{})
+	for round := range uint32(5) {
+		f.poller.startPacing()
+		_, _ = client.Conn.Write(frames.Bytes())
+		waitUntil(t, "the server's socket has the frames", func() bool { return countUnacknowledgedBytes(raw) == 0 })
+		// No alarm is pending, so only this period can read the ping.
+		for _, hasMore := f.poller.handleEvents(true); hasMore; {
+			_, hasMore = f.poller.handleEvents(true)
+		}
+		testhttp2.ReadFrame[*http2.PingFrame](t, client)
+		f.poller.handleWake()
+		waitUntil(t, "an empty period ends the pacing", func() bool { return !f.poller.isPaced() })
+		checkEcho(t, client, 2*round+3)
 	}
-	var readCount, pauseCount atomic.Int64
-	pacer := &pollPacer{isBatching: func() bool { return pauseCount.Add(1) > 0 }}
-	hasReturned := make(chan struct{})
-	go func() {
-		defer close(hasReturned)
-		queue.dispatchEvents(pacer, func(int, readiness) {
-			// One byte is read for each event, and each wake-up is paced.
-			_, _ = reader.Read(make([]byte, 1))
-			pacer.isPaced = true
-			readCount.Add(1)
-		})
-	}()
-	const byteCount = 100
-	for round := range int64(5) {
-		_, _ = writer.Write(make([]byte, byteCount))
-		waitUntil(t, "all bytes are read", func() bool { return readCount.Load() == (round+1)*byteCount })
-		time.Sleep(5 * pollPeriod) // An empty period ends the pacing.
+}
+
+func TestReadersShareABacklogButNoConnection(t *testing.T) {
+	const connectionCount, callCount = 2 * maxReaders, 20
+	type counterKey struct{}
+	var totalCount, peakCount, admittedCount atomic.Int64
+	f := startEchoFrontend(t, 0)
+	f.config.NewContext = func(*Connection) context.Context {
+		return context.WithValue(t.Context(), counterKey{}, new(atomic.Int64))
 	}
-	queue.close()
-	<-hasReturned
-	if count := pauseCount.Load(); count == 0 || count > 5 {
-		t.Errorf("pauseCount=%d, expected one for each of 5 writes at most", count)
+	// Admit runs on the goroutine that reads the connection.
+	f.config.GRPCServer = grpcserver.New(grpcserver.Config{Admit: func(ctx context.Context, _ string, _ grpcserver.Metadata) error {
+		ownCount := ctx.Value(counterKey{}).(*atomic.Int64)
+		if count := ownCount.Add(1); count > 1 {
+			t.Errorf("%d goroutines read one connection", count)
+		}
+		count := totalCount.Add(1)
+		if count > maxReaders+1 {
+			t.Errorf("%d goroutines read connections, expected at most %d", count, maxReaders+1)
+		}
+		peakCount.Store(max(peakCount.Load(), count))
+		time.Sleep(readerTimeSlice)
+		totalCount.Add(-1)
+		ownCount.Add(-1)
+		admittedCount.Add(1)
+		return errors.ErrUnsupported
+	}})
+	f.config.GRPCServer.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{StreamName: "Echo"}}}, nil)
+	var clients []testhttp2.Client
+	for range connectionCount {
+		client := testhttp2.Dial(t, f.address)
+		// Only the first ping can be part of the input that precedes polling.
+		for range 2 {
+			_ = client.WritePing(false, [8]byte{})
+			testhttp2.ReadFrame[*http2.PingFrame](t, client)
+		}
+		clients = append(clients, client)
+	}
+	for i := range uint32(callCount) {
+		for _, client := range clients {
+			testhttp2.WriteRequest(client.Framer, 2*i+1, echoPath)
+		}
+		time.Sleep(2 * readerTimeSlice)
+	}
+	waitUntil(t, "all calls are read", func() bool { return admittedCount.Load() == connectionCount*callCount })
+	waitUntil(t, "the readers have ended", func() bool { return f.poller.readerCount.Load() == 0 })
+	if count := peakCount.Load(); count < 2 {
+		t.Errorf("peakCount=%d, expected several readers", count)
 	}
 }

@@ -30,8 +30,12 @@ type polledSocket struct {
 	remoteAddress netip.AddrPort
 	// interest holds the readiness that poller reports.
 	interest atomic.Uint32
+	// isHandled is set while a goroutine of poller handles an event. That goroutine owns the next two fields.
+	isHandled atomic.Bool
 	// mayRead permits one system call, so that each ready socket gets an equal share.
 	mayRead bool
+	// hasFilledBuffer is set if the last system call may have left data in the socket.
+	hasFilledBuffer bool
 
 	// descriptor is -1 after Close, which holds both mutexes.
 	descriptor int
@@ -57,6 +61,7 @@ func (s *polledSocket) Read(destination []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	length, err := readDescriptor(s.descriptor, destination)
+	s.hasFilledBuffer = length == len(destination)
 	if length == 0 && err == nil {
 		return 0, io.EOF
 	}

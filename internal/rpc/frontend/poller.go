@@ -5,17 +5,22 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wait"
 )
 
 const (
-	// maxPollers bounds the processors that decrypt and parse requests.
-	maxPollers = 8
+	// maxReaders bounds the goroutines that take over from a poller, and so the processors that decrypt and parse requests.
+	maxReaders = 8
 	// maxPollEvents bounds the sockets of one system call.
-	maxPollEvents = 128
+	maxPollEvents = 64
+	// readerTimeSlice is the time after which a goroutine that still finds ready sockets starts another reader.
+	readerTimeSlice = 500 * time.Microsecond
 )
 
 // readiness is a set of operations that would not block.
@@ -33,19 +38,60 @@ type readBuffers struct {
 
 var readBufferPool = sync.Pool{New: func() any { return new(readBuffers) }}
 
-// poller reads many gRPC connections on one goroutine, which never waits for any of
-// them. Their sockets are not in the Go runtime's poller, where thousands of events
-// would precede those of peers. See journal/idle-connections.md.
+// socketEvent says which operations on descriptor would not block.
+type socketEvent struct {
+	descriptor int
+	ready      readiness
+}
+
+// poller reads all gRPC connections, and never waits for any of them. Their sockets are not in the Go runtime's
+// poller, where thousands of events would precede those of peers. See journal/idle-connections.md.
+//
+// One goroutine wakes for all sockets, because each further one would wake a thread. Once that has worked for
+// readerTimeSlice, it starts a reader and waits again. Readers start further ones in the same way, and end when no socket is ready.
+// See journal/write-cpu.md.
+//
+// Invariants:
+//
+//   - One goroutine at a time handles a socket, while it holds polledSocket.isHandled. Others skip its events.
+//   - No event is lost. The queue is level-triggered, and whoever releases isHandled takes events again,
+//     or leaves that to a running reader or to the pending alarm.
 type poller struct {
 	events *eventQueue
+	alarm  *wait.Alarm
+	// readerCount is the number of goroutines in runReader.
+	readerCount atomic.Int32
+
+	// wakeMutex is held during handleWake, and guards pacer.
+	wakeMutex sync.Mutex
+	pacer     pollPacer
 
 	mutex       sync.Mutex
 	connections map[int]*Connection
 }
 
-func newPoller() (*poller, error) {
+// startPoller takes Config.IsBatching.
+func startPoller(isBatching func() bool) (*poller, error) {
 	events, err := newPolledQueue()
-	return &poller{events: events, connections: make(map[int]*Connection)}, err
+	if err != nil {
+		return nil, err
+	}
+	p := &poller{events: events, pacer: pollPacer{isBatching: isBatching}, connections: make(map[int]*Connection)}
+	// The alarm may call handleWake before it is stored.
+	p.wakeMutex.Lock()
+	defer p.wakeMutex.Unlock()
+	p.alarm, err = wait.NewAlarm(p.handleWake)
+	if err != nil {
+		events.close()
+		return nil, err
+	}
+	go events.runWakeLoop(p.handleWake)
+	return p, nil
+}
+
+func (p *poller) close() {
+	p.alarm.Close()
+	p.events.close()
 }
 
 // addConnection makes conn's socket a polledSocket. After an error, conn is unchanged.
@@ -97,24 +143,88 @@ func (p *poller) changeInterest(descriptor int, previous, next readiness) {
 	}
 }
 
-// run returns once p.events is closed. A socket with more data is reported again after the others.
-func (p *poller) run(pacer *pollPacer) {
-	buffers := new(readBuffers)
-	p.events.dispatchEvents(pacer, func(descriptor int, ready readiness) {
-		// An event of a closed socket may reach the next one with its descriptor, which is harmless.
-		conn := p.getConnection(descriptor)
-		if conn == nil {
+// handleWake follows a new event or, while the poller is paced, its alarm.
+func (p *poller) handleWake() {
+	p.wakeMutex.Lock()
+	defer p.wakeMutex.Unlock()
+	wasPaced := p.pacer.isPaced
+	hadEvents, hasMore := p.handleEvents(wasPaced)
+	for hasMore && !p.startReader() {
+		_, hasMore = p.handleEvents(wasPaced)
+	}
+	pause := p.pacer.getPause(time.Since(pollOrigin), hadEvents)
+	if p.pacer.isPaced != wasPaced {
+		p.events.setWakesSuspended(p.pacer.isPaced)
+	}
+	if p.pacer.isPaced {
+		p.alarm.Reset(pause)
+	}
+}
+
+// startReader returns false if maxReaders are running.
+func (p *poller) startReader() bool {
+	if p.readerCount.Add(1) > maxReaders {
+		p.readerCount.Add(-1)
+		return false
+	}
+	go p.runReader()
+	return true
+}
+
+func (p *poller) runReader() {
+	defer p.readerCount.Add(-1)
+	for {
+		if _, hasMore := p.handleEvents(false); !hasMore {
 			return
 		}
-		ready &= conn.polled.getInterest()
-		if ready&writable != 0 {
-			conn.polled.writeUnsent()
+		p.startReader()
+	}
+}
+
+// handleEvents handles ready sockets until none is left, or for readerTimeSlice, after which hasMore is true. A socket with more
+// data is reported again after the others. With isPaced, it leaves what arrives meanwhile to the next period, but no backlog.
+func (p *poller) handleEvents(isPaced bool) (hadEvents, hasMore bool) {
+	buffers := readBufferPool.Get().(*readBuffers)
+	defer readBufferPool.Put(buffers)
+	var storage [maxPollEvents]socketEvent
+	for deadline := time.Since(pollOrigin) + readerTimeSlice; ; {
+		events := p.events.appendEvents(storage[:0])
+		hasHandled, hasBacklog := false, len(events) == maxPollEvents
+		for _, event := range events {
+			isHandled, hasUnreadData := p.handleEvent(event, buffers)
+			hasHandled, hasBacklog = hasHandled || isHandled, hasBacklog || hasUnreadData
 		}
-		if ready&readable != 0 {
-			conn.frontend.waitForPriorityGate()
-			conn.readInput(buffers)
+		hadEvents = hadEvents || len(events) > 0
+		if !hasHandled || isPaced && !hasBacklog {
+			return hadEvents, false
 		}
-	})
+		if time.Since(pollOrigin) > deadline {
+			return true, true
+		}
+	}
+}
+
+// handleEvent reads the socket once, unless another goroutine handles it.
+func (p *poller) handleEvent(event socketEvent, buffers *readBuffers) (isHandled, hasUnreadData bool) {
+	// An event of a closed socket may reach the next one with its descriptor, which is harmless.
+	conn := p.getConnection(event.descriptor)
+	if conn == nil {
+		return true, false
+	}
+	if conn.polled.isHandled.Swap(true) {
+		return false, false
+	}
+	defer conn.polled.isHandled.Store(false)
+	ready := event.ready & conn.polled.getInterest()
+	if ready&writable != 0 {
+		conn.polled.writeUnsent()
+	}
+	if ready&readable == 0 {
+		return true, false
+	}
+	conn.frontend.waitForPriorityGate()
+	conn.readInput(buffers)
+	return true, conn.polled.hasFilledBuffer
 }
 
 // startPolling handles the input that protocol detection and TLS have read ahead,

@@ -3,8 +3,8 @@ package frontend
 import (
 	"cmp"
 	"os"
+	"sync"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -36,7 +36,7 @@ func openEventQueue(isNonblocking bool) (*eventQueue, error) {
 
 func newEventQueue() (*eventQueue, error) { return openEventQueue(false) }
 
-// newPolledQueue returns a queue for dispatchEvents.
+// newPolledQueue returns a queue for runWakeLoop.
 func newPolledQueue() (*eventQueue, error) {
 	q, err := newEventQueue()
 	if err != nil {
@@ -110,45 +110,57 @@ func (q *eventQueue) dispatchCloses(handle func(id int32)) {
 	})
 }
 
-// dispatchEvents calls handle for each event until the queue, a result of newPolledQueue, is closed.
-func (q *eventQueue) dispatchEvents(pacer *pollPacer, handle func(descriptor int, ready readiness)) {
-	events := make([]unix.EpollEvent, 0, maxPollEvents)
-	// With a timeout of 0, the system call neither blocks nor is interrupted.
-	takeEvents := func(queue uintptr) {
-		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, queue, uintptr(unsafe.Pointer(unsafe.SliceData(events))), maxPollEvents, 0, 0, 0)
-		if errno == 0 {
-			events = events[:count]
-		}
-	}
-	// drainEvents leaves no socket ready, so a pause limits the rate of no connection.
-	drainEvents := func() (hadEvents bool) {
-		for q.raw.Control(takeEvents) == nil && len(events) > 0 {
-			for _, event := range events {
-				handle(int(event.Fd), getReadiness(event))
-			}
-			hadEvents, events = true, events[:0]
-		}
-		return hadEvents
-	}
-	var pause time.Duration
-	updatePause := func() {
-		hadEvents := drainEvents()
-		pause = pacer.getPause(time.Since(pollOrigin), hadEvents)
-	}
-	waitUntilBusy := func(uintptr) bool {
-		updatePause()
-		return pause > 0
-	}
-	for q.parent.raw.Read(waitUntilBusy) == nil {
-		// A change of an existing entry fails only after close.
-		_ = q.changeParentEntry(unix.EPOLL_CTL_MOD, 0)
-		for pause > 0 {
-			time.Sleep(pause)
-			updatePause()
-		}
-		_ = q.changeParentEntry(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
-	}
+// runWakeLoop calls handle after new events, until the queue, a result of newPolledQueue, is closed. Calls can be merged or needless.
+func (q *eventQueue) runWakeLoop(handle func()) {
+	_ = q.parent.raw.Read(func(uintptr) bool { // It fails only after close.
+		handle()
+		return false
+	})
 }
+
+// setWakesSuspended stops or resumes the calls of runWakeLoop. A pending event causes one at the resumption.
+func (q *eventQueue) setWakesSuspended(isSuspended bool) {
+	var events uint32
+	if !isSuspended {
+		events = unix.EPOLLIN
+	}
+	// A change of an existing entry fails only after close.
+	_ = q.changeParentEntry(unix.EPOLL_CTL_MOD, events)
+}
+
+// appendEvents appends up to maxPollEvents pending events, and waits for none.
+func (q *eventQueue) appendEvents(destination []socketEvent) []socketEvent {
+	batch := eventBatchPool.Get().(*eventBatch)
+	defer eventBatchPool.Put(batch)
+	if q.raw.Control(batch.fill) != nil {
+		return destination
+	}
+	for _, event := range batch.events[:batch.count] {
+		destination = append(destination, socketEvent{int(event.Fd), getReadiness(event)})
+	}
+	return destination
+}
+
+// eventBatch is the result of one system call.
+type eventBatch struct {
+	events [maxPollEvents]unix.EpollEvent
+	count  int
+	// fill is allocated once.
+	fill func(queue uintptr)
+}
+
+var eventBatchPool = sync.Pool{New: func() any {
+	batch := new(eventBatch)
+	batch.fill = func(queue uintptr) {
+		// With a timeout of 0, the system call neither blocks nor is interrupted.
+		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, queue, uintptr(unsafe.Pointer(&batch.events)), maxPollEvents, 0, 0, 0)
+		batch.count = 0
+		if errno == 0 {
+			batch.count = int(count)
+		}
+	}
+	return batch
+}}
 
 func getReadiness(event unix.EpollEvent) (ready readiness) {
 	if event.Events&^unix.EPOLLOUT != 0 {

@@ -96,9 +96,9 @@ func checkEcho(t *testing.T, client testhttp2.Client, streamID uint32) {
 	}
 }
 
-// checkEveryPoller makes a call on a new connection of each poller.
-func (f echoFixture) checkEveryPoller(t *testing.T) {
-	for range f.pollers {
+// checkNewConnections makes a call on each of several new connections.
+func (f echoFixture) checkNewConnections(t *testing.T) {
+	for range maxReaders {
 		checkEcho(t, testhttp2.NewClient(t, f.dialTLS(t)), 1)
 	}
 }
@@ -150,7 +150,7 @@ func (c fragmentingConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// Several connections share each poller's buffers, which are poisoned after every read.
+// Several connections share each reader's buffers, which are poisoned after every read.
 func TestFragmentedInputOfManyConnections(t *testing.T) {
 	for name, test := range map[string]struct{ version, suite uint16 }{
 		"no TLS":      {},
@@ -167,7 +167,7 @@ func TestFragmentedInputOfManyConnections(t *testing.T) {
 				transportCredentials = credentials.NewTLS(f.clientTLS)
 			}
 			var clients sync.WaitGroup
-			for range 2 * len(f.pollers) {
+			for range 2 * maxReaders {
 				clients.Go(func() { checkFragmentedCalls(t, f.address, transportCredentials) })
 			}
 			clients.Wait()
@@ -206,7 +206,7 @@ func TestClientThatDoesNotReadIsPausedAndDelaysNoOther(t *testing.T) {
 	_ = framer.WritePing(false, lastPing)
 	go func() { _, _ = client.Conn.Write(input.Bytes()) }()
 	waitUntil(t, "the input is paused", func() bool { return conn.polled.getInterest()&readable == 0 })
-	f.checkEveryPoller(t)
+	f.checkNewConnections(t)
 	for isLast := false; !isLast; {
 		isLast = testhttp2.ReadFrame[*http2.PingFrame](t, client).Data == lastPing
 	}
@@ -220,7 +220,7 @@ func TestInvalidRecordBehindABlockedWriteClosesTheConnection(t *testing.T) {
 		conn := f.blockWriter(t, testhttp2.NewClient(t, secured))
 		_, _ = secured.NetConn().Write(append([]byte{recordTypeApplicationData, 3, 3, 0, 32}, generateBytes(32)...))
 		waitUntil(t, "the connection is closed", conn.IsClosed)
-		f.checkEveryPoller(t)
+		f.checkNewConnections(t)
 	}
 }
 

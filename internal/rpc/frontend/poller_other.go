@@ -10,11 +10,13 @@ type eventQueue struct{}
 func newEventQueue() (*eventQueue, error)  { return nil, errors.ErrUnsupported }
 func newPolledQueue() (*eventQueue, error) { return nil, errors.ErrUnsupported }
 
-func (*eventQueue) close()                                          {}
-func (*eventQueue) changeInterest(int, readiness, readiness) error  { return errors.ErrUnsupported }
-func (*eventQueue) addCloseInterest(int, int32) error               { return errors.ErrUnsupported }
-func (*eventQueue) dispatchCloses(func(int32))                      {}
-func (*eventQueue) dispatchEvents(*pollPacer, func(int, readiness)) {}
+func (*eventQueue) close()                                               {}
+func (*eventQueue) changeInterest(int, readiness, readiness) error       { return errors.ErrUnsupported }
+func (*eventQueue) addCloseInterest(int, int32) error                    { return errors.ErrUnsupported }
+func (*eventQueue) dispatchCloses(func(int32))                           {}
+func (*eventQueue) runWakeLoop(func())                                   {}
+func (*eventQueue) setWakesSuspended(bool)                               {}
+func (*eventQueue) appendEvents(destination []socketEvent) []socketEvent { return destination }
 
 func readDescriptor(int, []byte) (int, error)  { return 0, errors.ErrUnsupported }
 func writeDescriptor(int, []byte) (int, error) { return 0, errors.ErrUnsupported }

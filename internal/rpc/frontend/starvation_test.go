@@ -11,8 +11,8 @@ import (
 func TestUnreadCallsOfAStarvedServerAreRepeatedOnItsPeer(t *testing.T) {
 	const callCount = 20
 	f := newDrainFixture(t, true)
-	if len(f.drained.pollers) == 0 {
-		t.Skip("this system has no pollers")
+	if f.drained.poller == nil {
+		t.Skip("this system has no poller")
 	}
 	client := f.connect(f.drained, f.peer)
 	drainedCount, peerCount := f.drained.callCount.Load(), f.peer.callCount.Load()
