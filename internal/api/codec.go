@@ -24,6 +24,11 @@ type borrowedMessage struct {
 	buffers [1]mem.Buffer
 }
 
+func (m *borrowedMessage) getBuffers() mem.BufferSlice {
+	m.buffers[0] = &m.data
+	return m.buffers[:]
+}
+
 // codec is gRPC's protobuf codec, extended by encodedMessage and borrowedMessage.
 type codec struct{}
 
@@ -34,8 +39,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) { return encodeMessage(
 func encodeMessage(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
 	case *borrowedMessage:
-		message.buffers[0] = &message.data
-		return message.buffers[:], nil
+		return message.getBuffers(), nil
 	case *encodedMessage:
 		message.buffer.Ref()
 		return mem.BufferSlice{message.buffer}, nil
@@ -47,6 +51,9 @@ func encodeMessage(value any) (mem.BufferSlice, error) {
 		if len(message.GetRangeResponse().GetKvs()) >= minSharingKeys {
 			return encodeRangeChunk(message)
 		}
+	}
+	if buffers := encodeSmallResponse(value); buffers != nil {
+		return buffers, nil
 	}
 	message, isProtobuf := value.(proto.Message)
 	if !isProtobuf {

@@ -48,9 +48,7 @@ func appendKeyValuePrefix(destination []byte, keyValue *mvccpb.KeyValue) []byte 
 	var buffer [maxEnvelopeBytes]byte
 	fields := buffer[:0]
 	for number, value := range [...]int64{2: keyValue.CreateRevision, 3: keyValue.ModRevision, 4: keyValue.Version, 6: keyValue.Lease} {
-		if value != 0 {
-			fields = protowire.AppendVarint(protowire.AppendTag(fields, protowire.Number(number), protowire.VarintType), uint64(value))
-		}
+		fields = appendInteger(fields, protowire.Number(number), uint64(value))
 	}
 	if len(keyValue.Value) > 0 {
 		fields = appendLengthPrefix(fields, valueField, len(keyValue.Value))
