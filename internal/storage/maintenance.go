@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -272,6 +273,7 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 			case <-ctx.Done():
 			}
 		} else {
+			processors.PrepareLongWork()
 			runtime.Gosched() // A step that the scheduler preempts may hold the store's lock.
 		}
 	}

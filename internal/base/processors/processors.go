@@ -62,7 +62,10 @@ func (p *policy) selectCount(s Sample) int {
 	return p.count
 }
 
-// Start adjusts GOMAXPROCS, from minCount to its current value, until ctx ends.
+// isQuiet reports whether one processor would have sufficed for the whole window.
+func (p *policy) isQuiet() bool { return slices.Max(p.demands[:]) <= 1 }
+
+// Start adjusts GOMAXPROCS, from minCount to its current value, until ctx ends. A quiet process gets 1; see quiet.go.
 func Start(ctx context.Context, minCount int) {
 	limit := runtime.GOMAXPROCS(0)
 	if limit <= minCount {
@@ -84,7 +87,8 @@ func (p *policy) run(ctx context.Context) {
 			return
 		}
 		// A change stops the world for some tens of microseconds.
-		setCount(p.selectCount(meter.TakeSample()))
+		count := p.selectCount(meter.TakeSample())
+		quiet.applyCount(time.Now(), count, p.isQuiet())
 	}
 }
 

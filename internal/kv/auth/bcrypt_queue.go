@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 // Priority orders the calls that wait for bcrypt.
@@ -52,6 +54,7 @@ func (q *bcryptQueue) runInSlot(ctx context.Context, priority Priority, compute 
 	}
 	startTime, err := time.Now(), ctx.Err()
 	if err == nil {
+		processors.PrepareLongWork()
 		compute()
 	}
 	q.mutex.Lock()

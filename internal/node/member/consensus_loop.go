@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/replica"
 )
+
+// minStallDuration is the lateness of a tick that a timer's own imprecision does not explain.
+const minStallDuration = 5 * time.Millisecond
 
 // runConsensus takes the replica's ticks, and the steps that the stepper leaves to it.
 func (n *node) runConsensus(ctx context.Context) error {
@@ -36,6 +40,9 @@ func (n *node) runConsensus(ctx context.Context) error {
 		// A tick that became due during Step is late because of the load, and does not count.
 		if lateness := n.getTime() - waitStart - replica.TickInterval + (waitStart-tickerStart)%replica.TickInterval; lateness > 0 {
 			n.replica.ReportLateness(lateness)
+			if lateness >= minStallDuration {
+				processors.ReportStall()
+			}
 		}
 		// Timers wake this loop ahead of the run queue, in which the transport's reader waits.
 		if isTick && n.isShortOfCPU() {

@@ -1,0 +1,45 @@
+package processors
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPolicyIsQuietOnlyAfterAWindowOfLowLoad(t *testing.T) {
+	p := policy{minCount: MemberMinCount, limit: 12}
+	for _, busy := range []Sample{{CoreCount: 0.8}, {CoreCount: 0.1, IsCongested: true}} {
+		p.selectCount(busy)
+		for sampleCount := range windowLength {
+			if p.isQuiet() {
+				t.Fatalf("isQuiet=true %d samples after %+v", sampleCount, busy)
+			}
+			p.selectCount(Sample{CoreCount: 0.5})
+		}
+		if !p.isQuiet() {
+			t.Fatalf("isQuiet=false a window after %+v", busy)
+		}
+	}
+}
+
+func TestLongWorkEndsTheQuietStateAtOnce(t *testing.T) {
+	count, now := 0, time.Now()
+	q := quietState{setCount: func(next int) { count = next }}
+	checkCount := func(situation string, expected int) {
+		t.Helper()
+		if count != expected {
+			t.Fatalf("%s: count=%d, expected %d", situation, count, expected)
+		}
+	}
+	q.applyCount(now, 3, true)
+	checkCount("a quiet sample", 1)
+	q.requireParallelUntil(now.Add(stallHoldDuration))
+	checkCount("a stall", 3)
+	q.requireParallelUntil(now.Add(samplePeriod))
+	q.applyCount(now.Add(stallHoldDuration), 3, true)
+	checkCount("a quiet sample after a stall and short work", 3)
+	q.applyCount(now.Add(stallHoldDuration+samplePeriod), 3, true)
+	checkCount("a quiet sample after the hold", 1)
+	q.applyCount(now.Add(2*stallHoldDuration), 8, false)
+	q.requireParallelUntil(now.Add(3 * stallHoldDuration))
+	checkCount("long work after a busy sample", 8)
+}
