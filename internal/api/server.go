@@ -163,7 +163,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.endLoading = endLoading
 	s.clientServer.HandleGet(serving.NewProbeOnlyHandler(s.registerProbes))
 	s.frontend = frontend.New(frontend.Config{
-		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion, IsBatching: s.member.IsBatching,
+		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion, Batcher: s.member.GetBatcher(),
 		ListEndpoints: s.listEndpoints, Started: loading.Done(), PriorityGate: s.member.GetPriorityGate(),
 		GRPCServer: s.clientServer, NewContext: s.newConnectionContext,
 	})

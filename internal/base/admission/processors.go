@@ -42,6 +42,7 @@ func (p *Processor) Acquire(ctx context.Context, account *Account) error {
 	if err := account.runInTurn(ctx, &shared.turns, turn, func() error { return shared.acquireSlot(ctx) }); err != nil {
 		return err
 	}
+	processors.PrepareLongWork()
 	*p = Processor{shared.slots, time.AfterFunc(maxSlotDuration, shared.slots.Release), time.Now(), p.sliceCount + 1}
 	return nil
 }

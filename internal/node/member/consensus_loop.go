@@ -74,9 +74,3 @@ func (n *node) scheduleStep(deadline time.Duration) {
 		alarm.Reset(deadline - n.getTime())
 	}
 }
-
-// IsBatching reports whether requests wait for about a millisecond, because earlier writes are uncommitted.
-func (m *Member) IsBatching() bool {
-	n := m.node.Load()
-	return n != nil && n.replica.GetBatchDelay() >= maxBatchDelay/2
-}

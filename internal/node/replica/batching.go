@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -84,6 +85,8 @@ type stepTimer struct {
 	isStepping bool
 	// deadline is batching.deadline, and scheduledDeadline the last argument of schedule, or 0 once that has passed.
 	deadline, scheduledDeadline time.Duration
+	// movedDeadline, unless 0, is the argument of MoveBatchDeadline that no Step has taken yet.
+	movedDeadline time.Duration
 }
 
 // delayInput reports whether a Step will take a new input without a signal.
@@ -113,6 +116,7 @@ func (i *inbox) setDelay(deadline time.Duration, hasDelayedWork bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	hasInput := len(i.inputs.messages)+len(i.inputs.proposals)+len(i.inputs.queries) > 0
+	deadline = cmp.Or(i.timer.movedDeadline, deadline)
 	i.timer.isStepping, i.timer.deadline = false, deadline
 	if hasInput || hasDelayedWork {
 		i.timer.setTimer(deadline)
@@ -122,4 +126,27 @@ func (i *inbox) setDelay(deadline time.Duration, hasDelayedWork bool) {
 	if hasInput && deadline == 0 {
 		i.wake.notify()
 	}
+}
+
+// MoveBatchDeadline replaces the time until which a follower's new requests wait for others. A caller that receives requests
+// in bursts thus sends each burst at once and as a whole. A leader ignores it, because its deadline applies to all members' requests.
+func (r *Replica) MoveBatchDeadline(deadline time.Duration) {
+	if r.GetLeader() == r.id {
+		return
+	}
+	r.inbox.mutex.Lock()
+	defer r.inbox.mutex.Unlock()
+	timer := &r.inbox.timer
+	timer.movedDeadline, timer.deadline = deadline, deadline
+	if timer.scheduledDeadline != 0 {
+		timer.setTimer(deadline)
+	}
+}
+
+// takeMovedDeadline returns stepTimer.movedDeadline, and resets it.
+func (i *inbox) takeMovedDeadline() (deadline time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	deadline, i.timer.movedDeadline = i.timer.movedDeadline, 0
+	return deadline
 }

@@ -98,3 +98,31 @@ func TestReadCompletesByTimersWhileNoDiskSyncs(t *testing.T) {
 		t.Errorf("the read has no answer after %v", 5*testBatchDelay)
 	}
 }
+
+func TestBurstIsSentAsOneBatchAtItsEnd(t *testing.T) {
+	leader, follower := newBatchingCluster(t)
+	c := follower.cluster
+	c.now += 2 * testBatchDelay // The delay has passed, so the first request would leave alone.
+	follower.MoveBatchDeadline(c.now + testBatchDelay)
+	for range 2 {
+		follower.proposeCommand()
+		follower.takeStep()
+	}
+	if len(follower.proposals.sent) != 1 || follower.scheduledAt != c.now+testBatchDelay {
+		t.Fatalf("%d batches are sent and scheduledAt=%v during a burst, expected 1 and %v", len(follower.proposals.sent), follower.scheduledAt, c.now+testBatchDelay)
+	}
+	c.now += testBatchDelay / 10
+	follower.MoveBatchDeadline(c.now)
+	if follower.scheduledAt != c.now {
+		t.Errorf("scheduledAt=%v after the burst, expected %v", follower.scheduledAt, c.now)
+	}
+	follower.takeStep()
+	if sent := follower.proposals.sent; len(sent) != 2 || len(sent[1].requests) != 2 {
+		t.Errorf("%d batches are sent after the burst, expected a second one with 2 requests", len(sent))
+	}
+	leader.MoveBatchDeadline(c.now + time.Hour)
+	leader.proposeCommand()
+	if leader.scheduledAt > c.now {
+		t.Errorf("the leader has scheduledAt=%v, expected its own deadline before %v", leader.scheduledAt, c.now)
+	}
+}

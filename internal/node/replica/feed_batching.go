@@ -1,5 +1,7 @@
 package replica
 
+import "cmp"
+
 // A fed learner sees no uncommitted entry, from which batching could infer the load or the commit latency.
 // It spaces its requests instead while its own writes overlap. A lone client is never delayed.
 
@@ -8,6 +10,7 @@ const learnerDelayDivisor = 2
 
 // isBatchDue reports whether this Step takes the waiting requests, and then ends the delay.
 func (r *Replica) isBatchDue() bool {
+	r.batching.deadline = cmp.Or(r.inbox.takeMovedDeadline(), r.batching.deadline)
 	if !r.isFed() {
 		return r.batching.isDue(&r.stepState)
 	}

@@ -60,8 +60,8 @@ type Config struct {
 	Descriptors admission.Descriptors
 	// IsCongested reports whether the CPU has no headroom.
 	IsCongested func() bool
-	// IsBatching, if not nil, reports whether requests wait a millisecond for others anyway. Only then is the poller paced.
-	IsBatching func() bool
+	// Batcher, if not nil, lets the poller be paced.
+	Batcher Batcher
 	// PriorityGate, if not nil, delays reading and accepting while it is closed.
 	PriorityGate *processors.Gate
 	// GRPCServer serves the gRPC connections. Close stops it.
@@ -136,7 +136,7 @@ func New(config Config) *Frontend {
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	var err error
-	f.poller, err = startPoller(config.IsBatching)
+	f.poller, err = startPoller(&f.config)
 	if err != nil {
 		config.Logger.Warn("cannot create a poller for client connections", "error", err)
 	}

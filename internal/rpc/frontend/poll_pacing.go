@@ -13,10 +13,19 @@ const (
 // pollOrigin is the start of the first period.
 var pollOrigin = time.Now()
 
+// Batcher sends the requests of the handlers in batches. Its methods must not block.
+type Batcher interface {
+	// IsBatching reports whether requests wait a millisecond for others anyway. Only then is the poller paced.
+	IsBatching() bool
+	// BeginBurst precedes the reads of each pollPeriod, and EndBurst follows the start of their handlers.
+	BeginBurst()
+	EndBurst()
+}
+
 // pollPacer makes a busy poller read once in each pollPeriod, and not whenever a packet arrives.
 // Requests then share reads and wake-ups. See journal/wakeups.md.
 type pollPacer struct {
-	// isBatching is Config.IsBatching.
+	// isBatching is nil without a Config.Batcher.
 	isBatching func() bool
 
 	isPaced     bool

@@ -46,11 +46,18 @@ func (p *poller) isPaced() bool {
 	return p.pacer.isPaced
 }
 
+// countingBatcher is always batching.
+type countingBatcher struct{ beginCount, endCount atomic.Int64 }
+
+func (*countingBatcher) IsBatching() bool { return true }
+func (b *countingBatcher) BeginBurst()    { b.beginCount.Add(1) }
+func (b *countingBatcher) EndBurst()      { b.endCount.Add(1) }
+
 // startPacing has the effect of frequent events.
-func (p *poller) startPacing() {
+func (p *poller) startPacing(batcher Batcher) {
 	p.wakeMutex.Lock()
 	defer p.wakeMutex.Unlock()
-	p.pacer.isBatching, p.pacer.isPaced = func() bool { return true }, true
+	p.config.Batcher, p.endBurst, p.pacer.isBatching, p.pacer.isPaced = batcher, batcher.EndBurst, batcher.IsBatching, true
 	p.events.setWakesSuspended(true)
 }
 
@@ -69,8 +76,9 @@ func TestPacedPollerLeavesNoBacklogAndResumesItsWakes(t *testing.T) {
 		_ = framer.WriteRawFrame(0xee, 0, 0, make([]byte, 1000))
 	}
 	_ = framer.WritePing(false, [8]byte{})
+	batcher := new(countingBatcher)
 	for round := range uint32(5) {
-		f.poller.startPacing()
+		f.poller.startPacing(batcher)
 		_, _ = client.Conn.Write(frames.Bytes())
 		waitUntil(t, "the server's socket has the frames", func() bool { return countUnacknowledgedBytes(raw) == 0 })
 		// No alarm is pending, so only this period can read the ping.
@@ -82,6 +90,9 @@ func TestPacedPollerLeavesNoBacklogAndResumesItsWakes(t *testing.T) {
 		waitUntil(t, "an empty period ends the pacing", func() bool { return !f.poller.isPaced() })
 		checkEcho(t, client, 2*round+3)
 	}
+	waitUntil(t, "each paced period is a burst that has ended", func() bool {
+		return batcher.beginCount.Load() >= 5 && batcher.endCount.Load() == batcher.beginCount.Load()
+	})
 }
 
 func TestReadersShareABacklogButNoConnection(t *testing.T) {

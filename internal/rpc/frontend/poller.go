@@ -57,8 +57,11 @@ type socketEvent struct {
 //   - No event is lost. The queue is level-triggered, and whoever releases isHandled takes events again,
 //     or leaves that to a running reader or to the pending alarm.
 type poller struct {
-	events *eventQueue
-	alarm  *wait.Alarm
+	config *Config
+	// endBurst is nil without a Config.Batcher.
+	endBurst func()
+	events   *eventQueue
+	alarm    *wait.Alarm
 	// readerCount is the number of goroutines in runReader.
 	readerCount atomic.Int32
 
@@ -70,13 +73,15 @@ type poller struct {
 	connections map[int]*Connection
 }
 
-// startPoller takes Config.IsBatching.
-func startPoller(isBatching func() bool) (*poller, error) {
+func startPoller(config *Config) (*poller, error) {
 	events, err := newPolledQueue()
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{events: events, pacer: pollPacer{isBatching: isBatching}, connections: make(map[int]*Connection)}
+	p := &poller{config: config, events: events, connections: make(map[int]*Connection)}
+	if config.Batcher != nil {
+		p.pacer.isBatching, p.endBurst = config.Batcher.IsBatching, config.Batcher.EndBurst
+	}
 	// The alarm may call handleWake before it is stored.
 	p.wakeMutex.Lock()
 	defer p.wakeMutex.Unlock()
@@ -148,6 +153,10 @@ func (p *poller) handleWake() {
 	p.wakeMutex.Lock()
 	defer p.wakeMutex.Unlock()
 	wasPaced := p.pacer.isPaced
+	if wasPaced {
+		p.config.Batcher.BeginBurst()
+		defer p.config.GRPCServer.RunAfterStartedCalls(p.endBurst)
+	}
 	hadEvents, hasMore := p.handleEvents(wasPaced)
 	for hasMore && !p.startReader() {
 		_, hasMore = p.handleEvents(wasPaced)

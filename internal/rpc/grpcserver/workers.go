@@ -88,3 +88,10 @@ func (p *workerPool) stop() {
 	}
 	p.idle, p.isStopped = nil, true
 }
+
+type functionJob func()
+
+func (j functionJob) run() { j() }
+
+// RunAfterStartedCalls runs work on another goroutine, once the handlers of all input so far have begun.
+func (s *Server) RunAfterStartedCalls(work func()) { s.workers.start(functionJob(work)) }

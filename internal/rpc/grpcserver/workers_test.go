@@ -6,10 +6,6 @@ import (
 	"testing/synctest"
 )
 
-type functionJob func()
-
-func (j functionJob) run() { j() }
-
 func TestNoJobWaitsForABlockedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var workers workerPool
