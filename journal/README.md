@@ -17,6 +17,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The order of abandoned writes](abandoned-writes.md)
 - [Batching of requests in the consensus loop](batching.md)
 - [Wakeups and CPU per write](wakeups.md)
+- [The CPU time of a write, second round](write-cpu.md)
 - [The lease clock](lease-clock.md)
 - [Lease grace](lease-grace.md)
 - [Learners as the serving tier](replica-feed.md)
