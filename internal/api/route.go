@@ -51,7 +51,7 @@ func (c *call) route() error {
 		decision, _ := s.member.GetDecision()
 		// A watch that has begun to wait on a blocked member does so until getStreamWaitTimeout.
 		isWaiting := c.isWatch() && !wait.startTime.IsZero() && state.isBlocked() && c.isRetriedByClient()
-		if !isWaiting && c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision.Mode, state)) {
+		if !isWaiting && c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision, state)) {
 			return c.getRedirectError()
 		}
 		err := c.answer(decision.Mode)
@@ -83,10 +83,10 @@ func (c *call) mayRedirect(decision routing.Decision) bool {
 	return decision.MayRedirect && !c.connection.HasNoAlternative() && (decision.Cause != routing.CauseDrained || c.connection.NeedsRedirect())
 }
 
-// estimateServeCost returns the delay of an answer in mode. A watch would pay it for every event.
-func (c *call) estimateServeCost(mode routing.Mode, state *routeState) time.Duration {
-	// A starved process suspends replication.
-	if c.isWatch() || c.server.member.GetPriorityGate().WasLateWithin(maxRetryInterval) || !canServeLocally(mode) && (state.mode != mode || state.isBlocked()) {
+// estimateServeCost returns the delay of an answer under decision. A watch would pay it for every event.
+func (c *call) estimateServeCost(decision routing.Decision, state *routeState) time.Duration {
+	suspendsReplication := !decision.IsLightlyLoaded && c.server.member.GetPriorityGate().WasLateWithin(maxRetryInterval)
+	if c.isWatch() || suspendsReplication || !canServeLocally(decision.Mode) && (state.mode != decision.Mode || state.isBlocked()) {
 		return infiniteServeCost
 	}
 	return max(time.Duration(c.server.routes.serveDuration.Load()), minServeCost)

@@ -72,7 +72,7 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 		v.drainTime = now
 		s.frontend.StartDrain(decision.GoAwayRate, decision.MayRefuse)
 		s.counters.drains.Add(1)
-		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections(), "rate", decision.GoAwayRate)
+		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections(), "rate", decision.GoAwayRate, "may_refuse", decision.MayRefuse)
 	case !decision.IsDrained && !v.drainTime.IsZero():
 		s.frontend.EndDrain()
 		s.logger.Info("accepting clients again", "drained_for", now.Sub(v.drainTime).String())

@@ -168,7 +168,7 @@ func (w *window) followSlowSyncs(now time.Time, syncDuration time.Duration) {
 	if syncDuration < idleWindowLatency || now.Sub(w.fullTime) < minProbePeriod {
 		return
 	}
-	base := min(syncDuration, maxBurstBase)
+	base := min(2*syncDuration, maxBurstBase) // A call also waits for the sync in progress.
 	if measured := cmp.Or(w.bases[:readClass]...); measured != 0 && measured < base {
 		w.raiseBases(measured, base-measured)
 	}

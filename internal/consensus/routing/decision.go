@@ -57,6 +57,8 @@ type Decision struct {
 	ExpectsDrain bool
 	// MayRefuse lets a GOAWAY exclude calls in transit. gRPC repeats a call only once, so of several slow members only one may.
 	MayRefuse bool
+	// IsLightlyLoaded means that the member is slow, and would lose more by suspending its requests and replication than their backlog would cost.
+	IsLightlyLoaded bool
 	// HasResumed means that pauses of the process caused the drain, and have ended.
 	HasResumed bool
 	// GoAwayRate is the number of GOAWAYs per second. It is constant during a drain.

@@ -46,6 +46,9 @@ const (
 	secondDrainSevereTime = 300 * time.Millisecond
 	severeDelay           = 2 * slowDelay
 	severeTimePeriod      = 500 * time.Millisecond
+	// These rates, per second, each take about 3% of a processor.
+	maxLightRequestRate = 300
+	maxLightByteRate    = 512 << 10
 )
 
 // With these values of Decision.Cause a member redirects calls, although it is not slow at the moment.
@@ -99,7 +102,7 @@ type Policy struct {
 	lagUntil                                                                                    [ModeUnavailable + 1]time.Duration
 	linkUntil, lossUntil, pauseUntil, freezeUntil, faultUntil, leaderUntil, drainPermittedUntil time.Duration
 
-	requestsDrain, isDrained bool
+	requestsDrain, isDrained, isHeavilyLoaded bool
 	// severeTime sums the time in which clients lose packets, or are delayed by severeDelay.
 	severeTime time.Duration
 	// isDrainedAsLeader says that the member led when its latest drain began.
@@ -181,6 +184,7 @@ func (p *Policy) Update(s *Signals) Output {
 		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
 		HasResumed: p.isDrained && p.isDrainedForPauses && (s.Now >= p.slow.clientSymptomUntil+recoveryDelay || !p.slow.isSlow()),
 	}
+	decision.IsLightlyLoaded = p.updateLoad(s)
 	decision.ExpectsDrain, decision.MayRefuse = !p.isDrained && budget.mayDrain && p.slow.isRising(s.Now), isDraining && budget.mayRefuse
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
@@ -199,6 +203,13 @@ func (p *Policy) Update(s *Signals) Output {
 		output.StandbyID = p.selectStandby(s)
 	}
 	return output
+}
+
+// updateLoad returns Decision.IsLightlyLoaded. A fault lowers the rates, so the load stays heavy until it has ended.
+func (p *Policy) updateLoad(s *Signals) (isLight bool) {
+	p.isHeavilyLoaded = p.isHeavilyLoaded && (p.isDrained || s.Now < p.slow.symptomUntil) || s.Clients.ConnectionCount > MoveBurst ||
+		p.surges.recentRate >= maxLightRequestRate || p.slow.throughput.recentRate >= maxLightByteRate
+	return !p.isHeavilyLoaded && (p.isDrained || s.Now < p.slow.clientSymptomUntil)
 }
 
 // updateSymptoms extends the period of each symptom that s shows.

@@ -7,7 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/node/replica"
 )
 
-// A member that lacks CPU time spends the rest on leaving, in this order; see journal/leaving-quickly.md.
+// A loaded member that lacks CPU time spends the rest on leaving, in this order; see journal/leaving-quickly.md.
 //  1. It accepts no more requests, because a client repeats an unread one elsewhere.
 //  2. It suspends replication while it confirms that its peers are faster, and for its first GOAWAYs.
 //  3. It replicates until its accepted writes are answered.
@@ -99,7 +99,7 @@ func (s *starvation) suspendReplication(now time.Duration, input starvationInput
 func (n *node) suspendWhileStarved() {
 	s := &n.starvation
 	decision, _ := n.replica.GetDecision()
-	now, isLeaving := n.getTime(), decision.ExpectsDrain || decision.IsDrained
+	now, isLeaving := n.getTime(), (decision.ExpectsDrain || decision.IsDrained) && !decision.IsLightlyLoaded
 	n.requestGate.OpenUntil(n.startedAt.Add(s.computeRequestDeadline(now, isLeaving)))
 	// A process that is stopped by a signal resumes with all its processors, but runs long enough to settle.
 	if isThrottled := isLeaving && s.pauseCount > 1 && s.isUnsettled(now); isThrottled != s.isThrottled && (isThrottled || !n.requestGate.IsHeld()) {
@@ -107,7 +107,7 @@ func (n *node) suspendWhileStarved() {
 		processors.SetThrottled(isThrottled)
 	}
 	input := starvationInput{
-		isConfirming: n.replica.IsConfirmingSlowness(), isDrainedFollower: decision.IsDrained && n.replica.GetLeader() != n.identity.ID,
+		isConfirming: n.replica.IsConfirmingSlowness() && !decision.IsLightlyLoaded, isDrainedFollower: isLeaving && decision.IsDrained && n.replica.GetLeader() != n.identity.ID,
 		hasSentWrites: isLeaving && n.replica.HasSentProposals(), isSendingGoAways: n.requestGate.IsHeld,
 	}
 	openUntil := s.suspendReplication(now, input, func() time.Duration {
