@@ -99,7 +99,7 @@ func (c *Connection) RecordRedirect(request []byte) {
 		return
 	}
 	finish := func() {
-		if c.client.redirect.CompareAndSwap(awaited, nil) {
+		if c.client.redirect.CompareAndSwap(awaited, nil) && !c.client.isSoleEndpoint.Load() {
 			d.drainProvenConnection(c)
 		}
 	}
@@ -116,9 +116,21 @@ func (c *Connection) RecordRedirect(request []byte) {
 func (c *Connection) waitForRetry(finish func()) {
 	// The first ping waits for the delivery of the failure, from which the client's backoff counts.
 	c.grpc.Ping(func() {
-		time.Sleep(c.frontend.timing.retryDelay)
-		c.grpc.Ping(finish)
+		sleepInSteps(c.frontend.timing.retryDelay)
+		c.grpc.Ping(func() {
+			// The handler of a retry that has preceded the answer may not have run yet.
+			sleepInSteps(c.frontend.timing.trialDuration)
+			finish()
+		})
 	})
+}
+
+// sleepInSteps lets the runnable goroutines run even if a pause of the process takes all of duration.
+func sleepInSteps(duration time.Duration) {
+	const stepCount = 3
+	for range stepCount {
+		time.Sleep(duration / stepCount)
+	}
 }
 
 // HasAlternative reports whether the client is presumed to have a connection to a peer that serves now.
