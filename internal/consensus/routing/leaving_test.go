@@ -48,3 +48,24 @@ func TestOnlyTheFirstSlowMemberMayRefuseCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASlowMemberWithLittleWorkIsLightlyLoaded(t *testing.T) {
+	setConnectionCount := func(count int) func(*Signals) {
+		return func(s *Signals) { s.Clients.ConnectionCount = count }
+	}
+	few, pause := setConnectionCount(10), setPause(150*millisecond)
+	commit := func(s *Signals) { s.CommittedBytes += 64 << 10 }
+	for name, test := range map[string]struct {
+		phases   []phase
+		expected bool
+	}{
+		"pause":              {[]phase{runTick(few, pause)}, true},
+		"no symptom":         {[]phase{runTick(few)}, false},
+		"many connections":   {[]phase{runTick(setConnectionCount(1000), pause)}, false},
+		"commits have ended": {[]phase{runFor(time.Second, few, commit), runFor(5*time.Second, few, pause)}, false},
+	} {
+		if actual := runPhases(test.phases...).Decision.IsLightlyLoaded; actual != test.expected {
+			t.Errorf("%s: IsLightlyLoaded=%t, expected %t", name, actual, test.expected)
+		}
+	}
+}

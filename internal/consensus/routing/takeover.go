@@ -14,11 +14,13 @@ import (
 //   - The leader names no standby during a hold-down, or while it can explain a delay by its load.
 //   - A quorum of followers must measure the delay, and the rate of commits must have fallen. Load would raise it.
 //   - One silence never suffices, because the failure detector has learned how long that may last.
-//   - A standby tries once in a term.
+//   - A standby tries once in a term, and so does a second one a little later.
 
 const (
 	// takeoverTime is the time with a delayed leader from which the standby takes over. Delays above severeDelay count up to twice.
 	takeoverTime = 80 * time.Millisecond
+	// secondStandbyTime is added to it for the second standby. It outlasts the poll of the first, even if it counts twice.
+	secondStandbyTime = 40 * time.Millisecond
 	// maxSilenceTime is the most that one silence adds to that sum.
 	maxSilenceTime = 50 * time.Millisecond
 	// commitRatePeriod is the time constant of the current rate of commits, and maxCommitShare its highest share of the earlier one.
@@ -80,14 +82,26 @@ func (p *Policy) decideTakeover(s *Signals, elapsed time.Duration) health.Handof
 		}
 		return peer.SlowShare
 	})
-	isSlow := t.delayTime >= takeoverTime+scaleDuration(peerFactor*slowTimePeriod, peersShare)
+	threshold, isStandby := takeoverTime+scaleDuration(peerFactor*slowTimePeriod, peersShare), leader.Report.StandbyID == s.Self.ID
+	if !isStandby && s.isSecondStandby(leader) {
+		threshold, isStandby = threshold+secondStandbyTime, true
+	}
 	hasRateFallen := t.undelayedRate >= p.config.MinTakeoverByteRate && t.currentRate < maxCommitShare*t.undelayedRate
-	isStandby := leader.Report.StandbyID == s.Self.ID && leader.Report.Term == own.Term && 4*p.slow.total < p.slow.threshold
-	if !isSlow || !hasRateFallen || !isStandby || t.hasTried {
+	isSlowItself := 2*p.slow.total >= p.slow.threshold
+	if t.delayTime < threshold || !hasRateFallen || !isStandby || leader.Report.Term != own.Term || isSlowItself || t.hasTried {
 		return health.HandoffRecord{}
 	}
 	t.hasTried = true
 	return health.HandoffRecord{Term: own.Term, FaultKinds: cpuKind | slowLinksKind, Time: s.Now}
+}
+
+// isSecondStandby selects the follower with the lowest ID among the others, because the standby may have the leader's fault too.
+func (s *Signals) isSecondStandby(leader *health.MemberStatus) bool {
+	isEligible := func(member *health.MemberStatus) bool {
+		return member != leader && member.ID != leader.Report.StandbyID && !member.IsLearner && canLead(member) && !s.getPlacement(member.ID).IsCordoned
+	}
+	return leader.Report.StandbyID != 0 && isEligible(&s.Self) &&
+		s.countPeers(func(peer *health.MemberStatus) bool { return peer.ID < s.Self.ID && isEligible(peer) }) == 0
 }
 
 func (t *takeover) measureLeader(s *Signals, elapsed time.Duration) {

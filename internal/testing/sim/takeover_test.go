@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,14 +11,16 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 )
 
+func configureTakeovers(p *parameters) {
+	p.raft, p.health, p.routing = raft.Config{}, health.Config{}, routing.Config{MinTakeoverByteRate: 1}
+}
+
 func runWithTakeovers(t *testing.T, script func(s *simulation, leader *host)) {
 	t.Parallel()
 	for _, founderCount := range []int{3, 5} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("founderCount=%d,seed=%d", founderCount, seed), func(t *testing.T) {
-				runSeeded(t, seed, founderCount, func(p *parameters) {
-					p.raft, p.health, p.routing = raft.Config{}, health.Config{}, routing.Config{MinTakeoverByteRate: 1}
-				}, func(s *simulation) {
+				runSeeded(t, seed, founderCount, configureTakeovers, func(s *simulation) {
 					s.runFor(3 * time.Second)
 					script(s, s.findLeader().host)
 				})
@@ -55,6 +58,26 @@ func TestStandbyTakesOverFromASlowLeader(t *testing.T) {
 					}
 					s.runFor(3 * time.Second)
 				})
+			})
+		})
+	}
+}
+
+func TestStandbyTakesOverFromASlowLeaderBesideAnySlowFollower(t *testing.T) {
+	t.Parallel()
+	for followerIndex := range 4 {
+		runSeeded(t, 1, 5, configureTakeovers, func(s *simulation) {
+			s.runFor(3 * time.Second)
+			slow := s.findLeader()
+			term, followers := slow.status.Term, slices.DeleteFunc(s.listMembers(), func(p *process) bool { return p == slow })
+			s.limitElections(1, func() {
+				slow.scheduleRisingDelay(s.now + 3*time.Second)
+				followers[followerIndex].scheduleRisingDelay(s.now + 3*time.Second)
+				s.runFor(260 * time.Millisecond)
+				if leader := s.findLeader(); leader == nil || leader.status.Term == term {
+					s.fail("scenario", "no member has taken over within 260ms, with followerIndex=%d", followerIndex)
+				}
+				s.runFor(3 * time.Second)
 			})
 		})
 	}
