@@ -19,6 +19,7 @@
 
 A fallback inside `Maintenance.Snapshot` would let `etcdctl snapshot save` work. It was rejected: a member cannot tell a lost quorum from its own isolation, so a backup job would save the same stale state for days and report success.
 The explicit command uses HTTP, because no token can be issued without a leader. It saves the applied state. The log's later entries can hold acknowledged writes, but applying them needs a second copy of the index, so the command names them.
+With 2 million values of 4 KB, it took 112 s for a file of 2.0 GB, including the verification (one run on 12 vCPUs of a busy machine). `--force-new-cluster` had not finished at that size when the run ended, about 50 s after its start.
 
 ## A restored majority
 
