@@ -17,12 +17,8 @@ import (
 	"steadykv.example/steadykv/internal/rpc/grpcclient"
 )
 
-const (
-	// maintenanceInterval is the period at which a client reconnects and reopens streams.
-	maintenanceInterval = 5 * time.Millisecond
-	// maxInitialWait is how long the first streams wait for all connections, so that they spread over the endpoints.
-	maxInitialWait = time.Second
-)
+// maxInitialWait is how long the first streams wait for all connections, so that they spread over the endpoints.
+const maxInitialWait = time.Second
 
 // Client has one connection to each endpoint.
 type Client struct {
@@ -33,7 +29,7 @@ type Client struct {
 	pickCount int
 	streams   []*Stream
 
-	createdAt, nextMaintenanceAt time.Time
+	createdAt time.Time
 }
 
 // endpoint reconnects with the backoff of grpc-go.
@@ -56,7 +52,7 @@ func (l *Loop) NewClient(endpointURLs []string) (*Client, error) {
 		}
 		c.endpoints = append(c.endpoints, &endpoint{address: address, delay: backoff.DefaultConfig.BaseDelay})
 	}
-	l.AddTask(c.maintain)
+	l.clients = append(l.clients, c)
 	return c, nil
 }
 
@@ -76,11 +72,8 @@ func (c *Client) RestorePlacement() (isRestored bool) {
 	return isRestored
 }
 
-func (c *Client) maintain(now time.Time) (continues bool) {
-	if now.Before(c.nextMaintenanceAt) {
-		return true
-	}
-	c.nextMaintenanceAt = now.Add(maintenanceInterval)
+// maintain reconnects, reopens streams and sends their requests.
+func (c *Client) maintain(now time.Time) {
 	c.ready = c.ready[:0]
 	for _, e := range c.endpoints {
 		c.maintainEndpoint(e, now)
@@ -88,9 +81,9 @@ func (c *Client) maintain(now time.Time) (continues bool) {
 	if len(c.ready) == len(c.endpoints) || now.Sub(c.createdAt) > maxInitialWait {
 		for _, s := range c.streams {
 			s.openIfDue(now)
+			s.startSending(now)
 		}
 	}
-	return true
 }
 
 // maintainEndpoint leaves a connection that got a GOAWAY open. It closes after its last stream.

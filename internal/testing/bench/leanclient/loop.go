@@ -18,7 +18,9 @@ import (
 
 const (
 	tickInterval = 500 * time.Microsecond
-	readBytes    = 256 << 10
+	// Each tick maintains one of maintenanceTickCount groups of clients. A visit of all would miss the cache for each.
+	maintenanceTickCount = 10
+	readBytes            = 256 << 10
 	// maxPostedFunctions bounds the functions that wait for the next tick. Post then blocks.
 	maxPostedFunctions = 1024
 )
@@ -36,6 +38,7 @@ type Loop struct {
 	// unflushed have output, and notified may have a new result.
 	unflushed []*connection
 	notified  []receiver
+	clients   []*Client
 	tasks     []Task
 	posted    chan func()
 	// calls are in the order of their start, and delayedCalls in that of their next attempt.
@@ -94,7 +97,7 @@ func (l *Loop) Do(function func()) (hasRun bool) {
 func (l *Loop) AddTask(task Task) { l.tasks = append(l.tasks, task) }
 
 func (l *Loop) run() {
-	for l.ctx.Err() == nil {
+	for group := 0; l.ctx.Err() == nil; group = (group + 1) % maintenanceTickCount {
 		startTime := time.Now()
 		for range len(l.posted) {
 			(<-l.posted)()
@@ -104,6 +107,9 @@ func (l *Loop) run() {
 			l.deliverResults()
 		}
 		now := time.Now()
+		for index := group; index < len(l.clients); index += maintenanceTickCount {
+			l.clients[index].maintain(now)
+		}
 		l.retryCalls(now)
 		l.expireCalls(now)
 		l.tasks = slices.DeleteFunc(l.tasks, func(task Task) bool { return !task(now) })

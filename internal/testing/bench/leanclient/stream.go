@@ -17,7 +17,7 @@ type StreamHandler interface {
 	HandleEnd(err error)
 	// HandleMessage must not retain message.
 	HandleMessage(message []byte, now time.Time)
-	// TakeRequest returns the next request, or nil. It is called in each tick in which the stream can send.
+	// TakeRequest returns the next request, or nil. It is called after each message and once in maintenanceTickCount ticks, if the stream can send.
 	TakeRequest(now time.Time) proto.Message
 }
 
@@ -35,6 +35,8 @@ type Stream struct {
 	// request is in use while isSending.
 	request   []byte
 	isSending bool
+	// hasTask is set while sendRequests is a Task of the loop.
+	hasTask bool
 	// initialEndpoint is nil until a message arrives. While isRestoring, the stream opens only there.
 	initialEndpoint *endpoint
 	isRestoring     bool
@@ -42,9 +44,7 @@ type Stream struct {
 
 // KeepStream opens a stream of method, and another one reopenDelay after each has ended.
 func (c *Client) KeepStream(method string, reopenDelay time.Duration, handler StreamHandler) {
-	s := &Stream{client: c, method: method, reopenDelay: reopenDelay, handler: handler}
-	c.streams = append(c.streams, s)
-	c.loop.AddTask(s.sendRequests)
+	c.streams = append(c.streams, &Stream{client: c, method: method, reopenDelay: reopenDelay, handler: handler})
 }
 
 func (s *Stream) openIfDue(now time.Time) {
@@ -80,6 +80,13 @@ func (s *Stream) restorePlacement() (isRestored bool) {
 	return false
 }
 
+// startSending sends the handler's requests, and continues in each tick while one is incomplete.
+func (s *Stream) startSending(now time.Time) {
+	if !s.hasTask && s.sendRequests(now) {
+		s.client.loop.AddTask(s.sendRequests)
+	}
+}
+
 func (s *Stream) sendRequests(now time.Time) (continues bool) {
 	for s.stream != nil {
 		s.isSending = s.isSending && s.stream.IsSending()
@@ -97,7 +104,8 @@ func (s *Stream) sendRequests(now time.Time) (continues bool) {
 			break // receiveAll gets the cause.
 		}
 	}
-	return true
+	s.hasTask = s.stream != nil && s.isSending
+	return s.hasTask
 }
 
 // NotifyReceived implements grpcclient.Observer.
@@ -117,6 +125,7 @@ func (s *Stream) receiveAll(now time.Time) {
 		}
 		s.handler.HandleMessage(message.Data, now)
 		message.Release()
+		s.startSending(now)
 	}
 }
 
