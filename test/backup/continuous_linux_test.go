@@ -83,6 +83,31 @@ func TestEachRevisionWithinIncrementHasItsOwnLeasesAndUsers(t *testing.T) {
 	}
 }
 
+func TestRevisionWithUnknownMetadataRestoresOnlyKeys(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
+	client := source.NewClient()
+	writer := backups.startWriter(source)
+	writer.waitForOutput("wrote and verified a full backup")
+	writer.kill()
+	revisionFlag := fmt.Sprint("--at-revision=", putKey(t, client, "/shop/early"))
+	const roleCount = 70 // A member remembers fewer changes of roles.
+	for index := range roleCount {
+		_, err := client.RoleAdd(harness.NewContext(t), fmt.Sprint("role", index))
+		harness.RequireNoError(t, err)
+	}
+	lastRevision := putKey(t, client, "/shop/late")
+	backups.startWriter(source)
+	backups.waitForRevision(lastRevision)
+	backups.requireFailure("lacks the order of changes", "extract", "unused", "--dry-run", revisionFlag)
+	roles, err := backups.startRestored().NewClient().RoleList(harness.NewContext(t))
+	harness.RequireNoError(t, err)
+	backups.run("restore-keys", append(listClientFlags(source), "--prefix=/shop/", revisionFlag)...)
+	if keys := readKeys(t, client, 0).Kvs; len(roles.Roles) != roleCount || len(keys) != 1 || string(keys[0].Key) != "/shop/early" {
+		t.Errorf("the latest state has %d roles, and the earlier one the keys %v; expected %d and one key", len(roles.Roles), keys, roleCount)
+	}
+}
+
 func TestRestoreToTimeOmitsLaterWrites(t *testing.T) {
 	t.Parallel()
 	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
