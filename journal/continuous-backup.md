@@ -30,3 +30,21 @@ Increments do not depend on a full backup, so they continue while one is written
 
 `extract` writes an ordinary backup file instead of a data directory. All members then restore the same state even from `--at-time -10m`, the store is read once, and `snapshot convert` gives etcd's format.
 It reads the objects twice: six hours of the reference load are over a terabyte of versions, and only the first pass shows which of them a compaction retains.
+
+## Figures
+
+Five members, the generator and the writer shared one busy virtual machine, with all data on tmpfs and syncs delayed to p50 2 ms.
+The load was the reference load with 8 GB of values, from `steadykv-bench load --lean-client --baseline-fsync`, compacted about every 10 s. Each row is one session of consecutive windows, so drift is not excluded.
+
+| Design | Processors | Write p99 in ms, without | During a full backup | Increments only | Full backup |
+|---|---|---|---|---|---|
+| Members decode and compress | 12 | 19.5, 20.2 | 34.3, 31.2 | | Unfinished after 110 s |
+| Members send stored values; the writer compresses each object on one thread | 12 | 16.4 to 26.4 | 34.3 to 53.8 | | 140 s |
+| **The same, with four threads for an increment and two for a full backup** | 24 | 15.5, 13.3, 12.5 before; 11.9, 11.5, 11.5 after | 14.5, 15.4, 15.7, 16.0, 15.0, 12.2, 12.0 | 11.3, 12.5, 12.3, 13.2, 13.3 | 57 s with its read-back, 2.1 GB |
+
+- Sending stored values took the members' added CPU from 1.1-1.4 processors to less than the noise. Latency stayed high, because the writer then saturated the same 12 processors: the generator's own lag doubled.
+- One thread fell to the load's 60 MB/s on that machine, so increments took over 3 s each. Four keep the age under 2.6 s. The writer used 2.1 processors and 0.9 GB.
+- The medians of the last row are 12.2, 15.0 and 12.5 ms. **Increments meet the goal of 2 ms, and a full backup misses it** with the writer on the members' machine. A separate machine was not measured.
+- Storing values as they arrive would need no compressor, but twice the space: the load's values compress 1.95 times alone, and about four times in a stream.
+
+From that full backup and 46 increments, 3.4 GB in all, `extract` took 69 s and `snapshot restore` 32 s, once each on 12 processors.
