@@ -33,7 +33,7 @@ It reads the objects twice: six hours of the reference load are over a terabyte 
 
 ## Figures
 
-Five members, the generator and the writer shared one busy virtual machine, with all data on tmpfs and syncs delayed to p50 2 ms.
+Five members, the generator and the writer shared one busy virtual machine (CPU steal 4-15%), with all data on tmpfs and syncs delayed to p50 2 ms.
 The load was the reference load with 8 GB of values, from `steadykv-bench load --lean-client --baseline-fsync`, compacted about every 10 s. Each row is one session of consecutive windows, so drift is not excluded.
 
 | Design | Processors | Write p99 in ms, without | During a full backup | Increments only | Full backup |
