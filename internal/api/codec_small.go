@@ -4,6 +4,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"steadykv.example/steadykv/internal/base/etcdwire"
 )
 
 // This file encodes the responses to most writes and renewals, for which the protobuf
@@ -22,7 +24,7 @@ func encodeSmallResponse(value any) mem.BufferSlice {
 	case *pb.LeaseKeepAliveResponse:
 		if message != nil {
 			r := newSmallResponse(message.Header)
-			r.data = appendInteger(appendInteger(r.data, 2, uint64(message.ID)), 3, uint64(message.TTL))
+			r.data = etcdwire.AppendInteger(etcdwire.AppendInteger(r.data, 2, uint64(message.ID)), 3, uint64(message.TTL))
 			return r.getBuffers()
 		}
 	case *pb.PutResponse:
@@ -43,40 +45,16 @@ func encodePutTxn(txn *pb.TxnResponse, put *pb.PutResponse) mem.BufferSlice {
 		return nil
 	}
 	const succeededField, responsesField, putField = 2, 3, 2
-	var storage [maxHeaderBytes]byte
-	encodedPut, r := appendHeader(storage[:0], put.Header), newSmallResponse(txn.Header)
-	r.data = appendInteger(r.data, succeededField, protowire.EncodeBool(txn.Succeeded))
-	r.data = appendLengthPrefix(r.data, responsesField, protowire.SizeTag(putField)+protowire.SizeBytes(len(encodedPut)))
-	r.data = append(appendLengthPrefix(r.data, putField, len(encodedPut)), encodedPut...)
+	var storage [etcdwire.MaxHeaderBytes]byte
+	encodedPut, r := etcdwire.AppendHeader(storage[:0], put.Header), newSmallResponse(txn.Header)
+	r.data = etcdwire.AppendInteger(r.data, succeededField, protowire.EncodeBool(txn.Succeeded))
+	r.data = etcdwire.AppendLengthPrefix(r.data, responsesField, etcdwire.MeasureField(len(encodedPut)))
+	r.data = append(etcdwire.AppendLengthPrefix(r.data, putField, len(encodedPut)), encodedPut...)
 	return r.getBuffers()
 }
 
 func newSmallResponse(header *pb.ResponseHeader) *smallResponse {
 	r := new(smallResponse)
-	r.data = appendHeader(r.storage[:0], header)
+	r.data = etcdwire.AppendHeader(r.storage[:0], header)
 	return r
-}
-
-// maxHeaderBytes bounds the result of appendHeader, whose length therefore takes one byte.
-const maxHeaderBytes = 2 + 4*(1+10)
-
-// appendHeader appends field 1 of a response, unless header is nil.
-func appendHeader(destination []byte, header *pb.ResponseHeader) []byte {
-	if header == nil {
-		return destination
-	}
-	destination = appendLengthPrefix(destination, 1, 0)
-	start := len(destination)
-	destination = appendInteger(appendInteger(destination, 1, header.ClusterId), 2, header.MemberId)
-	destination = appendInteger(appendInteger(destination, 3, uint64(header.Revision)), 4, header.RaftTerm)
-	destination[start-1] = byte(len(destination) - start)
-	return destination
-}
-
-// appendInteger appends a field, unless value is 0.
-func appendInteger(destination []byte, number protowire.Number, value uint64) []byte {
-	if value == 0 {
-		return destination
-	}
-	return protowire.AppendVarint(protowire.AppendTag(destination, number, protowire.VarintType), value)
 }

@@ -46,7 +46,7 @@ func TestSmallResponsesMatchProtobuf(t *testing.T) {
 
 // A field that a later release of etcd's API adds would be missing from the encoding.
 func TestSmallResponsesHaveNoOtherFields(t *testing.T) {
-	for message, expected := range map[proto.Message]int{&pb.ResponseHeader{}: 4, &pb.PutResponse{}: 2, &pb.TxnResponse{}: 3, &pb.LeaseKeepAliveResponse{}: 3} {
+	for message, expected := range map[proto.Message]int{&pb.PutResponse{}: 2, &pb.TxnResponse{}: 3, &pb.LeaseKeepAliveResponse{}: 3} {
 		if actual := message.ProtoReflect().Descriptor().Fields().Len(); actual != expected {
 			t.Errorf("%T has %d fields, expected %d", message, actual, expected)
 		}

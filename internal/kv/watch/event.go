@@ -8,15 +8,15 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/base/etcdwire"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
-// eventsField is the number of WatchResponse.events.
-const eventsField = 11
+// The numbers of WatchResponse.watch_id and WatchResponse.events.
+const watchIDField, eventsField = 2, 11
 
 // sharedEvent is an event that is encoded once, as a field of a WatchResponse, for
 // all watchers that get it in one step.
@@ -31,18 +31,10 @@ var sharedEvents = sync.Pool{New: func() any { return new(sharedEvent) }}
 
 func (e *sharedEvent) getMemoryBytes() int { return eventOverheadBytes + len(e.buffer.Data) }
 
-// appendMessage appends message, on which proto.Size has just been called.
-func appendMessage(data []byte, message proto.Message) []byte {
-	// Only a string that is not UTF-8 causes an error.
-	data, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(data, message)
-	return data
-}
-
 func (h *Hub) encodeEvent(event *mvccpb.Event) *sharedEvent {
-	e, size := sharedEvents.Get().(*sharedEvent), proto.Size(event)
-	e.buffer, e.revision = pool.Get(protowire.SizeTag(eventsField)+protowire.SizeBytes(size)), event.Kv.ModRevision
-	data := protowire.AppendTag(e.buffer.Data, eventsField, protowire.BytesType)
-	e.buffer.Data = appendMessage(protowire.AppendVarint(data, uint64(size)), event)
+	e, size := sharedEvents.Get().(*sharedEvent), etcdwire.MeasureEvent(event)
+	e.buffer, e.revision = pool.Get(etcdwire.MeasureField(size)), event.Kv.ModRevision
+	e.buffer.Data = etcdwire.AppendEvent(etcdwire.AppendLengthPrefix(e.buffer.Data, eventsField, size), event)
 	e.referenceCount.Store(1)
 	h.queuedBytes.Add(int64(e.getMemoryBytes()))
 	return e
@@ -116,12 +108,19 @@ func (r *queuedResponse) encode(isFragment bool, fillHeader func(*pb.ResponseHea
 		defer envelope.ProtoReflect().SetUnknown(nil)
 	}
 	fillHeader(envelope.Header)
-	size := proto.Size(envelope)
+	var storage [maxEnvelopeBytes]byte
+	encodedEnvelope := storage[:0]
+	if r.kind == kindEvents && !isFragment {
+		encodedEnvelope = etcdwire.AppendInteger(etcdwire.AppendHeader(encodedEnvelope, envelope.Header), watchIDField, uint64(r.watchID))
+	} else {
+		encodedEnvelope, _ = proto.Marshal(envelope) // Only a string that is not UTF-8 causes an error.
+	}
+	size := len(encodedEnvelope)
 	for _, e := range r.getEvents() {
 		size += len(e.buffer.Data)
 	}
 	buffer := pool.Get(size)
-	buffer.Data = appendMessage(buffer.Data, envelope)
+	buffer.Data = append(buffer.Data, encodedEnvelope...)
 	for _, e := range r.getEvents() {
 		buffer.Data = append(buffer.Data, e.buffer.Data...)
 	}
