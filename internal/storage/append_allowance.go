@@ -25,7 +25,7 @@ func (s *Storage) GetAppendAllowance() int64 {
 	if s.isWriterFull.Load() || s.maintenance.lastError.Load() != nil {
 		return math.MaxInt64
 	}
-	allowanceBytes := s.appendLimit.Load() - s.log.GetAppendedBytes()
+	allowanceBytes := s.maintenance.appendLimit.Load() - s.log.GetAppendedBytes()
 	if allowanceBytes <= 0 {
 		s.RequestMaintenance()
 	}
@@ -49,20 +49,20 @@ func (m *spaceState) observeApplier(now time.Duration, appliedIndex uint64, unap
 }
 
 // beginAppendStep follows a step in which maintenance was idle. Unapplied compactions may give it more work.
-func (s *Storage) beginAppendStep() {
-	if m := &s.maintenance.space; !m.awaitsApplier {
-		m.idleBytes = m.usedBytes
-		s.updateAppendLimit()
+func (m *maintainer) beginAppendStep() {
+	if measured := &m.space; !measured.awaitsApplier {
+		measured.idleBytes = measured.usedBytes
+		m.updateAppendLimit()
 	}
 }
 
 // updateAppendLimit follows each change of m.space.
-func (s *Storage) updateAppendLimit() {
-	m := &s.maintenance.space
-	space := Space{CapacityBytes: s.capacityBytes.Load()}
-	stepBytes := min(space.CapacityBytes/stepCapacityDivisor, (space.CapacityBytes-m.idleBytes)/stepUnusedDivisor)
-	maxUsedBytes := max(space.GetUsableBytes()-stepBytes, m.idleBytes+max(stepBytes, s.getMinReclaimBytes()))
+func (m *maintainer) updateAppendLimit() {
+	measured := &m.space
+	space := Space{CapacityBytes: m.capacityBytes.Load()}
+	stepBytes := min(space.CapacityBytes/stepCapacityDivisor, (space.CapacityBytes-measured.idleBytes)/stepUnusedDivisor)
+	maxUsedBytes := max(space.GetUsableBytes()-stepBytes, measured.idleBytes+max(stepBytes, m.getMinReclaimBytes()))
 	// Free files count as unused, but the log cannot grow into their space before they are released.
-	maxGrowthBytes := max((m.availableBytes-s.checkpointBytes.Load())/2, s.getMinReclaimBytes())
-	s.appendLimit.Store(m.writtenBytes + min(maxUsedBytes-m.usedBytes, maxGrowthBytes))
+	maxGrowthBytes := max((measured.availableBytes-m.checkpointBytes.Load())/2, m.getMinReclaimBytes())
+	m.appendLimit.Store(measured.writtenBytes + min(maxUsedBytes-measured.usedBytes, maxGrowthBytes))
 }

@@ -88,35 +88,35 @@ func (c *checkpoint) countLiveBytes() (total int64) {
 	return total
 }
 
-func (s *Storage) beginCheckpoint(cause checkpointCause) error {
-	if err := s.log.SyncCold(); err != nil {
+func (m *maintainer) beginCheckpoint(cause checkpointCause) error {
+	if err := m.log.SyncCold(); err != nil {
 		return err
 	}
-	file, err := vfs.CreateEmpty(s.config.FS, s.directory.getPath(checkpointName+vfs.TemporarySuffix), vfs.Direct)
+	file, err := vfs.CreateEmpty(m.config.FS, m.storage.directory.getPath(checkpointName+vfs.TemporarySuffix), vfs.Direct)
 	if err != nil {
 		return err
 	}
 	c := &checkpoint{
-		cause: cause, revision: s.machine.Store().Revision(), started: s.config.Now(), blocks: blockWriter{file: file, checksum: baseFormatVersion},
-		usage: map[uint32]*segmentUsage{}, hasTransferred: s.maintenance.hasTransferred,
+		cause: cause, revision: m.machine.Store().Revision(), started: m.config.Now(), blocks: blockWriter{file: file, checksum: baseFormatVersion},
+		usage: map[uint32]*segmentUsage{}, hasTransferred: m.hasTransferred,
 	}
-	c.blocks.unwritten, c.blocks.buffer = s.maintenance.lastBlocks.unwritten[:0], s.maintenance.lastBlocks.buffer
-	s.maintenance.checkpoint, s.maintenance.hasTransferred = c, false
+	c.blocks.unwritten, c.blocks.buffer = m.lastBlocks.unwritten[:0], m.lastBlocks.buffer
+	m.checkpoint, m.hasTransferred = c, false
 	if cause == causeGarbage {
-		s.log.StartSegment() // the segment in which replay starts cannot be freed
+		m.log.StartSegment() // the segment in which replay starts cannot be freed
 	}
-	s.setCapturing(true)
-	defer s.setCapturing(false)
-	c.scan = s.machine.NewCheckpointWriter(c.countValue)
-	if err := s.machine.Err(); err != nil {
-		return s.abandonCheckpoint(err)
+	m.storage.setCapturing(true)
+	defer m.storage.setCapturing(false)
+	c.scan = m.machine.NewCheckpointWriter(c.countValue)
+	if err := m.machine.Err(); err != nil {
+		return m.abandonCheckpoint(err)
 	}
 
-	s.mutex.Lock()
-	c.manifest = manifest{consensus: s.consensus, replayStart: s.appendReplayStart(c.scan.Position().Index)}
-	s.unapplied.discardThrough(c.scan.Position().Index)
-	c.manifest.unapplied = slices.Collect(s.unapplied.IterateFrom(0))
-	s.mutex.Unlock()
+	m.storage.mutex.Lock()
+	c.manifest = manifest{consensus: m.storage.consensus, replayStart: m.storage.appendReplayStart(c.scan.Position().Index)}
+	m.storage.unapplied.discardThrough(c.scan.Position().Index)
+	c.manifest.unapplied = slices.Collect(m.storage.unapplied.IterateFrom(0))
+	m.storage.mutex.Unlock()
 
 	for _, entry := range c.manifest.unapplied {
 		c.getUsage(entry.address).hasUnappliedEntry = true
@@ -125,9 +125,9 @@ func (s *Storage) beginCheckpoint(cause checkpointCause) error {
 }
 
 // scanCheckpoint writes about Config.StepBytes of the machine's state.
-func (s *Storage) scanCheckpoint(shouldSync bool) error {
-	c, scanStart := s.maintenance.checkpoint, s.config.Now()
-	for limit := len(c.blocks.unwritten) + s.config.StepBytes; c.scan != nil && len(c.blocks.unwritten) < limit; {
+func (m *maintainer) scanCheckpoint(shouldSync bool) error {
+	c, scanStart := m.checkpoint, m.config.Now()
+	for limit := len(c.blocks.unwritten) + m.config.StepBytes; c.scan != nil && len(c.blocks.unwritten) < limit; {
 		c.blocks.addBlock(func(destination []byte) []byte {
 			destination, isLast := c.scan.AppendChunk(destination)
 			if isLast {
@@ -137,25 +137,25 @@ func (s *Storage) scanCheckpoint(shouldSync bool) error {
 			return destination
 		})
 	}
-	started := s.config.Now()
+	started := m.config.Now()
 	length, err := c.blocks.flush(false)
-	s.checkpointWrittenBytes.Add(int64(length))
-	if syncStart := s.config.Now(); length > 0 && shouldSync && syncStart >= c.nextSyncTime {
+	m.checkpointWrittenBytes.Add(int64(length))
+	if syncStart := m.config.Now(); length > 0 && shouldSync && syncStart >= c.nextSyncTime {
 		err = c.blocks.file.Sync()
-		now := s.config.Now()
+		now := m.config.Now()
 		c.nextSyncTime = now + syncSpacingFactor*(now-syncStart)
 	}
 	// The log had the disk to itself during the scan, which so replaces a part of the pause.
-	s.maintenance.writeDuration += max(s.config.Now()-started-(started-scanStart), 0)
+	m.writeDuration += max(m.config.Now()-started-(started-scanStart), 0)
 	return err
 }
 
 // finishCheckpointScan scans the rest of the checkpoint in progress, if any, at
 // full speed. A transient error abandons the checkpoint and is not returned.
-func (s *Storage) finishCheckpointScan() error {
-	for s.maintenance.checkpoint != nil && s.maintenance.checkpoint.scan != nil {
-		if err := s.scanCheckpoint(false); err != nil {
-			err = s.abandonCheckpoint(err)
+func (m *maintainer) finishCheckpointScan() error {
+	for m.checkpoint != nil && m.checkpoint.scan != nil {
+		if err := m.scanCheckpoint(false); err != nil {
+			err = m.abandonCheckpoint(err)
 			if !vfs.IsTransient(err) {
 				return err
 			}
@@ -165,28 +165,28 @@ func (s *Storage) finishCheckpointScan() error {
 }
 
 // stepCheckpoint advances the checkpoint in progress, unless it waits for the log.
-func (s *Storage) stepCheckpoint() (didWork bool, err error) {
-	switch c := s.maintenance.checkpoint; {
+func (m *maintainer) stepCheckpoint() (didWork bool, err error) {
+	switch c := m.checkpoint; {
 	case c.scan != nil:
-		err = s.scanCheckpoint(true)
-	case s.log.IsSynced(c.manifest.replayStart.address):
-		err = s.publishCheckpoint()
+		err = m.scanCheckpoint(true)
+	case m.log.IsSynced(c.manifest.replayStart.address):
+		err = m.publishCheckpoint()
 	default:
 		return false, nil
 	}
 	if err != nil {
-		return false, s.abandonCheckpoint(err)
+		return false, m.abandonCheckpoint(err)
 	}
 	return true, nil
 }
 
 // publishCheckpoint makes the checkpoint the one that recovery uses, and frees
 // the segments that only the previous one needed.
-func (s *Storage) publishCheckpoint() error {
-	c := s.maintenance.checkpoint
+func (m *maintainer) publishCheckpoint() error {
+	c := m.checkpoint
 	replaySegment := wal.GetSegmentNumber(c.manifest.replayStart.address)
 	var dead, cleanable []wal.Segment
-	for _, segment := range s.log.ListSegments() {
+	for _, segment := range m.log.ListSegments() {
 		isLive := c.usage[segment.Number] != nil
 		isReplayed := !segment.IsCold && segment.Number >= replaySegment
 		if isLive || segment.Number == replaySegment {
@@ -200,68 +200,68 @@ func (s *Storage) publishCheckpoint() error {
 	}
 	c.blocks.addBlock(c.manifest.appendTo)
 	length, err := c.blocks.flush(true)
-	s.checkpointWrittenBytes.Add(int64(length))
+	m.checkpointWrittenBytes.Add(int64(length))
 	if err != nil {
 		return err
 	}
 	if err := c.blocks.file.Sync(); err != nil {
 		return err
 	}
-	if err := s.replaceCheckpoint(); err != nil {
+	if err := m.replaceCheckpoint(); err != nil {
 		return err
 	}
-	s.closeCheckpointWriter()
+	m.closeCheckpointWriter()
 	for _, segment := range dead {
-		s.log.FreeSegment(segment.Number)
+		m.log.FreeSegment(segment.Number)
 	}
-	s.checkpointBytes.Store(c.blocks.writtenBytes)
-	s.checkpointCount.Add(1)
-	s.maintenance.lastError.Store(nil)
-	s.maintenance.verification.reset(c.blocks.checksum, s.config.Now())
-	s.maintenance.repairedValueCount.Store(s.machine.Store().Stats().RepairedValues)
-	s.maintenance.replaySegment, s.maintenance.checkpointTime = replaySegment, s.config.Now()
-	s.maintenance.checkpointDuration = s.maintenance.checkpointTime - c.started
-	s.maintenance.trimmedRevision = s.machine.Store().Stats().TrimmedRevision
-	s.maintenance.garbageBytes = s.estimateGarbageBytes()
-	s.maintenance.checkpointRevision, s.maintenance.hasCleaned = c.revision, false
-	s.config.Logger.Debug("wrote a checkpoint", "cause", string(c.cause), "bytes", c.blocks.writtenBytes,
-		"freed_segments", len(dead), "duration", s.maintenance.checkpointDuration)
-	s.planCleaning(c, cleanable)
+	m.checkpointBytes.Store(c.blocks.writtenBytes)
+	m.checkpointCount.Add(1)
+	m.lastError.Store(nil)
+	m.verification.reset(c.blocks.checksum, m.config.Now())
+	m.repairedValueCount.Store(m.machine.Store().Stats().RepairedValues)
+	m.replaySegment, m.checkpointTime = replaySegment, m.config.Now()
+	m.checkpointDuration = m.checkpointTime - c.started
+	m.trimmedRevision = m.machine.Store().Stats().TrimmedRevision
+	m.garbageBytes = m.estimateGarbageBytes()
+	m.checkpointRevision, m.hasCleaned = c.revision, false
+	m.config.Logger.Debug("wrote a checkpoint", "cause", string(c.cause), "bytes", c.blocks.writtenBytes,
+		"freed_segments", len(dead), "duration", m.checkpointDuration)
+	m.planCleaning(c, cleanable)
 	return nil
 }
 
-func (s *Storage) closeCheckpointWriter() {
-	if c := s.maintenance.checkpoint; c != nil {
+func (m *maintainer) closeCheckpointWriter() {
+	if c := m.checkpoint; c != nil {
 		if c.scan != nil {
 			c.scan.Close()
 		}
 		c.blocks.file.Close() // synced already, or abandoned
-		s.maintenance.checkpoint, s.maintenance.lastBlocks = nil, c.blocks
+		m.checkpoint, m.lastBlocks = nil, c.blocks
 	}
 }
 
-func (s *Storage) abandonCheckpoint(cause error) error {
-	s.maintenance.hasTransferred = s.maintenance.hasTransferred || s.maintenance.checkpoint.hasTransferred
-	s.closeCheckpointWriter()
-	err := vfs.RemoveIfPresent(s.config.FS, s.directory.getPath(checkpointName+vfs.TemporarySuffix))
+func (m *maintainer) abandonCheckpoint(cause error) error {
+	m.hasTransferred = m.hasTransferred || m.checkpoint.hasTransferred
+	m.closeCheckpointWriter()
+	err := vfs.RemoveIfPresent(m.config.FS, m.storage.directory.getPath(checkpointName+vfs.TemporarySuffix))
 	return fmt.Errorf("write a checkpoint: %w", errors.Join(cause, err))
 }
 
 // writeCheckpointNow does the work of the writer too, so none may be running.
-func (s *Storage) writeCheckpointNow() error {
-	if err := s.beginCheckpoint(causeCreation); err != nil {
+func (m *maintainer) writeCheckpointNow() error {
+	if err := m.beginCheckpoint(causeCreation); err != nil {
 		return err
 	}
-	if err := s.flushLog(); err != nil {
-		return s.abandonCheckpoint(err)
+	if err := m.storage.flushLog(); err != nil {
+		return m.abandonCheckpoint(err)
 	}
-	for s.maintenance.checkpoint.scan != nil {
-		if err := s.scanCheckpoint(false); err != nil {
-			return s.abandonCheckpoint(err)
+	for m.checkpoint.scan != nil {
+		if err := m.scanCheckpoint(false); err != nil {
+			return m.abandonCheckpoint(err)
 		}
 	}
-	for s.maintenance.checkpoint != nil {
-		if _, err := s.stepCheckpoint(); err != nil {
+	for m.checkpoint != nil {
+		if _, err := m.stepCheckpoint(); err != nil {
 			return err
 		}
 	}

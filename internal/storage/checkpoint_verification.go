@@ -60,16 +60,16 @@ func (v *checkpointVerification) readBlocks(fileSystem vfs.FS, path string, step
 }
 
 // stepVerification reads a part of the checkpoint if a pass is due, and replaces a damaged one from memory.
-func (s *Storage) stepVerification() (didWork bool, err error) {
-	v, started := &s.maintenance.verification, s.config.Now()
+func (m *maintainer) stepVerification() (didWork bool, err error) {
+	v, started := &m.verification, m.config.Now()
 	if v.isDamaged {
-		return true, s.beginCheckpoint(causeDamage)
+		return true, m.beginCheckpoint(causeDamage)
 	}
-	if started < v.dueTime || s.checkpointBytes.Load() == 0 {
+	if started < v.dueTime || m.checkpointBytes.Load() == 0 {
 		return false, nil
 	}
-	isDone, err := v.readBlocks(s.config.FS, s.directory.getPath(checkpointName), s.config.StepBytes)
-	s.maintenance.writeDuration += s.config.Now() - started
+	isDone, err := v.readBlocks(m.config.FS, m.storage.directory.getPath(checkpointName), m.config.StepBytes)
+	m.writeDuration += m.config.Now() - started
 	if isDone {
 		v.reset(v.lastChecksum, started)
 	}
@@ -80,7 +80,7 @@ func (s *Storage) stepVerification() (didWork bool, err error) {
 	if vfs.IsTransient(err) && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	s.config.Logger.Error("the checkpoint is damaged; writing a new one from memory", "error", err)
+	m.config.Logger.Error("the checkpoint is damaged; writing a new one from memory", "error", err)
 	v.isDamaged = true
 	return true, nil
 }

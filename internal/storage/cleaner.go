@@ -35,7 +35,7 @@ type victim struct {
 func (v victim) getLiveFraction() float64 { return float64(v.liveBytes) / float64(v.FileBytes) }
 
 // getCleaningThreshold returns the live fraction below which a segment is a victim.
-func (m *maintenanceState) getCleaningThreshold(published *checkpoint, segmentNumber uint32) float64 {
+func (m *maintainer) getCleaningThreshold(published *checkpoint, segmentNumber uint32) float64 {
 	switch {
 	case published.cause == causeCleaning && m.deferredVictims[segmentNumber]:
 		return transferCleaningThreshold
@@ -50,7 +50,7 @@ func (m *maintenanceState) getCleaningThreshold(published *checkpoint, segmentNu
 }
 
 // listVictims returns the sparse segments among candidates, sparsest first.
-func (m *maintenanceState) listVictims(published *checkpoint, candidates []wal.Segment, awaitsCompaction bool) []victim {
+func (m *maintainer) listVictims(published *checkpoint, candidates []wal.Segment, awaitsCompaction bool) []victim {
 	var victims []victim
 	for _, segment := range candidates {
 		usage := published.usage[segment.Number]
@@ -72,17 +72,16 @@ func (m *maintenanceState) listVictims(published *checkpoint, candidates []wal.S
 
 // planCleaning starts the relocation of the live values in the sparse segments
 // among candidates. The next checkpoint then finds those segments dead.
-func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) {
-	m := &s.maintenance
+func (m *maintainer) planCleaning(published *checkpoint, candidates []wal.Segment) {
 	if m.relocator != nil {
 		return
 	}
-	s.measureSpace()
-	victims := m.listVictims(published, candidates, s.canAwaitCompaction() && !published.hasTransferred)
+	m.measureSpace()
+	victims := m.listVictims(published, candidates, m.canAwaitCompaction() && !published.hasTransferred)
 	m.plannedRevision = m.trimmedRevision
-	budgetBytes := max(s.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(s.config.SegmentBytes))
+	budgetBytes := max(m.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(m.config.SegmentBytes))
 	// The copies alone must not reach the reserve.
-	space := s.GetSpace()
+	space := m.storage.GetSpace()
 	budgetBytes = min(budgetBytes, max((space.GetUsableBytes()-space.UsedBytes)/2, space.CapacityBytes/shortGarbageDivisor))
 	selected, reclaimableBytes := map[uint32]bool{}, int64(0)
 	m.deferredVictims = map[uint32]bool{}
@@ -96,70 +95,70 @@ func (s *Storage) planCleaning(published *checkpoint, candidates []wal.Segment) 
 		}
 	}
 	// Freeing the victims costs another checkpoint.
-	if reclaimableBytes < s.getWorthwhileBytes() {
+	if reclaimableBytes < m.getWorthwhileBytes() {
 		return
 	}
 	for number := range selected {
-		s.log.SealColdSegment(number)
+		m.log.SealColdSegment(number)
 	}
-	s.startRelocation(selected)
-	m.isCleaningUrgent = float64(published.countLiveBytes()) < cleaningThreshold*float64(s.log.GetUsage().SegmentBytes)
+	m.startRelocation(selected)
+	m.isCleaningUrgent = float64(published.countLiveBytes()) < cleaningThreshold*float64(m.log.GetUsage().SegmentBytes)
 }
 
 // resumeCleaning plans a cycle at Open if most of the bytes before the replay are garbage. Otherwise
 // a cycle needs two checkpoints in one run, which a member that restarts often on a slow disk never completes.
-func (s *Storage) resumeCleaning() {
-	candidates := slices.DeleteFunc(s.log.ListSegments(), func(segment wal.Segment) bool {
-		return !segment.IsCold && segment.Number >= s.maintenance.replaySegment
+func (m *maintainer) resumeCleaning() {
+	candidates := slices.DeleteFunc(m.log.ListSegments(), func(segment wal.Segment) bool {
+		return !segment.IsCold && segment.Number >= m.replaySegment
 	})
 	var candidateBytes int64
 	for _, segment := range candidates {
 		candidateBytes += segment.FileBytes
 	}
-	if candidateBytes < s.config.MinReplayBytes/2 || float64(s.loadedRetainedBytes) >= cleaningThreshold*float64(candidateBytes) {
+	if candidateBytes < m.config.MinReplayBytes/2 || float64(m.storage.loadedRetainedBytes) >= cleaningThreshold*float64(candidateBytes) {
 		return
 	}
-	survey, err := s.surveyUsage()
+	survey, err := m.surveyUsage()
 	if err != nil {
 		return
 	}
-	s.planCleaning(survey, slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return survey.usage[segment.Number] == nil }))
+	m.planCleaning(survey, slices.DeleteFunc(candidates, func(segment wal.Segment) bool { return survey.usage[segment.Number] == nil }))
 }
 
 // surveyUsage scans the machine as a checkpoint does, and writes nothing.
-func (s *Storage) surveyUsage() (*checkpoint, error) {
+func (m *maintainer) surveyUsage() (*checkpoint, error) {
 	survey := &checkpoint{usage: map[uint32]*segmentUsage{}}
-	scan := s.machine.NewCheckpointWriter(survey.countValue)
+	scan := m.machine.NewCheckpointWriter(survey.countValue)
 	defer scan.Close()
 	var chunk []byte
 	for isLast := false; !isLast; {
 		chunk, isLast = scan.AppendChunk(chunk[:0])
 	}
-	return survey, s.machine.Err()
+	return survey, m.machine.Err()
 }
 
-func (s *Storage) startRelocation(segmentNumbers map[uint32]bool) {
+func (m *maintainer) startRelocation(segmentNumbers map[uint32]bool) {
 	isSelected := func(address uint64) bool { return segmentNumbers[wal.GetSegmentNumber(address)] }
-	s.maintenance.relocator = s.machine.Store().NewRelocator(isSelected, s.relocateValue)
+	m.relocator = m.machine.Store().NewRelocator(isSelected, m.relocateValue)
 }
 
-func (s *Storage) relocateValue(value []byte) (uint64, error) {
-	started := s.config.Now()
-	address, err := s.log.AppendCold(value)
-	s.maintenance.writeDuration += s.config.Now() - started
+func (m *maintainer) relocateValue(value []byte) (uint64, error) {
+	started := m.config.Now()
+	address, err := m.log.AppendCold(value)
+	m.writeDuration += m.config.Now() - started
 	if err == nil {
-		s.relocatedBytes.Add(int64(len(value)))
+		m.relocatedBytes.Add(int64(len(value)))
 	}
 	return address, err
 }
 
-func (s *Storage) stepCleaning() error {
-	isDone, err := s.maintenance.relocator.Step()
+func (m *maintainer) stepCleaning() error {
+	isDone, err := m.relocator.Step()
 	if err != nil {
 		return fmt.Errorf("relocate values: %w", err)
 	}
 	if isDone {
-		s.maintenance.relocator, s.maintenance.hasCleaned = nil, s.finishRepair()
+		m.relocator, m.hasCleaned = nil, m.finishRepair()
 	}
 	return nil
 }

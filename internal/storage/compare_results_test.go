@@ -26,7 +26,7 @@ func newCompareFixture(t *testing.T, clusterVersion version.Cluster) *fixture {
 	f.mustOpen()
 	f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: clusterVersion}))
 	f.commitPutIf("a", comparedValue)
-	f.requireNoError(f.storage.writeCheckpointNow())
+	f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	return f
 }
 

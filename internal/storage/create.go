@@ -95,7 +95,7 @@ func (c *Creation) Finish(identity []byte, fill func(machine *state.Machine, wri
 		return err
 	}
 	s.Append(&raft.HardState{Term: s.machine.Applied().Term}, nil, 0)
-	if err := s.writeCheckpointNow(); err != nil {
+	if err := s.maintenance.writeCheckpointNow(); err != nil {
 		return err
 	}
 	if err := s.syncLastSegment(); err != nil {

@@ -24,7 +24,7 @@ func newCheckpointedFixture(t *testing.T) *fixture {
 	f := newRunningFixture(t)
 	f.writeHistory(40, 20)
 	entries := f.appendOperations(f.newPut("unapplied", 100))
-	f.requireNoError(f.storage.writeCheckpointNow())
+	f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	f.applyEntry(entries[0])
 	f.commitOperations()
 	return f
@@ -127,7 +127,7 @@ func TestEachFailureBeforeTheRepairKeepsItsOwnFiles(t *testing.T) {
 		f.expectStatus(raft.DiskStale)
 		maps.Copy(expected, f.readTree(f.storage.ListQuarantines()[index].Path))
 		f.commitOperations(f.newPut(fmt.Sprint("key", index), 10))
-		f.requireNoError(f.storage.writeCheckpointNow())
+		f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	}
 	f.corruptCheckpoint()
 	if err := f.open(); !errors.Is(err, ErrCorrupt) {
@@ -155,7 +155,7 @@ func TestQuarantineIsKeptUntilThePromotionIsDurable(t *testing.T) {
 
 func TestQuarantineIsKeptUntilTheBackfillIsDurable(t *testing.T) {
 	c := newCatchUp(t, 1, false, 50)
-	c.requireNoError(c.storage.writeCheckpointNow())
+	c.requireNoError(c.storage.maintenance.writeCheckpointNow())
 	c.corruptCheckpoint()
 	c.expectStatus(raft.DiskStale)
 	expectQuarantines := func(expected int) {
@@ -182,7 +182,7 @@ func TestCheckpointNeverHoldsAPartOfAFailedEntry(t *testing.T) {
 	if _, err := f.storage.Machine().Apply(entry, 0); err == nil {
 		t.Fatal("a truncated command was applied")
 	}
-	if err := f.storage.writeCheckpointNow(); err == nil {
+	if err := f.storage.maintenance.writeCheckpointNow(); err == nil {
 		t.Error("a checkpoint was written after an apply error")
 	}
 	f.expectStatus(raft.DiskVerified)

@@ -43,7 +43,7 @@ func newFullFixture(t *testing.T, isCompactionDurable bool) *fixture {
 	f := newRunningFixture(t)
 	f.writeHistory(300, 3)
 	f.waitUntilQuiet()
-	f.requireNoError(f.storage.releaseAll())
+	f.requireNoError(f.storage.maintenance.releaseAll())
 	operations := []operation{f.newCompaction(), f.newPut("last", 2*testSegmentBytes)}
 	if isCompactionDurable {
 		f.commitOperations(operations[0])

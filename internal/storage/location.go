@@ -25,7 +25,7 @@ type stateLocation struct {
 	// root is where the state was at Open. files translates the paths below it.
 	root  string
 	files *vfs.Movable
-	// memberLock is nil in the flat layout. It changes within files.Move, and with maintenanceMutex held.
+	// memberLock is nil in the flat layout. It changes within files.Move, and with maintainer.mutex held.
 	memberLock  vfs.DirectoryLock
 	nextAttempt time.Duration
 }
@@ -138,8 +138,8 @@ func (s *Storage) moveToMemberIfDue() error {
 // UseFlatLayout moves the state to where release 0.4.0 expects it. It stays there until cluster version 4 is applied.
 // After an error, the Storage can only be closed.
 func (s *Storage) UseFlatLayout() error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
 	l := s.location
 	if l.memberLock == nil {
 		return nil

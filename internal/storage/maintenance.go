@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage/wal"
 )
 
 const (
@@ -42,7 +45,30 @@ const (
 	retryInterval = 5 * time.Second
 )
 
-type maintenanceState struct {
+// maintainer runs the background work of a Storage: checkpoints, trimming, cleaning, repair and the release of space.
+type maintainer struct {
+	storage *Storage
+	// config, log and machine are those of storage.
+	config  *Config
+	log     *wal.Log
+	machine *state.Machine
+	// signal wakes an idle RunMaintenance.
+	signal chan struct{}
+
+	// writerNeedsSpace asks maintenance to release all free space.
+	writerNeedsSpace atomic.Bool
+	// appendLimit is the value of wal.Log.GetAppendedBytes at which the append allowance is 0.
+	appendLimit atomic.Int64
+	// capacityBytes and settledBytes are as in Space.
+	capacityBytes, settledBytes atomic.Int64
+	checkpointBytes             atomic.Int64
+	checkpointCount             atomic.Int64
+	checkpointWrittenBytes      atomic.Int64
+	relocatedBytes              atomic.Int64
+
+	// mutex guards the fields below, and Storage.isClosed. It is held across I/O.
+	mutex        sync.Mutex
+	schedule     jobSchedule
 	checkpoint   *checkpoint
 	relocator    *mvcc.Relocator
 	release      releaseState
@@ -77,13 +103,23 @@ type maintenanceState struct {
 	writeDuration time.Duration
 }
 
+// resume continues from the checkpoint that recovery has loaded, whose manifest is loaded.
+func (m *maintainer) resume(loaded *manifest, checkpointRevision int64, hasTransferred bool) {
+	m.log, m.machine = m.storage.log, m.storage.machine
+	m.replaySegment, m.checkpointRevision, m.checkpointTime = wal.GetSegmentNumber(loaded.replayStart.address), checkpointRevision, m.config.Now()
+	// An earlier run may have ended before it reclaimed what it had trimmed.
+	m.trimmedRevision, m.hasTransferred = -1, hasTransferred
+	m.space.idleBytes = vfs.UnlimitedBytes
+	m.verification.reset(loaded.blockChecksum, m.config.Now())
+}
+
 // Maintain does one bounded step of background work and reports whether there
 // was any: sizing the pool of free files, checkpointing, trimming compacted
 // history, defragmenting memory, loading values, repairing or cleaning. An error for which
 // vfs.IsTransient is true leaves the step to the next call. Any other is final.
 func (s *Storage) Maintain() (didWork bool, err error) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
 	if err := s.log.Err(); err != nil {
 		return false, err
 	}
@@ -91,10 +127,10 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	if err := s.location.Check(); errors.Is(err, vfs.ErrDirectoryLost) {
 		return false, err
 	}
-	if didWork, err = s.stepMaintenance(); err == nil {
+	if didWork, err = s.maintenance.stepMaintenance(); err == nil {
 		if !didWork && s.maintenance.checkpoint == nil {
-			s.settledBytes.Store(s.maintenance.space.usedBytes)
-			s.beginAppendStep()
+			s.maintenance.settledBytes.Store(s.maintenance.space.usedBytes)
+			s.maintenance.beginAppendStep()
 			s.maintenance.lastError.Store(nil)
 		}
 		return didWork, nil
@@ -102,7 +138,7 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 	s.maintenance.hasLackedSpace = true
 	s.maintenance.lastError.Store(new(err))
 	if vfs.IsNoSpace(err) {
-		err = errors.Join(err, s.releaseAll())
+		err = errors.Join(err, s.maintenance.releaseAll())
 	}
 	return false, err
 }
@@ -115,139 +151,138 @@ func (s *Storage) GetMaintenanceError() error {
 	return nil
 }
 
-func (s *Storage) stepMaintenance() (bool, error) {
-	appliedIndex := s.machine.Applied().Index
-	s.mutex.Lock()
-	s.unapplied.discardThrough(appliedIndex)
-	unappliedCount := s.unapplied.Len()
-	s.mutex.Unlock()
+func (m *maintainer) stepMaintenance() (bool, error) {
+	appliedIndex := m.machine.Applied().Index
+	m.storage.mutex.Lock()
+	m.storage.unapplied.discardThrough(appliedIndex)
+	unappliedCount := m.storage.unapplied.Len()
+	m.storage.mutex.Unlock()
 
-	started := s.config.Now()
-	s.maintenance.space.observeApplier(started, appliedIndex, unappliedCount)
-	if started-s.maintenance.space.measuredAt >= spaceInterval || s.maintenance.space.needsRelease {
-		s.measureSpace()
+	started := m.config.Now()
+	m.space.observeApplier(started, appliedIndex, unappliedCount)
+	if started-m.space.measuredAt >= spaceInterval || m.space.needsRelease {
+		m.measureSpace()
 	}
-	s.schedule.observeCompaction(started, s.machine.Store().CompactRevision())
-	s.lowerFormatIfDue()
-	if err := s.moveToMemberIfDue(); err != nil {
+	m.schedule.observeCompaction(started, m.machine.Store().CompactRevision())
+	m.storage.lowerFormatIfDue()
+	if err := m.storage.moveToMemberIfDue(); err != nil {
 		return false, err
 	}
 	// The writer creates a file itself if there is no spare one.
-	if didWork, err := s.log.RefillPool(); !vfs.IsTransient(err) && (didWork || err != nil) {
-		s.maintenance.writeDuration += s.config.Now() - started
+	if didWork, err := m.log.RefillPool(); !vfs.IsTransient(err) && (didWork || err != nil) {
+		m.writeDuration += m.config.Now() - started
 		return true, err
 	}
-	if didWork, err := s.stepRelease(); didWork || err != nil {
+	if didWork, err := m.stepRelease(); didWork || err != nil {
 		return true, err
 	}
-	if s.maintenance.checkpoint != nil {
-		return s.stepCheckpoint()
+	if m.checkpoint != nil {
+		return m.stepCheckpoint()
 	}
-	return s.stepJobsInTurn(started)
+	return m.stepJobsInTurn(started)
 }
 
 // stepJobs is the part of a step while no checkpoint is in progress.
-func (s *Storage) stepJobs(now time.Duration) (bool, error) {
+func (m *maintainer) stepJobs(now time.Duration) (bool, error) {
 	// Under load the next checkpoint may be due as soon as one ends. Trimming and
 	// cleaning then get as much time as that one took.
-	mayCheckpoint := !s.maintenance.hasLackedSpace
-	if mayCheckpoint && now-s.maintenance.checkpointTime >= s.maintenance.checkpointDuration && s.mayShortenLog() {
-		return true, s.beginCheckpoint(causeLogSize)
+	mayCheckpoint := !m.hasLackedSpace
+	if mayCheckpoint && now-m.checkpointTime >= m.checkpointDuration && m.mayShortenLog() {
+		return true, m.beginCheckpoint(causeLogSize)
 	}
-	store := s.machine.Store()
-	if s.maintenance.space.exceedsUsable && store.Stats().TrimmedRevision < store.CompactRevision() {
+	store := m.machine.Store()
+	if m.space.exceedsUsable && store.Stats().TrimmedRevision < store.CompactRevision() {
 		// The files must not count as full between the trim and the checkpoint that frees them.
-		s.settledBytes.Store(min(s.settledBytes.Load(), s.GetSpace().GetUsableBytes()))
+		m.settledBytes.Store(min(m.settledBytes.Load(), m.storage.GetSpace().GetUsableBytes()))
 	}
-	if store.NeedsTrim() && s.mayRunJob(false) && store.TrimStep() || store.DefragmentStep() {
+	if store.NeedsTrim() && m.mayRunJob(false) && store.TrimStep() || store.DefragmentStep() {
 		return true, nil
 	}
-	if cause := s.getReclaimCause(); mayCheckpoint && cause != causeNone && s.mayReclaim() {
-		return true, s.beginCheckpoint(cause)
+	if cause := m.getReclaimCause(); mayCheckpoint && cause != causeNone && m.mayReclaim() {
+		return true, m.beginCheckpoint(cause)
 	}
 	// An import replaces values, and needs the disk more than reads do.
-	if !s.machine.IsImporting() {
-		if err := s.planRepair(); err != nil {
+	if !m.machine.IsImporting() {
+		if err := m.planRepair(); err != nil {
 			return false, err
 		}
 		// Urgent cleaning alternates with loading, which frequent restarts never let finish.
-		mustClean := s.maintenance.relocator != nil && s.maintenance.isCleaningUrgent
+		mustClean := m.relocator != nil && m.isCleaningUrgent
 		if didWork, err := store.LoadValuesStep(); didWork && !mustClean || err != nil {
 			return true, err
 		}
 	}
 	if !mayCheckpoint {
-		s.maintenance.hasLackedSpace = false
-		return s.stepMaintenance()
+		m.hasLackedSpace = false
+		return m.stepMaintenance()
 	}
-	if s.maintenance.relocator != nil {
-		return true, s.stepCleaning()
+	if m.relocator != nil {
+		return true, m.stepCleaning()
 	}
-	if s.mayShortenLog() {
-		return true, s.beginCheckpoint(causeLogSize)
+	if m.mayShortenLog() {
+		return true, m.beginCheckpoint(causeLogSize)
 	}
-	if err := s.syncLastSegment(); err != nil {
+	if err := m.storage.syncLastSegment(); err != nil {
 		return false, err
 	}
-	return s.stepVerification()
+	return m.stepVerification()
 }
 
 // getMinReclaimBytes returns the least garbage that is worth any work.
-func (s *Storage) getMinReclaimBytes() int64 { return int64(s.config.SegmentBytes / 4) }
+func (m *maintainer) getMinReclaimBytes() int64 { return int64(m.config.SegmentBytes / 4) }
 
 // getWorthwhileBytes returns the least garbage that is worth a checkpoint. It falls as the disk fills.
-func (s *Storage) getWorthwhileBytes() int64 {
-	unusedBytes := s.capacityBytes.Load() - s.maintenance.space.usedBytes
-	return max(s.getMinReclaimBytes(), min(s.checkpointBytes.Load(), unusedBytes/stepUnusedDivisor))
+func (m *maintainer) getWorthwhileBytes() int64 {
+	unusedBytes := m.capacityBytes.Load() - m.space.usedBytes
+	return max(m.getMinReclaimBytes(), min(m.checkpointBytes.Load(), unusedBytes/stepUnusedDivisor))
 }
 
-func (s *Storage) isLogTooLong() bool { return s.getReplayShare() >= 1 }
+func (m *maintainer) isLogTooLong() bool { return m.getReplayShare() >= 1 }
 
 // getReplayShare returns the length of the log since the last checkpoint, relative to the length that causes the next.
-func (s *Storage) getReplayShare() float64 {
-	store := s.machine.Store()
-	replayBytes := s.log.CountBytesAfter(s.maintenance.replaySegment)
-	replayRevisions := store.RevisionGaps().CountRevisions(s.maintenance.checkpointRevision, store.Revision())
-	byteLimit := max(s.config.MinReplayBytes, replayFactor*s.checkpointBytes.Load())
+func (m *maintainer) getReplayShare() float64 {
+	store := m.machine.Store()
+	replayBytes := m.log.CountBytesAfter(m.replaySegment)
+	replayRevisions := store.RevisionGaps().CountRevisions(m.checkpointRevision, store.Revision())
+	byteLimit := max(m.config.MinReplayBytes, replayFactor*m.checkpointBytes.Load())
 	revisionLimit := min(max(minReplayRevisions, store.EstimateVersionCount()/replayVersionDivisor), maxReplayRevisions)
 	return max(float64(replayBytes)/float64(byteLimit), float64(replayRevisions)/float64(revisionLimit))
 }
 
-func (s *Storage) estimateGarbageBytes() int64 {
-	return s.log.GetUsage().SegmentBytes - s.machine.Store().Stats().RetainedBytes
+func (m *maintainer) estimateGarbageBytes() int64 {
+	return m.log.GetUsage().SegmentBytes - m.machine.Store().Stats().RetainedBytes
 }
 
 // getReclaimCause says whether a checkpoint would free enough segments.
-func (s *Storage) getReclaimCause() checkpointCause {
-	m := &s.maintenance
+func (m *maintainer) getReclaimCause() checkpointCause {
 	if m.hasCleaned {
 		return causeCleaning
 	}
 	// Padding and failed transactions are garbage without any compaction.
 	if m.space.isShort && m.relocator == nil &&
-		s.estimateGarbageBytes()-m.garbageBytes >= max(s.getWorthwhileBytes(), s.capacityBytes.Load()/shortGarbageDivisor) {
+		m.estimateGarbageBytes()-m.garbageBytes >= max(m.getWorthwhileBytes(), m.capacityBytes.Load()/shortGarbageDivisor) {
 		return causeGarbage
 	}
-	if m.relocator != nil || !m.hasTransferred && m.trimmedRevision == s.machine.Store().Stats().TrimmedRevision {
+	if m.relocator != nil || !m.hasTransferred && m.trimmedRevision == m.machine.Store().Stats().TrimmedRevision {
 		return causeNone
 	}
 	// Trimmed keys are garbage in the checkpoint itself, which the estimate can miss. It must not cause NOSPACE.
 	// A checkpoint that would be no smaller might not fit beside the last one.
-	if m.space.exceedsUsable && s.machine.Store().Stats().GetTotalUsage().IndexBytes < s.checkpointBytes.Load() {
+	if m.space.exceedsUsable && m.machine.Store().Stats().GetTotalUsage().IndexBytes < m.checkpointBytes.Load() {
 		return causeGarbage
 	}
-	requiredBytes := s.getMinReclaimBytes()
-	if s.config.Now()-m.checkpointTime < garbageInterval {
-		requiredBytes = max(requiredBytes, garbageFactor*s.checkpointBytes.Load(), s.log.GetUsage().SegmentBytes/garbageDivisor)
+	requiredBytes := m.getMinReclaimBytes()
+	if m.config.Now()-m.checkpointTime < garbageInterval {
+		requiredBytes = max(requiredBytes, garbageFactor*m.checkpointBytes.Load(), m.log.GetUsage().SegmentBytes/garbageDivisor)
 	}
-	if s.estimateGarbageBytes()-m.garbageBytes < requiredBytes {
+	if m.estimateGarbageBytes()-m.garbageBytes < requiredBytes {
 		return causeNone
 	}
 	return causeGarbage
 }
 
 // RequestMaintenance wakes an idle RunMaintenance.
-func (s *Storage) RequestMaintenance() { wait.Notify(s.maintenanceSignal) }
+func (s *Storage) RequestMaintenance() { wait.Notify(s.maintenance.signal) }
 
 // RunMaintenance calls Maintain in real time until ctx ends, when it returns nil,
 // or until an error that is not transient. It pauses for as long as it has
@@ -264,7 +299,7 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 		case err != nil:
 			return err
 		default:
-			pause, signal = s.takePause(didWork)
+			pause, signal = s.maintenance.takePause(didWork)
 		}
 		if pause > 0 {
 			select {
@@ -281,23 +316,23 @@ func (s *Storage) RunMaintenance(ctx context.Context) error {
 }
 
 // takePause returns how long to wait after a step, and what ends the wait early.
-func (s *Storage) takePause(didWork bool) (time.Duration, <-chan struct{}) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	releaseDelay := s.maintenance.release.nextStepTime - s.config.Now()
-	switch writeDuration := s.maintenance.writeDuration; {
-	case !didWork && s.maintenance.checkpoint != nil:
-		return logWaitInterval, s.maintenanceSignal
-	case !didWork && s.schedule.isWaiting:
+func (m *maintainer) takePause(didWork bool) (time.Duration, <-chan struct{}) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	releaseDelay := m.release.nextStepTime - m.config.Now()
+	switch writeDuration := m.writeDuration; {
+	case !didWork && m.checkpoint != nil:
+		return logWaitInterval, m.signal
+	case !didWork && m.schedule.isWaiting:
 		return turnPollInterval, nil
 	case !didWork && releaseDelay > 0:
-		return releaseDelay, s.maintenanceSignal
+		return releaseDelay, m.signal
 	case !didWork:
-		return idleInterval, s.maintenanceSignal
+		return idleInterval, m.signal
 	case writeDuration < minPause:
 		return 0, nil
 	default:
-		s.maintenance.writeDuration = 0
+		m.writeDuration = 0
 		return min(writeDuration, maxPause), nil
 	}
 }

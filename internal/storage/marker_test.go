@@ -20,7 +20,7 @@ func TestRebootedDiskStaysUnverifiedUntilAHardStateSaysSo(t *testing.T) {
 	f.marker = memoryMarker{}
 	for range 3 {
 		f.expectStatus(raft.DiskUnverified)
-		f.requireNoError(f.storage.writeCheckpointNow())
+		f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	}
 	f.commitOperations()
 	f.expectStatus(raft.DiskVerified)

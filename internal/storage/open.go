@@ -25,7 +25,9 @@ func Open(config Config) (*Storage, error) {
 
 func newStorage(config Config) *Storage {
 	config = config.applyDefaults()
-	return &Storage{config: config, directory: directory{config.FS, config.Directory}, maintenanceSignal: make(chan struct{}, 1)}
+	s := &Storage{config: config, directory: directory{config.FS, config.Directory}}
+	s.maintenance = maintainer{storage: s, config: &s.config, signal: make(chan struct{}, 1)}
+	return s
 }
 
 // lockDirectory creates and locks the data directory, and confines all later file access to its state.
@@ -78,13 +80,13 @@ func (s *Storage) load() error {
 	if err := s.openMarker(s.identity); err != nil {
 		return err
 	}
-	s.capacityBytes.Store(vfs.UnlimitedBytes)
-	s.measureSpace()
-	s.resumeCleaning()
+	s.maintenance.capacityBytes.Store(vfs.UnlimitedBytes)
+	s.maintenance.measureSpace()
+	s.maintenance.resumeCleaning()
 	if err := s.beginRun(end); err != nil {
 		return ClassifyError(err)
 	}
-	if err := s.reclaimIfOverdue(); err != nil {
+	if err := s.maintenance.reclaimIfOverdue(); err != nil {
 		return ClassifyError(err)
 	}
 	s.machine.SetCompareLogger(s.logCompareResults)
@@ -131,7 +133,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		}
 		return end, err
 	}
-	s.checkpointBytes.Store(checkpointBytes)
+	s.maintenance.checkpointBytes.Store(checkpointBytes)
 	s.recoveredCommitIndex = max(replay.highestApplied, s.machine.Applied().Index)
 	s.replayedRunCount = replay.runCount
 	s.consensus, s.unapplied = replay.consensus, logSuffix[entryReference]{}
@@ -148,16 +150,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 		s.restored.Entries = append(s.restored.Entries, entry.Entry)
 		s.trackEntry(entry.Entry)
 	}
-	s.maintenance = maintenanceState{
-		replaySegment:      wal.GetSegmentNumber(manifest.replayStart.address),
-		checkpointRevision: checkpointRevision,
-		checkpointTime:     s.config.Now(),
-		// An earlier run may have ended before it reclaimed what it had trimmed.
-		trimmedRevision: -1,
-		hasTransferred:  replay.hasTransferred,
-		space:           spaceState{idleBytes: vfs.UnlimitedBytes},
-	}
-	s.maintenance.verification.reset(manifest.blockChecksum, s.config.Now())
+	s.maintenance.resume(&manifest, checkpointRevision, replay.hasTransferred)
 	return end, nil
 }
 

@@ -7,35 +7,35 @@ const overdueRunCount = 2
 
 // reclaimIfOverdue frees a directory that is mostly garbage before the member can append
 // to it. So restarts that never leave time for a checkpoint cannot make it grow either.
-func (s *Storage) reclaimIfOverdue() error {
-	if s.replayedRunCount < overdueRunCount {
+func (m *maintainer) reclaimIfOverdue() error {
+	if m.storage.replayedRunCount < overdueRunCount {
 		return nil
 	}
-	store := s.machine.Store()
+	store := m.machine.Store()
 	for didWork := true; didWork; {
 		didWork = store.TrimStep()
 	}
-	if s.estimateGarbageBytes() < max(s.config.MinReplayBytes/2, store.Stats().RetainedBytes) {
+	if m.estimateGarbageBytes() < max(m.config.MinReplayBytes/2, store.Stats().RetainedBytes) {
 		return nil
 	}
-	s.config.Logger.Warn("the last runs ended before a checkpoint; freeing disk space before the start", "garbage_bytes", s.estimateGarbageBytes())
+	m.config.Logger.Warn("the last runs ended before a checkpoint; freeing disk space before the start", "garbage_bytes", m.estimateGarbageBytes())
 	// A checkpoint plans the cleaning of the segments that it takes out of the replay.
-	err := s.cleanAndCheckpoint()
-	if err == nil && s.maintenance.relocator != nil {
-		err = s.cleanAndCheckpoint()
+	err := m.cleanAndCheckpoint()
+	if err == nil && m.relocator != nil {
+		err = m.cleanAndCheckpoint()
 	}
 	if !vfs.IsTransient(err) {
 		return err
 	}
-	s.config.Logger.Warn("cannot free disk space before the start; maintenance will repeat that", "error", err)
+	m.config.Logger.Warn("cannot free disk space before the start; maintenance will repeat that", "error", err)
 	return nil
 }
 
-func (s *Storage) cleanAndCheckpoint() error {
-	for s.maintenance.relocator != nil {
-		if err := s.stepCleaning(); err != nil {
+func (m *maintainer) cleanAndCheckpoint() error {
+	for m.relocator != nil {
+		if err := m.stepCleaning(); err != nil {
 			return err
 		}
 	}
-	return s.writeCheckpointNow()
+	return m.writeCheckpointNow()
 }

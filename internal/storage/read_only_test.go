@@ -13,7 +13,7 @@ import (
 // FuzzSalvage reads data as a checkpoint, as two intact blocks of one, and as a segment.
 func FuzzSalvage(fuzzer *testing.F) {
 	seed := newRunningFixture(fuzzer)
-	seed.requireNoError(seed.storage.writeCheckpointNow())
+	seed.requireNoError(seed.storage.maintenance.writeCheckpointNow())
 	for _, name := range []string{checkpointName, filepath.Join(segmentsName, "00000001.segment")} {
 		content, err := vfs.ReadFile(seed.memory, filepath.Join(testStateDirectory, name))
 		seed.requireNoError(err)

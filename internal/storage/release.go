@@ -20,7 +20,7 @@ const (
 	truncationSizeFactor = 4
 )
 
-// releaseState is the part of maintenanceState that returns space to the file system.
+// releaseState is the part of maintainer that returns space to the file system.
 type releaseState struct {
 	nextStepTime time.Duration
 	// replacedCheckpoint, unless nil, has no name any more. This handle keeps its space allocated.
@@ -43,35 +43,35 @@ func (r *releaseState) measureWriteRate(now time.Duration, writtenBytes int64) (
 }
 
 // stepRelease shortens the replaced checkpoint or removes a free file, if a step is due.
-func (s *Storage) stepRelease() (didWork bool, err error) {
-	r, started := &s.maintenance.release, s.config.Now()
-	poolBytes := int64(r.measureWriteRate(started, s.log.GetWrittenBytes()) * s.config.PoolHorizon.Seconds())
-	if s.maintenance.space.needsRelease {
+func (m *maintainer) stepRelease() (didWork bool, err error) {
+	r, started := &m.release, m.config.Now()
+	poolBytes := int64(r.measureWriteRate(started, m.log.GetWrittenBytes()) * m.config.PoolHorizon.Seconds())
+	if m.space.needsRelease {
 		poolBytes = 0
 	}
 	switch {
-	case s.writerNeedsSpace.Swap(false):
-		return false, s.releaseAll()
-	case s.maintenance.space.isInReserve && s.log.GetUsage().FreeBytes > s.maintenance.space.availableBytes:
+	case m.writerNeedsSpace.Swap(false):
+		return false, m.releaseAll()
+	case m.space.isInReserve && m.log.GetUsage().FreeBytes > m.space.availableBytes:
 		// The log may grow faster than one file for each step is released.
-		return true, s.log.EmptyPool()
-	case started < r.nextStepTime && !s.maintenance.space.isInReserve:
+		return true, m.log.EmptyPool()
+	case started < r.nextStepTime && !m.space.isInReserve:
 		return false, nil
 	case r.replacedCheckpoint != nil:
-		didWork, err = true, r.shortenCheckpoint(int64(truncationSizeFactor*s.config.StepBytes))
+		didWork, err = true, r.shortenCheckpoint(int64(truncationSizeFactor*m.config.StepBytes))
 	default:
-		didWork, err = s.log.ShrinkPool(poolBytes)
+		didWork, err = m.log.ShrinkPool(poolBytes)
 	}
-	if now := s.config.Now(); didWork {
+	if now := m.config.Now(); didWork {
 		r.nextStepTime = now + min(releaseSpacingFactor*(now-started), maxReleaseSpacing)
 	}
 	return didWork, err
 }
 
 // releaseAll returns all free space at once, for a full disk.
-func (s *Storage) releaseAll() error {
-	s.maintenance.release.closeReplacedCheckpoint()
-	return s.log.EmptyPool()
+func (m *maintainer) releaseAll() error {
+	m.release.closeReplacedCheckpoint()
+	return m.log.EmptyPool()
 }
 
 func (r *releaseState) shortenCheckpoint(stepBytes int64) error {
@@ -91,14 +91,14 @@ func (r *releaseState) closeReplacedCheckpoint() {
 }
 
 // replaceCheckpoint publishes the temporary checkpoint, and leaves the space of the previous one to stepRelease.
-func (s *Storage) replaceCheckpoint() (err error) {
-	path := s.directory.getPath(checkpointName)
+func (m *maintainer) replaceCheckpoint() (err error) {
+	path := m.storage.directory.getPath(checkpointName)
 	// If it is missing or does not open, the rename releases its space at once.
-	previous, _ := s.config.FS.Open(path, 0)
-	r := &s.maintenance.release
+	previous, _ := m.config.FS.Open(path, 0)
+	r := &m.release
 	r.closeReplacedCheckpoint()
 	r.replacedCheckpoint = previous
-	if err = vfs.PublishFile(s.config.FS, path); err != nil {
+	if err = vfs.PublishFile(m.config.FS, path); err != nil {
 		r.closeReplacedCheckpoint() // recovery may still need it, so it must not be truncated
 	}
 	return err

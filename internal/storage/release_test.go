@@ -82,10 +82,10 @@ func TestCheckpointIsNotTruncatedWhileRecoveryMayNeedIt(t *testing.T) {
 		}
 		return nil
 	})
-	if err := f.storage.writeCheckpointNow(); !errors.Is(err, vfs.ErrSyncFailed) {
+	if err := f.storage.maintenance.writeCheckpointNow(); !errors.Is(err, vfs.ErrSyncFailed) {
 		t.Fatalf("the checkpoint returned %v, expected a failed sync", err)
 	}
-	_, err := f.storage.stepRelease()
+	_, err := f.storage.maintenance.stepRelease()
 	f.requireNoError(err)
 	f.memory.SetHook(nil)
 	f.memory.LosePower(nil)

@@ -102,7 +102,7 @@ func BenchmarkScale(b *testing.B) {
 	}
 	// The slowest restart is the one just before a checkpoint is due.
 	stop()
-	for !load.storage.isLogTooLong() {
+	for !load.storage.maintenance.isLogTooLong() {
 		stop = startWriter(b, load.storage)
 		load.commitPuts(100*putsPerEntry, chooseSkewedKey)
 		stop()

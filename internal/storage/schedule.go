@@ -23,7 +23,7 @@ type Turn interface {
 	Release()
 }
 
-// jobSchedule is the part of Storage that delays jobs. maintenanceMutex guards it.
+// jobSchedule is the part of maintainer that delays jobs.
 type jobSchedule struct {
 	// turn is nil if no job is delayed.
 	turn Turn
@@ -36,9 +36,9 @@ type jobSchedule struct {
 
 // SetTurn makes the trims and checkpoints of a large store wait for turn.
 func (s *Storage) SetTurn(turn Turn) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	s.schedule.turn, s.schedule.compactRevision = turn, s.machine.Store().CompactRevision()
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	s.maintenance.schedule.turn, s.maintenance.schedule.compactRevision = turn, s.machine.Store().CompactRevision()
 }
 
 func (j *jobSchedule) observeCompaction(now time.Duration, compactRevision int64) {
@@ -52,49 +52,49 @@ func (j *jobSchedule) observeCompaction(now time.Duration, compactRevision int64
 }
 
 // canAwaitCompaction reports whether compactions are periodic, and the disk has room for garbage until the next.
-func (s *Storage) canAwaitCompaction() bool {
-	return s.config.Now()-s.schedule.compactionTime < 2*s.schedule.compactionInterval && s.isScheduled() && !s.needsSpaceNow()
+func (m *maintainer) canAwaitCompaction() bool {
+	return m.config.Now()-m.schedule.compactionTime < 2*m.schedule.compactionInterval && m.isScheduled() && !m.needsSpaceNow()
 }
 
-func (s *Storage) isScheduled() bool {
-	return s.schedule.turn != nil && s.machine.Store().EstimateVersionCount() >= s.config.MinScheduledVersions
+func (m *maintainer) isScheduled() bool {
+	return m.schedule.turn != nil && m.machine.Store().EstimateVersionCount() >= m.config.MinScheduledVersions
 }
 
 // needsSpaceNow reports whether a delay of maintenance could fill the disk.
-func (s *Storage) needsSpaceNow() bool {
-	return s.maintenance.space.isShort || s.maintenance.hasTransferred || s.machine.IsImporting()
+func (m *maintainer) needsSpaceNow() bool {
+	return m.space.isShort || m.hasTransferred || m.machine.IsImporting()
 }
 
 // mayRunJob precedes the start of a checkpoint, and each step of a trim.
-func (s *Storage) mayRunJob(isOverdue bool) bool {
-	if !s.isScheduled() {
+func (m *maintainer) mayRunJob(isOverdue bool) bool {
+	if !m.isScheduled() {
 		return true
 	}
-	s.schedule.needsTurn = true
-	s.schedule.isWaiting = !s.schedule.turn.TryAcquire(isOverdue || s.needsSpaceNow())
-	return !s.schedule.isWaiting
+	m.schedule.needsTurn = true
+	m.schedule.isWaiting = !m.schedule.turn.TryAcquire(isOverdue || m.needsSpaceNow())
+	return !m.schedule.isWaiting
 }
 
 // mayShortenLog reports whether a checkpoint for the log's size is due and has its turn.
-func (s *Storage) mayShortenLog() bool {
-	return s.isLogTooLong() && s.mayRunJob(s.getReplayShare() >= maxLogOverrun)
+func (m *maintainer) mayShortenLog() bool {
+	return m.isLogTooLong() && m.mayRunJob(m.getReplayShare() >= maxLogOverrun)
 }
 
 // mayReclaim reports whether a checkpoint that only frees space may start.
-func (s *Storage) mayReclaim() bool {
-	isTooSoon := s.config.Now()-s.maintenance.checkpointTime < reclaimSpacingFactor*s.maintenance.checkpointDuration
-	if isTooSoon && s.isScheduled() && !s.needsSpaceNow() {
+func (m *maintainer) mayReclaim() bool {
+	isTooSoon := m.config.Now()-m.checkpointTime < reclaimSpacingFactor*m.checkpointDuration
+	if isTooSoon && m.isScheduled() && !m.needsSpaceNow() {
 		return false
 	}
-	return s.mayRunJob(false)
+	return m.mayRunJob(false)
 }
 
 // stepJobsInTurn is stepJobs, and releases the turn after a step that has not needed it.
-func (s *Storage) stepJobsInTurn(now time.Duration) (didWork bool, err error) {
-	s.schedule.needsTurn, s.schedule.isWaiting = false, false
-	didWork, err = s.stepJobs(now)
-	if s.schedule.turn != nil && (!s.schedule.needsTurn || err != nil) {
-		s.schedule.turn.Release()
+func (m *maintainer) stepJobsInTurn(now time.Duration) (didWork bool, err error) {
+	m.schedule.needsTurn, m.schedule.isWaiting = false, false
+	didWork, err = m.stepJobs(now)
+	if m.schedule.turn != nil && (!m.schedule.needsTurn || err != nil) {
+		m.schedule.turn.Release()
 	}
 	return didWork, err
 }

@@ -30,7 +30,7 @@ func TestTrimWaitsForItsTurn(t *testing.T) {
 	f.commitOperations(f.newPut("first", 10), f.newPut("first", 10))
 	f.commitOperations(f.newCompaction())
 	f.maintainUntilIdle()
-	if pause, _ := f.storage.takePause(false); !store.NeedsTrim() || pause != turnPollInterval {
+	if pause, _ := f.storage.maintenance.takePause(false); !store.NeedsTrim() || pause != turnPollInterval {
 		t.Fatalf("NeedsTrim=%t pause=%v without the turn, expected true and %v", store.NeedsTrim(), pause, turnPollInterval)
 	}
 	turn.isAvailable = true
@@ -45,7 +45,7 @@ func TestCheckpointWaitsForItsTurnUntilItIsOverdue(t *testing.T) {
 	var share float64
 	for initialCount := f.storage.Stats().CheckpointCount; f.storage.Stats().CheckpointCount == initialCount && share < 2*maxLogOverrun; {
 		f.commitOperations(f.newPut("key", 700))
-		share = f.storage.getReplayShare()
+		share = f.storage.maintenance.getReplayShare()
 		f.maintainUntilIdle()
 	}
 	if share < maxLogOverrun || share >= 2*maxLogOverrun {

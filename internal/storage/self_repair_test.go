@@ -135,7 +135,7 @@ func TestOverdueCheckpointAtOpenKeepsADamagedValue(t *testing.T) {
 	damaged := f.newPut("damaged", 100)
 	f.commitOperations(damaged)
 	f.writeSparseSegments(20)
-	f.requireNoError(f.storage.writeCheckpointNow())
+	f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	f.commitOperations(f.newCompaction())
 	f.requireNoError(f.memory.CorruptByte(f.findValue(damaged.value)))
 	for range overdueRunCount + 1 {
@@ -184,7 +184,7 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 			t.Fatalf("%s: the directory has no quarantine", name)
 		}
 		f.commitOperations()
-		f.requireNoError(f.storage.writeCheckpointNow())
+		f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 		f.failReads(filepath.Join(testStateDirectory, checkpointName))
 		if err := f.open(); !vfs.IsDeviceFailure(err) {
 			t.Fatalf("%s: Open returned %v, expected EIO instead of a second quarantine", name, err)

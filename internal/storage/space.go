@@ -41,8 +41,8 @@ func (s Space) GetUsableBytes() int64 { return s.CapacityBytes - s.CapacityBytes
 
 // GetSpace never waits for I/O. The capacity is as of the last call of Maintain.
 func (s *Storage) GetSpace() Space {
-	usedBytes := s.log.GetUsage().SegmentBytes + 2*s.checkpointBytes.Load()
-	return Space{CapacityBytes: s.capacityBytes.Load(), UsedBytes: usedBytes, SettledBytes: min(s.settledBytes.Load(), usedBytes)}
+	usedBytes := s.log.GetUsage().SegmentBytes + 2*s.maintenance.checkpointBytes.Load()
+	return Space{CapacityBytes: s.maintenance.capacityBytes.Load(), UsedBytes: usedBytes, SettledBytes: min(s.maintenance.settledBytes.Load(), usedBytes)}
 }
 
 // spaceState is the result of the last measureSpace.
@@ -59,18 +59,17 @@ type spaceState struct {
 }
 
 // measureSpace keeps the previous result after an error, and then does not limit appends.
-func (s *Storage) measureSpace() {
-	m := &s.maintenance
-	m.space.measuredAt = s.config.Now()
+func (m *maintainer) measureSpace() {
+	m.space.measuredAt = m.config.Now()
 	// In this order, a concurrent write counts twice against the append allowance.
-	m.space.writtenBytes = s.log.GetWrittenBytes()
-	fileSystem, err := s.config.FS.GetSpace(s.config.Directory)
+	m.space.writtenBytes = m.log.GetWrittenBytes()
+	fileSystem, err := m.config.FS.GetSpace(m.config.Directory)
 	if err != nil {
-		s.appendLimit.Store(vfs.UnlimitedBytes)
+		m.appendLimit.Store(vfs.UnlimitedBytes)
 		return
 	}
-	usage := s.log.GetUsage()
-	capacityBytes := fileSystem.AvailableBytes + usage.SegmentBytes + usage.FreeBytes + s.checkpointBytes.Load()
+	usage := m.log.GetUsage()
+	capacityBytes := fileSystem.AvailableBytes + usage.SegmentBytes + usage.FreeBytes + m.checkpointBytes.Load()
 	if m.checkpoint != nil {
 		capacityBytes += m.checkpoint.blocks.writtenBytes
 	}
@@ -78,15 +77,15 @@ func (s *Storage) measureSpace() {
 		size, _ := replaced.Size() // Without it, the capacity is low until the file is released.
 		capacityBytes += size
 	}
-	s.capacityBytes.Store(capacityBytes)
-	space := s.GetSpace()
-	s.settledBytes.Store(space.SettledBytes)
+	m.capacityBytes.Store(capacityBytes)
+	space := m.storage.GetSpace()
+	m.settledBytes.Store(space.SettledBytes)
 	m.space.usedBytes, m.space.isInReserve = space.UsedBytes, fileSystem.AvailableBytes < capacityBytes/reserveDivisor
 	m.space.isShort = float64(space.UsedBytes) > shortSpaceShare*float64(capacityBytes)
 	m.space.exceedsUsable = space.UsedBytes > space.GetUsableBytes()
 	m.space.needsRelease = fileSystem.AvailableBytes < capacityBytes/releaseDivisor
 	m.space.availableBytes, m.space.idleBytes = fileSystem.AvailableBytes, min(m.space.idleBytes, space.UsedBytes)
-	s.updateAppendLimit()
+	m.updateAppendLimit()
 }
 
 // chooseSegmentBytes returns the default segment size for directory, which need not exist yet.

@@ -14,7 +14,7 @@ func TestTrimmedKeysLeaveTheCheckpointOfAFullDisk(t *testing.T) {
 	}
 	f.commitOperations(f.newPut("last", 1))
 	f.maintainUntilIdle()
-	f.requireNoError(f.storage.writeCheckpointNow())
+	f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	f.mustOpen()
 	f.memory.SetCapacity(f.storage.GetSpace().UsedBytes)
 	f.now += time.Second

@@ -65,27 +65,12 @@ type Storage struct {
 	// identityMutex serializes WriteIdentity.
 	identityMutex sync.Mutex
 
-	// maintenanceMutex guards maintenance, schedule and isClosed. It is held across I/O.
-	maintenanceMutex  sync.Mutex
-	maintenance       maintenanceState
-	schedule          jobSchedule
-	isClosed          bool
-	maintenanceSignal chan struct{}
-	// writerNeedsSpace asks maintenance to release all free space.
-	writerNeedsSpace atomic.Bool
+	maintenance maintainer
+	isClosed    bool
 	// isWriterFull is true while the last WriteBatch has failed for lack of space.
 	isWriterFull atomic.Bool
-	// appendLimit is the value of wal.Log.GetAppendedBytes at which the append allowance is 0.
-	appendLimit atomic.Int64
 	// hasDiscardedKeys belongs to ApplyTransferWithinSpace.
 	hasDiscardedKeys bool
-
-	// capacityBytes and settledBytes are as in Space.
-	capacityBytes, settledBytes atomic.Int64
-	checkpointBytes             atomic.Int64
-	checkpointCount             atomic.Int64
-	checkpointWrittenBytes      atomic.Int64
-	relocatedBytes              atomic.Int64
 
 	// valueScanner belongs to DiscardQuarantinesIfRepaired.
 	valueScanner mvcc.ValueScanner
@@ -189,7 +174,7 @@ func (s *Storage) WriteBatch() (bool, error) {
 	didWrite, err := s.log.WriteBatch()
 	s.isWriterFull.Store(vfs.IsNoSpace(err))
 	if vfs.IsNoSpace(err) {
-		s.writerNeedsSpace.Store(true)
+		s.maintenance.writerNeedsSpace.Store(true)
 		s.RequestMaintenance()
 	}
 	return didWrite, err
@@ -240,9 +225,9 @@ func (s *Storage) GetActivity() Activity { return s.log.GetActivity() }
 // machine. It first finishes the scan of any checkpoint in progress, so it may
 // wait for the disk. The caller bounds Activity.UnsyncedBytes.
 func (s *Storage) ApplyTransfer(record []byte) error {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if err := s.finishCheckpointScan(); err != nil {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	if err := s.maintenance.finishCheckpointScan(); err != nil {
 		return err
 	}
 	s.maintenance.hasTransferred = true
@@ -301,16 +286,16 @@ type Stats struct {
 // Stats returns the current sizes. It never waits for I/O, and takes time
 // proportional to the number of segments.
 func (s *Storage) Stats() Stats {
-	usage, checkpointBytes := s.log.GetUsage(), s.checkpointBytes.Load()
+	usage, checkpointBytes := s.log.GetUsage(), s.maintenance.checkpointBytes.Load()
 	return Stats{
 		TotalBytes:      usage.SegmentBytes + usage.FreeBytes + checkpointBytes,
 		FreeBytes:       usage.FreeBytes,
 		InUseBytes:      min(s.machine.Store().Stats().RetainedBytes, usage.SegmentBytes+checkpointBytes),
 		CheckpointBytes: checkpointBytes,
 		SegmentCount:    usage.SegmentCount,
-		WrittenBytes:    usage.WrittenBytes + s.checkpointWrittenBytes.Load(),
-		RelocatedBytes:  s.relocatedBytes.Load(),
-		CheckpointCount: s.checkpointCount.Load(),
+		WrittenBytes:    usage.WrittenBytes + s.maintenance.checkpointWrittenBytes.Load(),
+		RelocatedBytes:  s.maintenance.relocatedBytes.Load(),
+		CheckpointCount: s.maintenance.checkpointCount.Load(),
 	}
 }
 
@@ -362,12 +347,12 @@ func (s *Storage) Close() error {
 // CloseWithoutFlush releases the files, the lock, the marker and the machine. It
 // writes nothing, so it leaves what a process crash leaves.
 func (s *Storage) CloseWithoutFlush() {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
 	if s.location == nil || s.isClosed {
 		return
 	}
-	s.closeCheckpointWriter()
+	s.maintenance.closeCheckpointWriter()
 	s.maintenance.verification.closeFile()
 	s.maintenance.release.closeReplacedCheckpoint()
 	s.closeData()

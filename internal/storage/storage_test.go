@@ -233,7 +233,7 @@ func FuzzDecodeSmallFile(fuzzer *testing.F) {
 func FuzzLoadCheckpoint(fuzzer *testing.F) {
 	path := filepath.Join(testStateDirectory, checkpointName)
 	seed := newRunningFixture(fuzzer)
-	seed.requireNoError(seed.storage.writeCheckpointNow())
+	seed.requireNoError(seed.storage.maintenance.writeCheckpointNow())
 	valid, _ := vfs.ReadFile(seed.memory, path)
 	fuzzer.Add(valid)
 	fuzzer.Add(manifest{unapplied: []entryReference{{index: 1}}, segments: seed.storage.log.ListSegments()}.appendTo(nil))

@@ -120,7 +120,7 @@ func TestCutoverKeepsOnlyAMatchingLogSuffix(t *testing.T) {
 			c := newCatchUp(t, 1, isDivergent, 0)
 			for c.resume(); c.receiveChunk(); {
 				if hasCheckpoint {
-					c.requireNoError(c.storage.writeCheckpointNow())
+					c.requireNoError(c.storage.maintenance.writeCheckpointNow())
 				}
 			}
 			c.requireNoError(c.storage.flushLog())
@@ -142,8 +142,8 @@ func TestUnappliedEntriesDoNotPinTheReplayStart(t *testing.T) {
 		t.Fatal("the import caused no checkpoint")
 	}
 	c.requireNoError(c.open())
-	if !c.restored.IsImporting || len(c.restored.Entries) != 3 || c.storage.isLogTooLong() {
-		t.Fatalf("IsImporting=%v with %d entries; isLogTooLong=%v", c.restored.IsImporting, len(c.restored.Entries), c.storage.isLogTooLong())
+	if !c.restored.IsImporting || len(c.restored.Entries) != 3 || c.storage.maintenance.isLogTooLong() {
+		t.Fatalf("IsImporting=%v with %d entries; isLogTooLong=%v", c.restored.IsImporting, len(c.restored.Entries), c.storage.maintenance.isLogTooLong())
 	}
 }
 

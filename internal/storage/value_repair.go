@@ -22,7 +22,7 @@ const (
 	maxRepairSpacing    = time.Minute
 )
 
-// repairState is the part of maintenanceState that rewrites damaged values.
+// repairState is the part of maintainer that rewrites damaged values.
 type repairState struct {
 	// isRunning is true while the relocator is that of a repair.
 	isRunning            bool
@@ -50,41 +50,41 @@ func (s *Storage) reportDamage(address uint64, cause error) {
 }
 
 // planRepair starts a repair if one is due and the cleaner is idle.
-func (s *Storage) planRepair() error {
-	m, store, now := &s.maintenance, s.machine.Store(), s.config.Now()
-	if m.relocator != nil || !s.log.HasDamagedSegments() && (now < m.repair.retryTime || store.Stats().DamagedValues == 0) {
+func (m *maintainer) planRepair() error {
+	store, now := m.machine.Store(), m.config.Now()
+	if m.relocator != nil || !m.log.HasDamagedSegments() && (now < m.repair.retryTime || store.Stats().DamagedValues == 0) {
 		return nil
 	}
-	if err := s.log.SyncCold(); err != nil {
+	if err := m.log.SyncCold(); err != nil {
 		return err
 	}
-	selected := s.log.TakeDamagedSegments(1 + s.log.GetUsage().SegmentCount/cleaningBudgetDivisor)
+	selected := m.log.TakeDamagedSegments(1 + m.log.GetUsage().SegmentCount/cleaningBudgetDivisor)
 	m.repair.isRunning, m.repair.startTime, m.repair.hasSegments = true, now, len(selected) > 0
-	s.startRelocation(selected)
+	m.startRelocation(selected)
 	m.isCleaningUrgent = true
 	return nil
 }
 
 // finishRepair follows every relocation, and reports whether a checkpoint must follow it.
-func (s *Storage) finishRepair() (needsCheckpoint bool) {
-	r, now := &s.maintenance.repair, s.config.Now()
+func (m *maintainer) finishRepair() (needsCheckpoint bool) {
+	r, now := &m.repair, m.config.Now()
 	if !r.isRunning {
 		return true
 	}
 	r.isRunning, r.retryTime = false, now+min(max(repairSpacingFactor*(now-r.startTime), minRepairSpacing), maxRepairSpacing)
-	s.logUnavailableValues()
-	return r.hasSegments || s.machine.Store().Stats().RepairedValues != s.maintenance.repairedValueCount.Load()
+	m.logUnavailableValues()
+	return r.hasSegments || m.machine.Store().Stats().RepairedValues != m.repairedValueCount.Load()
 }
 
-func (s *Storage) logUnavailableValues() {
+func (m *maintainer) logUnavailableValues() {
 	var descriptions []string
-	for _, value := range s.machine.Store().ListUnavailableValues() {
+	for _, value := range m.machine.Store().ListUnavailableValues() {
 		descriptions = append(descriptions, value.Error())
-		if !slices.Contains(s.maintenance.repair.loggedValues, value.Error()) {
-			s.config.Logger.Error("cannot repair a value yet", "error", value)
+		if !slices.Contains(m.repair.loggedValues, value.Error()) {
+			m.config.Logger.Error("cannot repair a value yet", "error", value)
 		}
 	}
-	s.maintenance.repair.loggedValues = descriptions
+	m.repair.loggedValues = descriptions
 }
 
 // applyAvailable applies the entries through index, but stops before one that compares

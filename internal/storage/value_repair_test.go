@@ -114,7 +114,7 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 			f.storage.Machine().SetCompareLogger(nil) // as in a log of release 0.3.0
 			f.commitEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{Members: []raft.Member{{ID: 1}}, Version: version.Cluster2}))
 			f.commitPutIf("a", value)
-			f.requireNoError(f.storage.writeCheckpointNow())
+			f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 			f.commitPutIf("b", "dependent", &pb.Compare{Key: []byte("a"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(value)}})
 			f.commitPutIf("c", "later")
 		}
@@ -133,7 +133,7 @@ func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
 				isImported, applied, len(c.restored.Entries), expectedAppliedIndex, expectedLastIndex)
 		}
 		// A marker takes a disk with a lower commit index for an old copy.
-		c.requireNoError(c.storage.writeCheckpointNow())
+		c.requireNoError(c.storage.maintenance.writeCheckpointNow())
 		c.requireNoError(c.open())
 		if c.storage.recoveredCommitIndex != expectedLastIndex {
 			t.Errorf("isImported=%t: commit index %d after a checkpoint, expected %d", isImported, c.storage.recoveredCommitIndex, expectedLastIndex)
@@ -155,7 +155,7 @@ func checkQuarantineWithMissingValue(t *testing.T, isSuperseded bool) {
 		if isSuperseded {
 			f.commitPutIf("a", "current value")
 		}
-		f.requireNoError(f.storage.writeCheckpointNow())
+		f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	}
 	c.source.requireNoError(c.source.storage.Close())
 	c.source.requireNoError(c.source.memory.CorruptByte(c.source.findValue(value)))
@@ -180,7 +180,7 @@ func checkQuarantineWithMissingValue(t *testing.T, isSuperseded bool) {
 	}
 	expectQuarantines(1)
 	if isSuperseded {
-		c.requireNoError(errors.Join(c.storage.writeCheckpointNow(), c.open()))
+		c.requireNoError(errors.Join(c.storage.maintenance.writeCheckpointNow(), c.open()))
 		for store := c.storage.Machine().Store(); store.Stats().IsLoadingValues; {
 			_, err := store.LoadValuesStep()
 			c.requireNoError(err)
