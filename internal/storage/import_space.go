@@ -24,7 +24,7 @@ func (s *Storage) ApplyTransferWithinSpace(ctx context.Context, record []byte) e
 	s.hasDiscardedKeys = s.hasDiscardedKeys && s.machine.IsImporting()
 	space := s.GetSpace()
 	isShort := float64(space.SettledBytes) > importDiscardShare*float64(space.CapacityBytes)
-	if s.hasDiscardedKeys || !isShort || !s.machine.Store().HasUnconfirmedKeys() {
+	if s.hasDiscardedKeys || !isShort || !s.machine.Store().Receiver().HasUnconfirmedKeys() {
 		return s.ApplyTransfer(record)
 	}
 	s.hasDiscardedKeys = true

@@ -122,12 +122,12 @@ func TestTailReadCrossesLargeRevisionsAndGaps(t *testing.T) {
 func beginTestImport(t *testing.T, receiver testStore) {
 	source := receiver.restart(t)
 	source.mustApply(t, makePut("b", "1"))
-	view, request := source.OpenView(), receiver.MakeImportRequest()
+	view, request := source.OpenView(), receiver.transfer.MakeImportRequest()
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
 	requireNoError(t, err)
 	address, _ := receiver.log.write(chunk)
-	requireNoError(t, receiver.ImportChunk(chunk, address, true))
+	requireNoError(t, receiver.transfer.ImportChunk(chunk, address, true))
 }
 
 func TestTailReadFailsLikeIndexRead(t *testing.T) {

@@ -128,7 +128,7 @@ func (l *CheckpointLoader) loadHeader(reader *wire.Reader) {
 		reader.Fail("unsupported checkpoint format version")
 	}
 	l.hasHeader, l.revision, l.compactRevision = true, reader.Varint(), reader.Varint()
-	s.transfer = readTransferState(reader)
+	s.transfer.transferState = readTransferState(reader)
 	if l.revision < 1 || l.revision > maxRevision || l.compactRevision < noCompaction {
 		reader.Fail("invalid revision")
 	}

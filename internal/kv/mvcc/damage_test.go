@@ -292,18 +292,18 @@ func TestValueDamagedInItsEntryIsComparedButNotServed(t *testing.T) {
 
 func TestCatchUpTransfersPlaceholderForUnavailableValue(t *testing.T) {
 	source, receiver := newRestartedStore(t).damageValue("value-a"), newTestStore(t, Config{})
-	view, request := source.OpenView(), receiver.MakeImportRequest()
+	view, request := source.OpenView(), receiver.transfer.MakeImportRequest()
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
 	requireNoError(t, err)
-	rejection, isRejected := errors.AsType[*ChunkValueError](receiver.ImportChunk(chunk, 0, true))
+	rejection, isRejected := errors.AsType[*ChunkValueError](receiver.transfer.ImportChunk(chunk, 0, true))
 	if !isRejected {
 		t.Fatal("a chunk without a value was not rejected")
 	}
 	chunk = rejection.InsertPlaceholders(chunk)
 	address, _ := receiver.log.write(chunk)
-	requireNoError(t, receiver.ImportChunk(chunk, address, true))
-	requireNoError(t, receiver.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
+	requireNoError(t, receiver.transfer.ImportChunk(chunk, address, true))
+	requireNoError(t, receiver.transfer.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
 	for _, store := range []testStore{receiver.restart(t), receiver} {
 		_, err = store.getValue("a")
 		requireValueError(t, err, "a", false)

@@ -38,7 +38,7 @@ func FuzzLoadCheckpoint(f *testing.F) {
 	store, _ := newRandomStore(f)
 	chunks := writeCheckpoint(store.OpenView())
 	f.Add(chunks[0], chunks[1])
-	store.transfer = transferState{history: newRangeMap(1), cutoverRevision: 6, appliedIntervals: []appliedInterval{{2, 3}, {4, 5}}}
+	store.transfer.transferState = transferState{history: newRangeMap(1), cutoverRevision: 6, appliedIntervals: []appliedInterval{{2, 3}, {4, 5}}}
 	f.Add(writeCheckpoint(store.OpenView())[0], chunks[1])
 	f.Fuzz(func(t *testing.T, header, versions []byte) {
 		loaded := newTestStore(t, Config{})

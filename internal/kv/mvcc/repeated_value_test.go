@@ -21,16 +21,16 @@ func (s testStore) transferWithPlaceholders(t testing.TB, source testStore, requ
 	}
 	address, _ := s.log.write(chunk)
 	if request.IsHistory {
-		requireNoError(t, s.BackfillChunk(chunk, address))
+		requireNoError(t, s.transfer.BackfillChunk(chunk, address))
 		return
 	}
-	requireNoError(t, s.ImportChunk(chunk, address, true))
-	requireNoError(t, s.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
+	requireNoError(t, s.transfer.ImportChunk(chunk, address, true))
+	requireNoError(t, s.transfer.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
 }
 
 func (s testStore) backfillWithPlaceholders(t testing.TB, source testStore) {
 	t.Helper()
-	request, _ := s.MakeHistoryRequest()
+	request, _ := s.transfer.MakeHistoryRequest()
 	s.transferWithPlaceholders(t, source, request)
 }
 
@@ -66,8 +66,8 @@ func TestImportKeepsOwnCopyOfRepeatedValue(t *testing.T) {
 			source, receiver = source.restart(t).damageValue("value-a"), receiver.restart(t)
 			// The first importer has no copy, and passes on which versions are equal.
 			empty := newTestStore(t, Config{})
-			empty.transferWithPlaceholders(t, source, empty.MakeImportRequest())
-			receiver.transferWithPlaceholders(t, empty, receiver.MakeImportRequest())
+			empty.transferWithPlaceholders(t, source, empty.transfer.MakeImportRequest())
+			receiver.transferWithPlaceholders(t, empty, receiver.transfer.MakeImportRequest())
 			receiver.restart(t).requireValue(t, "a", "value-a")
 			source.SetPeers(testPeers{empty.Store, receiver.Store})
 			source.requireValue(t, "a", "value-a")
@@ -85,7 +85,7 @@ func TestImportDoesNotKeepOtherValueWithEqualDigest(t *testing.T) {
 		for range repeatCount {
 			source.mustApply(t, makeIgnoreValuePut("a"))
 		}
-		receiver.transferWithPlaceholders(t, source.restart(t).damageValue(second), receiver.MakeImportRequest())
+		receiver.transferWithPlaceholders(t, source.restart(t).damageValue(second), receiver.transfer.MakeImportRequest())
 		_, err := receiver.getValue("a")
 		requireValueError(t, err, "a", false)
 	}
@@ -97,7 +97,7 @@ func TestBackfillKeepsOwnCopyOfRepeatedValue(t *testing.T) {
 	repeatedRevision := source.Revision()
 	source.mustApply(t, makePut("a", "new"))
 	source = source.restart(t).damageValue("value-a")
-	receiver.transferWithPlaceholders(t, source, receiver.MakeImportRequest())
+	receiver.transferWithPlaceholders(t, source, receiver.transfer.MakeImportRequest())
 	receiver.backfillWithPlaceholders(t, source)
 	receiver.restart(t).requireValueAt(t, "a", repeatedRevision, "value-a")
 }
@@ -106,7 +106,7 @@ func TestBackfillTakesRepeatedValueFromLaterVersion(t *testing.T) {
 	source, receiver := newRestartedStore(t), newTestStore(t, Config{})
 	firstRevision := source.Revision()
 	source.mustApply(t, makeIgnoreValuePut("a"))
-	receiver.transferWithPlaceholders(t, source, receiver.MakeImportRequest())
+	receiver.transferWithPlaceholders(t, source, receiver.transfer.MakeImportRequest())
 	receiver.backfillWithPlaceholders(t, source.restart(t).damageValue("value-a"))
 	receiver.restart(t).requireValueAt(t, "a", firstRevision, "value-a")
 }

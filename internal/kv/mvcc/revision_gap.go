@@ -158,7 +158,7 @@ func (s *Store) BumpRevision(count int64) {
 func (s *Store) discardHistory(revision int64) {
 	s.retention.bumpedRevision.Store(revision)
 	s.compactRevision.Store(max(s.CompactRevision(), revision))
-	s.discardCompactedGap()
+	s.transfer.discardCompactedGap()
 }
 
 // isCompacted reports whether a read at revision fails as compacted.

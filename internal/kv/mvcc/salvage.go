@@ -94,10 +94,10 @@ func (c *CheckpointSalvager) Finish(minRevision int64) []KeyGap {
 
 // AbandonImport makes the content of an unfinished import readable, without history.
 // Each key is as it was at some revision from lowest to highest.
-func (s *Store) AbandonImport() (lowest, highest int64) {
-	lowest, highest = s.transfer.current.getLowestRevision(), s.transfer.highestRevision
-	s.transfer = transferState{}
-	s.finishLoading(highest+1, highest+1)
+func (r *Receiver) AbandonImport() (lowest, highest int64) {
+	lowest, highest = r.current.getLowestRevision(), r.highestRevision
+	r.transferState = transferState{}
+	r.store.finishLoading(highest+1, highest+1)
 	return lowest, highest
 }
 

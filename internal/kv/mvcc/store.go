@@ -147,7 +147,7 @@ type Store struct {
 	// epoch changes when the content is replaced, which fails ongoing reads.
 	epoch    uint64
 	isClosed bool
-	transfer transferState
+	transfer Receiver
 	trimmer  trimmer
 
 	// plan is the applier's reusable buffer.
@@ -172,7 +172,7 @@ func New(config Config) *Store {
 		config.RecentHistoryBytes, config.MemoryBytes = -1, 0
 	}
 	s := &Store{config: config, memoryLimit: memoryLimit{maxBytes: cmp.Or(config.MemoryBytes, math.MaxInt64)}}
-	s.fetcher.store, s.loader.store = s, s
+	s.fetcher.store, s.loader.store, s.transfer.store = s, s, s
 	s.config.ChangeRingBytes = cmp.Or(config.ChangeRingBytes, int(min(defaultChangeRingBytes, s.memoryLimit.maxBytes/ringMemoryDivisor+1)))
 	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction
@@ -243,7 +243,7 @@ func (s *Store) Compact(revision int64) error {
 		return rpctypes.ErrGRPCFutureRev
 	}
 	s.compactRevision.Store(s.RevisionGaps().RoundUp(revision))
-	s.discardCompactedGap()
+	s.transfer.discardCompactedGap()
 	return nil
 }
 

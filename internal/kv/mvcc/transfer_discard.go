@@ -12,23 +12,23 @@ import (
 const emptyRevision = 1
 
 // HasUnconfirmedKeys reports whether an import has keys from its cursor on whose latest versions the source may have freed.
-func (s *Store) HasUnconfirmedKeys() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	t := &s.transfer
+func (r *Receiver) HasUnconfirmedKeys() bool {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	t := &r.transferState
 	if !t.isImporting {
 		return false
 	}
 	revision := t.current[len(t.current)-1].revision
-	return revision > emptyRevision && revision < s.CompactRevision()
+	return revision > emptyRevision && revision < r.store.CompactRevision()
 }
 
 // DiscardUnvisitedKeys removes the keys from the import's cursor on, with their history, so that
 // the source sends all that it has of them. No chunk for an earlier request may follow.
-func (s *Store) DiscardUnvisitedKeys() error {
-	x, err := s.beginSession(modeMaintain)
+func (r *Receiver) DiscardUnvisitedKeys() error {
+	x, err := r.store.beginSession(modeMaintain)
 	defer x.end()
-	t := &s.transfer
+	t := &r.transferState
 	if err != nil {
 		return err
 	} else if !t.isImporting {
@@ -43,34 +43,34 @@ func (s *Store) DiscardUnvisitedKeys() error {
 }
 
 // GetImportedHash returns the hash that FinishImport would compare with the source's.
-func (s *Store) GetImportedHash() uint64 {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.liveHash
+func (r *Receiver) GetImportedHash() uint64 {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	return r.store.liveHash
 }
 
 func (t *transferState) isAtFirstKey() bool { return bytes.Compare(t.cursor.key, lowestKey) <= 0 }
 
 // IsImportAtFirstKey reports whether DiscardUnvisitedKeys covers every key.
-func (s *Store) IsImportAtFirstKey() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.transfer.isAtFirstKey()
+func (r *Receiver) IsImportAtFirstKey() bool {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	return r.isAtFirstKey()
 }
 
 // HasOnlyImportedVersions reports whether an import is in progress that began without keys or has discarded all of them,
 // and MarkImportForDiscard has not been called since.
-func (s *Store) HasOnlyImportedVersions() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	t := &s.transfer
+func (r *Receiver) HasOnlyImportedVersions() bool {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	t := &r.transferState
 	return t.isImporting && t.cutoverRevision == 0 && t.history[t.history.find(lowestKey):].isUniform(emptyRevision)
 }
 
 // MarkImportForDiscard makes HasOnlyImportedVersions false until the import in progress discards all keys.
 // It records an earlier cutover of an empty store, which every checkpoint format can hold.
-func (s *Store) MarkImportForDiscard() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.transfer.cutoverRevision = max(s.transfer.cutoverRevision, emptyRevision)
+func (r *Receiver) MarkImportForDiscard() {
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	r.cutoverRevision = max(r.cutoverRevision, emptyRevision)
 }

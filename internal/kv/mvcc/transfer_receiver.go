@@ -9,6 +9,15 @@ import (
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
+// Receiver is the receiving side of catch-up: it owns the progress of an import and of the backfill that follows, which Store.mutex guards.
+type Receiver struct {
+	store *Store
+	transferState
+}
+
+// Receiver returns the store's only Receiver.
+func (s *Store) Receiver() *Receiver { return &s.transfer }
+
 // ErrImportMismatch reports that imported keys do not hash to the source's
 // value, so the state that the import built on was not the cluster's.
 var ErrImportMismatch = errors.New("mvcc: imported state differs from the source's")
@@ -64,8 +73,8 @@ func (h *transferHeader) covers(key []byte) bool {
 }
 
 // getImportState returns the state of the import in progress or of a new one.
-func (s *Store) getImportState() transferState {
-	t, revision := s.transfer, s.Revision()
+func (r *Receiver) getImportState() transferState {
+	t, revision := r.transferState, r.store.Revision()
 	if t.isImporting {
 		return t
 	}
@@ -87,36 +96,36 @@ func (s *Store) getImportState() transferState {
 // The first one starts an import, which fails all reads until FinishImport. An
 // error changes nothing. No transaction may be applied during an import.
 // separatesGaps needs a checkpoint format of cluster version 3.
-func (s *Store) ImportChunk(chunk []byte, address uint64, separatesGaps bool) error {
+func (r *Receiver) ImportChunk(chunk []byte, address uint64, separatesGaps bool) error {
 	header, entries, err := decodeChunk(chunk, address)
 	if err != nil {
 		return err
 	}
-	x, err := s.beginSession(modeMaintain)
+	x, err := r.store.beginSession(modeMaintain)
 	defer x.end()
 	if err != nil {
 		return err
 	}
-	t := s.getImportState()
+	t := r.getImportState()
 	if header.kind == chunkHistory || !header.startCursor.isEqual(t.cursor) ||
-		header.revision < t.highestRevision || header.compactRevision < s.CompactRevision() {
+		header.revision < t.highestRevision || header.compactRevision < r.store.CompactRevision() {
 		return fmt.Errorf("mvcc: chunk of kind %d from key %q at revision %d does not continue the import at key %q, revision %d",
 			header.kind, header.startCursor.key, header.revision, t.cursor.key, t.highestRevision)
 	}
-	if !s.transfer.isImporting {
-		s.epoch++
-		s.changeRing.Load().invalidate()
+	if !r.isImporting {
+		r.store.epoch++
+		r.store.changeRing.Load().invalidate()
 		if separatesGaps {
-			t.appliedIntervals = s.transfer.addAppliedInterval(s.Revision())
+			t.appliedIntervals = r.addAppliedInterval(r.store.Revision())
 		}
 	}
 	t.current = t.current.assign(header.startCursor.key, header.endCursor.key, header.revision)
 	t.highestRevision, t.cursor, t.staged = header.revision, header.endCursor, nil
-	s.transfer = t
+	r.transferState = t
 	// Adopting the source's compaction lets trimming free the space of
 	// obsolete history while the import still runs.
-	s.compactRevision.Store(header.compactRevision)
-	s.retention.markDiscarded(header.compactRevision)
+	r.store.compactRevision.Store(header.compactRevision)
+	r.store.retention.markDiscarded(header.compactRevision)
 	if header.kind == chunkListedKeys {
 		if err := x.removeUnlistedKeys(&header, entries); err != nil {
 			return err
@@ -185,10 +194,10 @@ func (x *session) importLatest(entry *chunkEntry, compactRevision int64, isAbove
 // StageMetadata stores part at offset in an opaque buffer that checkpoints
 // include and the next ImportChunk or FinishImport discards. It returns the
 // buffer's content, which must not be modified.
-func (s *Store) StageMetadata(offset uint64, part []byte) ([]byte, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	t := &s.transfer
+func (r *Receiver) StageMetadata(offset uint64, part []byte) ([]byte, error) {
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	t := &r.transferState
 	if !t.isImporting || offset != uint64(len(t.staged)) {
 		return nil, fmt.Errorf("mvcc: metadata at offset %d, expected %d (importing: %t)", offset, len(t.staged), t.isImporting)
 	}
@@ -199,42 +208,42 @@ func (s *Store) StageMetadata(offset uint64, part []byte) ([]byte, error) {
 // FinishImport makes the imported state readable. It verifies that every key
 // is at revision and that the keys have the source's hash, and then calls
 // install, under the store's lock, before any read can see the new state.
-func (s *Store) FinishImport(revision, compactRevision int64, hash uint64, install func()) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	t := &s.transfer
-	if !t.isImporting || !t.current.isUniform(revision) || t.highestRevision != revision || compactRevision != s.CompactRevision() {
+func (r *Receiver) FinishImport(revision, compactRevision int64, hash uint64, install func()) error {
+	r.store.mutex.Lock()
+	defer r.store.mutex.Unlock()
+	t := &r.transferState
+	if !t.isImporting || !t.current.isUniform(revision) || t.highestRevision != revision || compactRevision != r.store.CompactRevision() {
 		return fmt.Errorf("mvcc: cutover at revision %d, compact revision %d does not match the imported keys", revision, compactRevision)
 	}
-	if hash != s.liveHash {
-		return fmt.Errorf("%w: hash %#x at revision %d, expected %#x", ErrImportMismatch, s.liveHash, revision, hash)
+	if hash != r.store.liveHash {
+		return fmt.Errorf("%w: hash %#x at revision %d, expected %#x", ErrImportMismatch, r.store.liveHash, revision, hash)
 	}
 	install()
 	*t = transferState{history: t.history, cutoverRevision: revision, historyFloor: t.historyFloor, appliedIntervals: t.appliedIntervals}
-	s.endCompleteBackfill()
-	s.publish(revision)
-	s.existenceLog = existenceLog{floor: revision}
+	r.endCompleteBackfill()
+	r.store.publish(revision)
+	r.store.existenceLog = existenceLog{floor: revision}
 	return nil
 }
 
-func (s *Store) endCompleteBackfill() {
-	s.transfer.skipFinishedGaps(s.CompactRevision())
-	if t := &s.transfer; t.history.getLowestRevision() >= t.cutoverRevision {
+func (r *Receiver) endCompleteBackfill() {
+	r.skipFinishedGaps(r.store.CompactRevision())
+	if t := &r.transferState; t.history.getLowestRevision() >= t.cutoverRevision {
 		t.history, t.cursor = nil, scanCursor{}
-		s.trimmer.isRequested = true
+		r.store.trimmer.isRequested = true
 	}
 }
 
 // BackfillChunk applies a chunk of history, whose first byte is at address,
 // concurrently with transactions. An error changes nothing.
-func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
+func (r *Receiver) BackfillChunk(chunk []byte, address uint64) error {
 	header, entries, err := decodeChunk(chunk, address)
 	if err != nil {
 		return err
 	}
-	x, err := s.beginSession(modeMaintain)
+	x, err := r.store.beginSession(modeMaintain)
 	defer x.end()
-	t := &s.transfer
+	t := &r.transferState
 	// A compaction may have ended the backfill, or the gap of this chunk.
 	if err != nil || t.history == nil || header.revision < min(t.getLowestGapEnd(), t.historyFloor) {
 		return err
@@ -256,7 +265,7 @@ func (s *Store) BackfillChunk(chunk []byte, address uint64) error {
 	if t.history != nil && header.revision == t.getLowestGapEnd() {
 		t.history = t.history.assign(nil, header.endCursor.key, header.revision)
 		t.cursor = header.endCursor
-		s.endCompleteBackfill()
+		r.endCompleteBackfill()
 	}
 	return nil
 }

@@ -24,10 +24,10 @@ var lowestKey = []byte{0}
 
 // NeedsRewind reports whether the unconfirmed versions of an import exceed both
 // minBytes and their share of the store. It scans the keys behind the cursor.
-func (s *Store) NeedsRewind(minBytes int64) (bool, error) {
-	x, err := s.beginSession(modeInspect)
+func (r *Receiver) NeedsRewind(minBytes int64) (bool, error) {
+	x, err := r.store.beginSession(modeInspect)
 	defer x.end()
-	t := s.transfer
+	t := r.transferState
 	if err != nil || !t.isImporting {
 		return false, err
 	}
@@ -51,13 +51,13 @@ func (s *Store) NeedsRewind(minBytes int64) (bool, error) {
 		}
 		return true
 	})
-	return unconfirmedBytes > max(minBytes, (s.stats.CurrentBytes-unconfirmedBytes)/unconfirmedDivisor, relistingFactor*listingBytes), err
+	return unconfirmedBytes > max(minBytes, (r.store.stats.CurrentBytes-unconfirmedBytes)/unconfirmedDivisor, relistingFactor*listingBytes), err
 }
 
 // AppendRewindChunk appends a chunk for this store's ImportChunk that covers no
 // key and moves the cursor back to the lowest one.
-func (s *Store) AppendRewindChunk(destination []byte) []byte {
-	request := s.MakeImportRequest()
+func (r *Receiver) AppendRewindChunk(destination []byte) []byte {
+	request := r.MakeImportRequest()
 	header := transferHeader{
 		kind: chunkChangedKeys, revision: request.revision, compactRevision: request.compactRevision,
 		startCursor: request.cursor, endCursor: scanCursor{key: lowestKey},

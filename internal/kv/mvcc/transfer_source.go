@@ -65,18 +65,18 @@ type ChunkRequest struct {
 }
 
 // MakeImportRequest returns the request that continues or starts an import.
-func (s *Store) MakeImportRequest() ChunkRequest {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	t := s.getImportState()
-	return ChunkRequest{revision: t.highestRevision, compactRevision: s.CompactRevision(), ranges: t.current, cursor: t.cursor}
+func (r *Receiver) MakeImportRequest() ChunkRequest {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	t := r.getImportState()
+	return ChunkRequest{revision: t.highestRevision, compactRevision: r.store.CompactRevision(), ranges: t.current, cursor: t.cursor}
 }
 
 // MakeHistoryRequest returns the request that continues a backfill, if one is pending.
-func (s *Store) MakeHistoryRequest() (request ChunkRequest, isPending bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	t := &s.transfer
+func (r *Receiver) MakeHistoryRequest() (request ChunkRequest, isPending bool) {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	t := &r.transferState
 	request = ChunkRequest{IsHistory: true, revision: t.getLowestGapEnd(), compactRevision: noCompaction, ranges: t.history, cursor: t.cursor}
 	return request, !t.isImporting && t.history != nil
 }

@@ -161,12 +161,12 @@ func (t *transferState) hasStateAt(revision int64) bool {
 }
 
 // discardCompactedGap ends a backfill that a compaction has made unnecessary.
-func (s *Store) discardCompactedGap() {
-	if t := &s.transfer; !t.isImporting && t.cutoverRevision > 0 && s.CompactRevision() > t.cutoverRevision {
-		s.retention.markDiscarded(t.cutoverRevision + 1)
+func (r *Receiver) discardCompactedGap() {
+	if t := &r.transferState; !t.isImporting && t.cutoverRevision > 0 && r.store.CompactRevision() > t.cutoverRevision {
+		r.store.retention.markDiscarded(t.cutoverRevision + 1)
 		*t = transferState{}
 	} else if !t.isImporting && len(t.appliedIntervals) > 0 {
-		s.endCompleteBackfill()
+		r.endCompleteBackfill()
 	}
 }
 

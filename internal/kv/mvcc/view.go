@@ -27,7 +27,7 @@ type View struct {
 func (s *Store) OpenView() *View {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), hash: s.publishedHash, epoch: s.epoch, transfer: s.transfer, gaps: s.RevisionGaps()}
+	view := &View{store: s, revision: s.Revision(), compactRevision: s.CompactRevision(), hash: s.publishedHash, epoch: s.epoch, transfer: s.transfer.transferState, gaps: s.RevisionGaps()}
 	s.retention.addPin(view.compactRevision)
 	s.retention.setRevocable(view, true)
 	return view

@@ -75,7 +75,7 @@ func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 	case transferMetadata:
 		return m.importMetadata(header.offset, body, header.IsCutover, header.KeyHash)
 	case transferHistory:
-		return m.store.BackfillChunk(body, address)
+		return m.store.Receiver().BackfillChunk(body, address)
 	default:
 		return m.discardKeys()
 	}
@@ -84,8 +84,8 @@ func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 func (m *Machine) discardKeys() error {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
-	err := m.store.DiscardUnvisitedKeys()
-	if err == nil && m.store.IsImportAtFirstKey() {
+	err := m.store.Receiver().DiscardUnvisitedKeys()
+	if err == nil && m.store.Receiver().IsImportAtFirstKey() {
 		m.setTransferState(transferState{index: m.transfer.index, term: m.transfer.term})
 	}
 	return err
@@ -136,12 +136,12 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	m.store.EvictExcessValues()
-	err := m.store.ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
+	err := m.store.Receiver().ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
 	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
 		source.spansRecovery = m.transfer.spansRecovery || m.transfer.term != 0 && raft.MaySpanRecovery(m.transfer.term, source.term)
 		if source.spansRecovery && m.ClusterVersion() < version.Cluster3 {
 			// appendTransferProgress cannot record spansRecovery.
-			m.store.MarkImportForDiscard()
+			m.store.Receiver().MarkImportForDiscard()
 		}
 		m.setTransferState(source)
 	}
@@ -151,7 +151,7 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 func (m *Machine) importMetadata(offset uint64, part []byte, isLast bool, keyHash uint64) error {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
-	metadata, err := m.store.StageMetadata(offset, part)
+	metadata, err := m.store.Receiver().StageMetadata(offset, part)
 	if err != nil || !isLast {
 		return err
 	}
@@ -162,7 +162,7 @@ func (m *Machine) importMetadata(offset uint64, part []byte, isLast bool, keyHas
 	if capture.Position.Index < m.applied.Index {
 		return fmt.Errorf("cutover at index %d precedes the applied index %d", capture.Position.Index, m.applied.Index)
 	}
-	return m.store.FinishImport(capture.Revision, capture.CompactRevision, keyHash, func() {
+	return m.store.Receiver().FinishImport(capture.Revision, capture.CompactRevision, keyHash, func() {
 		m.installLocked(capture)
 		m.setTransferState(transferState{})
 	})

@@ -71,7 +71,7 @@ func (r *ExportReport) addLoss(format string, arguments ...any) {
 func (r *ExportReport) discardUnreadable(ctx context.Context, machine *state.Machine) error {
 	store := machine.Store()
 	if store.IsImporting() {
-		lowest, highest := store.AbandonImport()
+		lowest, highest := store.Receiver().AbandonImport()
 		r.addLoss("one consistent revision, because the member was catching up: each key is present or absent as at some revision "+
 			"from %d to %d, and leases, users and roles are those of log entry %d", lowest, highest, r.Position.Index)
 	}

@@ -13,11 +13,11 @@ import (
 func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDiscarded bool, err error) {
 	machine := r.config.Machine
 	// A member with other latest versions fails the cutover, and keeps them.
-	if !header.IsCutover || header.KeyHash != machine.Store().GetImportedHash() {
+	if !header.IsCutover || header.KeyHash != machine.Store().Receiver().GetImportedHash() {
 		return false, nil
 	}
 	_, sourceTerm := machine.GetImportedEntry()
-	hasUnverifiedEntries := r.maySpanUnrecordedRecovery(header, sourceTerm) && !machine.Store().HasOnlyImportedVersions()
+	hasUnverifiedEntries := r.maySpanUnrecordedRecovery(header, sourceTerm) && !machine.Store().Receiver().HasOnlyImportedVersions()
 	if !hasUnverifiedEntries && !machine.ImportSpansRecovery() {
 		return false, nil
 	}

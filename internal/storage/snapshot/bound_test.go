@@ -95,7 +95,7 @@ func TestImportOvertakesQueueSlowerThanLink(t *testing.T) {
 	source := &Source{Machine: log.machine, ChunkBytes: 2 * windowChunkBytes}
 	for member.receiver.BeginImport(0); ; {
 		member.transfer(source, 1000, func() { window.advance(log, 3) })
-		if request := member.getMachine().Store().MakeImportRequest(); request.IsAtStart() {
+		if request := member.getMachine().Store().Receiver().MakeImportRequest(); request.IsAtStart() {
 			return
 		}
 		if window.keyCount > 3000 {

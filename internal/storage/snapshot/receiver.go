@@ -86,7 +86,7 @@ func (r *Receiver) GetPhase() Phase {
 		}
 		return PhaseState
 	}
-	if _, isPending := r.config.Machine.Store().MakeHistoryRequest(); isPending {
+	if _, isPending := r.config.Machine.Store().Receiver().MakeHistoryRequest(); isPending {
 		return PhaseHistory
 	}
 	return PhaseNone
@@ -98,7 +98,7 @@ func (r *Receiver) NextRequest() []byte {
 	machine := r.config.Machine
 	next := request{minIndex: r.minIndex}
 	if r.IsImporting() {
-		next.chunks = machine.Store().MakeImportRequest()
+		next.chunks = machine.Store().Receiver().MakeImportRequest()
 		next.importedIndex, next.importedTerm = machine.GetImportedEntry()
 		// A source must also reach what this member had applied before the import.
 		if applied := machine.Applied(); applied.Index > next.importedIndex {
@@ -109,7 +109,7 @@ func (r *Receiver) NextRequest() []byte {
 		next.isFinal, r.streamPhase = r.isFinalDue, r.GetPhase()
 	} else {
 		var isPending bool
-		next.chunks, isPending = machine.Store().MakeHistoryRequest()
+		next.chunks, isPending = machine.Store().Receiver().MakeHistoryRequest()
 		if !isPending {
 			return nil
 		}
@@ -168,7 +168,7 @@ func (r *Receiver) rewindIfNeeded() (hasRewound bool, err error) {
 		return false, nil
 	}
 	r.checkedCompactRevision = store.CompactRevision()
-	if isNeeded, err := store.NeedsRewind(r.config.SmallRoundBytes); !isNeeded || err != nil {
+	if isNeeded, err := store.Receiver().NeedsRewind(r.config.SmallRoundBytes); !isNeeded || err != nil {
 		return false, err
 	}
 	return true, r.rewindCursor()
@@ -177,7 +177,7 @@ func (r *Receiver) rewindIfNeeded() (hasRewound bool, err error) {
 func (r *Receiver) rewindCursor() error {
 	r.meter.roundCount++
 	r.beginRound()
-	return r.config.ApplyTransfer(r.config.Machine.Store().AppendRewindChunk(state.AppendKeysRecordHeader(nil, raft.Position{})))
+	return r.config.ApplyTransfer(r.config.Machine.Store().Receiver().AppendRewindChunk(state.AppendKeysRecordHeader(nil, raft.Position{})))
 }
 
 func (r *Receiver) beginRound() {
