@@ -71,6 +71,7 @@ func (o *options) registerLocalCluster(flags *pflag.FlagSet) {
 	flags.StringVar(&o.network, "network", o.network, "loopback, namespaces (real packet loss; needs root, iproute2 and nftables) or auto")
 	flags.DurationSliceVar(&o.testbed.PeerRoundTrips, "peer-round-trips", nil, "by member, what its peer link adds to every round trip from its start on; needs namespaces")
 	flags.DurationSliceVar(&o.testbed.ClientRoundTrips, "client-round-trips", nil, "the same for the client links")
+	flags.UintVar(&o.testbed.PeerMegabits, "peer-mbit", 0, "cap on every member's peer link, in Mbit/s each way; needs namespaces")
 	flags.IntSliceVar(&o.testbed.Zones.Sizes, "zones", nil, "number of members in each zone, such as 2,2,1")
 	flags.DurationVar(&o.testbed.Zones.RoundTrip, "zone-round-trip", 0, "what is added to the round trip between members of different zones; needs namespaces")
 }

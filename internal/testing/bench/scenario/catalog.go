@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -100,6 +101,7 @@ func ListScenarios() []Scenario {
 		newLinkScenario("partition-in", "the peer link drops everything inbound", transport.LinkFault{BlockedIn: allPeers}),
 		newLinkScenario("partition-out", "the peer link drops everything outbound", transport.LinkFault{BlockedOut: allPeers}),
 		{Name: "partition-link", Description: "the link between the leader and one follower is cut", adjust: cutLeaderLink},
+		{Name: "partition-peers", Description: "the links to all peers but the leader are cut", adjust: cutFollowerLinks},
 		{Name: "rejoin", Description: "isolated for 2 s of every 4 s", fault: testbed.Fault{Link: isolation}, run: dutyCycle{rejoinInterval, 2 * rejoinInterval}.toggleFault},
 		{Name: "all-disks-slow", Description: "every sync of every member takes 100 ms longer", IsClusterWide: true,
 			fault: testbed.Fault{Disk: vfs.DiskFault{SyncDelay: 100 * time.Millisecond}}},
@@ -218,6 +220,11 @@ func cutLeaderLink(i *injection, link *transport.LinkFault) {
 		other = (other + 1) % len(i.getEndpoints())
 	}
 	link.BlockedIn = []uint64{i.Generator.GetMonitor().GetMemberIDs()[other]}
+	link.BlockedOut = link.BlockedIn
+}
+
+func cutFollowerLinks(i *injection, link *transport.LinkFault) {
+	link.BlockedIn = slices.Delete(slices.Clone(i.Generator.GetMonitor().GetMemberIDs()), i.leader, i.leader+1)
 	link.BlockedOut = link.BlockedIn
 }
 

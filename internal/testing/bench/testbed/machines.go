@@ -20,7 +20,9 @@ type MachineConfig struct {
 	// PeerRoundTrips and ClientRoundTrips hold, by member, what its link adds to every
 	// round trip from its start on. They need UseNamespaces.
 	PeerRoundTrips, ClientRoundTrips []time.Duration
-	Zones                            Zones
+	// PeerMegabits, unless 0, caps every peer link from its start on, in Mbit/s each way. It needs UseNamespaces.
+	PeerMegabits uint
+	Zones        Zones
 }
 
 // Machines injects the faults that lie outside the members' processes, and so work
@@ -43,11 +45,15 @@ func NewMachines(members []*localcluster.Member, config MachineConfig) (m *Machi
 	if count := max(len(config.PeerRoundTrips), len(config.ClientRoundTrips)); count > len(members) || count > 0 && !config.UseNamespaces {
 		return m, fmt.Errorf("round trips for %d members, expected network namespaces and at most %d", count, len(members))
 	}
+	if config.PeerMegabits > 0 && !config.UseNamespaces {
+		return m, fmt.Errorf("a cap of %d Mbit/s: %w", config.PeerMegabits, errNeedsNamespaces)
+	}
 	if err == nil {
 		err = m.assignZones(members)
 	}
 	for i, member := range members {
 		if err == nil && config.UseNamespaces {
+			m.network.hosts[i].peer.setBaseRate(int64(config.PeerMegabits) * 1e6 / 8)
 			err = m.network.setDistance(i, getOrZero(config.PeerRoundTrips, i), getOrZero(config.ClientRoundTrips, i))
 		}
 		if err == nil && config.UseBlockDevices {

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -40,11 +41,17 @@ type device struct {
 	shape         deviceShape
 	// baseDelay is added to the delay of every shape.
 	baseDelay time.Duration
-	zoneDelay zoneDelay
+	// baseBytesPerSecond applies to every shape without a cap.
+	baseBytesPerSecond int64
+	zoneDelay          zoneDelay
 }
 
 // linkEnds holds both ends of a member's veth pair.
 type linkEnds struct{ member, port device }
+
+func (e *linkEnds) setBaseRate(bytesPerSecond int64) {
+	e.member.baseBytesPerSecond, e.port.baseBytesPerSecond = bytesPerSecond, bytesPerSecond
+}
 
 func (n *network) setDistance(memberIndex int, peerRoundTrip, clientRoundTrip time.Duration) error {
 	host := n.hosts[memberIndex]
@@ -92,6 +99,7 @@ func buildDropRules(addressField string, loss, burstLength float64, blockedIDs, 
 
 func (n *network) setShape(d *device, shape deviceShape) error {
 	shape.delay += d.baseDelay
+	shape.bytesPerSecond = cmp.Or(shape.bytesPerSecond, d.baseBytesPerSecond)
 	needsRelay := d.relay == nil && shape.delay+d.zoneDelay.delay > 0
 	if shape == d.shape && !needsRelay {
 		return nil
