@@ -224,6 +224,14 @@ func VerifyBatch(data []byte) error {
 	return err
 }
 
+// GetBatchChecksum returns the checksum of data, which passed VerifyBatch, or 0 if it has none.
+func GetBatchChecksum(data []byte) uint32 {
+	if data[0] != batchVersionWithChecksum {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(data[batchChecksumOffset:])
+}
+
 // DecodeBatchHeader returns the header of data, which AppendBatch wrote.
 func DecodeBatchHeader(data []byte) (BatchHeader, error) {
 	reader := wire.NewReader(data)

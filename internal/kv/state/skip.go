@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -31,4 +33,16 @@ func AppendBatchWithout(destination, data []byte, isSkipped func(index int) bool
 	destination = AppendBatch(destination, header, commands)
 	// The proposer's checksum must hold until the new one is computed.
 	return destination, VerifyBatch(data)
+}
+
+// HasSkippedCommand reports whether the batch in data has a SkippedCommand, or is malformed.
+func HasSkippedCommand(data []byte) bool {
+	reader := wire.NewReader(data)
+	readBatchHeader(reader)
+	for range reader.Count() {
+		if bytes.Equal(reader.Bytes(), SkippedCommand) {
+			return true
+		}
+	}
+	return reader.Finish() != nil
 }

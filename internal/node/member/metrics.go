@@ -79,6 +79,8 @@ func listMetrics() []metric {
 		newGauge("steadykv_cluster_version", "Cluster version that this member has applied.", func(s *sample) float64 { return float64(s.node.machine.ClusterVersion()) }),
 		newGauge("steadykv_leases", "Granted leases.", func(s *sample) float64 { return float64(s.node.machine.Leases().Len()) }),
 		newGauge("steadykv_leases_overdue", "On the leader, leases that live only because a leader change restarted their TTL.", func(s *sample) float64 { return float64(s.replica.OverdueLeases) }),
+		newCounter("steadykv_delegated_entries_total", "Entries that this leader had a follower forward.", func(s *sample) float64 { return float64(s.replica.Forwarding.Delegated) }),
+		newCounter("steadykv_late_entry_copies_total", "Delegated entries that this leader then sent itself.", func(s *sample) float64 { return float64(s.replica.Forwarding.Supplied) }),
 		newCounter("steadykv_handoffs_total", "Handoffs of leadership that this member started.", func(s *sample) float64 { return float64(s.replica.Handoffs) }),
 		newGauge("steadykv_serving_mode", "0 serve, 1 redirect_calls, 2 redirect_all, 3 forward, 4 unavailable.", func(s *sample) float64 { return float64(s.replica.Mode) }),
 		newGauge("steadykv_lag_seconds", "Time since most peers applied what this member has not.", func(s *sample) float64 { return s.replica.Lag.Seconds() }),

@@ -13,35 +13,35 @@ import (
 // sender repeats it. The other frames of its message are unaffected.
 
 // isBatchDamaged logs and reports whether data, which came from a member, fails state.VerifyBatch.
-func (r *Replica) isBatchDamaged(from uint64, data []byte) bool {
+func (s *stepState) isBatchDamaged(from uint64, data []byte) bool {
 	err := state.VerifyBatch(data)
 	if err != nil {
-		r.logger.Warn("dropped a damaged or unsupported batch", "sender", FormatID(from), "error", err)
+		s.logger.Warn("dropped a damaged or unsupported batch", "sender", FormatID(from), "error", err)
 	}
 	return err != nil
 }
 
-func (r *Replica) hasDamagedEntry(from uint64, entries []*raft.Entry) bool {
+func (s *stepState) hasDamagedEntry(from uint64, entries []*raft.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry *raft.Entry) bool {
-		return entry.Type == raft.EntryCommand && r.isBatchDamaged(from, entry.Data)
+		return entry.Type == raft.EntryCommand && s.isBatchDamaged(from, entry.Data)
 	})
 }
 
 // hasDamagedBatch checks a frame that this member only relays.
-func (r *Replica) hasDamagedBatch(from uint64, frame []byte) bool {
+func (s *stepState) hasDamagedBatch(from uint64, frame []byte) bool {
 	if len(frame) < frameHeaderBytes {
 		return false
 	}
 	kind, payload := frameKind(frame[1]), frame[frameHeaderBytes:]
 	if kind == frameRaft {
 		message, err := raft.DecodeMessage(payload)
-		return err == nil && r.hasDamagedEntry(from, message.Entries)
+		return err == nil && s.hasDamagedEntry(from, slices.DeleteFunc(message.Entries, isReference))
 	}
 	if !kind.isProposal() {
 		return false
 	}
-	data, _, err := r.decodeProposal(kind, payload)
-	return err == nil && r.isBatchDamaged(from, data)
+	data, _, err := s.decodeProposal(kind, payload)
+	return err == nil && s.isBatchDamaged(from, data)
 }
 
 // ErrDamagedEntry says that an entry was damaged in this member's memory. A restart reads it from the disk.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,9 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(appendQueryResponse(append(newFrame(frameRelayedAnswer, 0), 1), queryResponse{id: 1, index: 2})))
 	f.Add(sealFrame(append(newFrame(frameRenewals, 0), make([]byte, renewalNoticeBytes)...)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
+	f.Add(slices.Concat(newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))), newCopyFrame(newTestKey(1), newTestBatch(1))))
+	f.Add(newOrderFrame(forwardOrder{key: newTestKey(1), targets: []uint64{3}, data: newTestBatch(1)}))
+	f.Add(sealFrame(appendEntryKey(newFrame(frameCopyRequest, 0), newTestKey(1))))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := newFollower(t, discardNetwork{})
 		r.HandleMessage(2, pool.Clone(message))

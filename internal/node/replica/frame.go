@@ -38,6 +38,10 @@ const (
 	frameRenewals // see lease_carriers.go
 	// frameRelayedAnswer requires cluster version 4. It is valid wherever frameAnswer is.
 	frameRelayedAnswer // source's term uvarint | appendQueryResponse
+	// The frames of forwarding.go require cluster version 4.
+	frameForwardOrder // forwardOrder
+	frameEntryCopy    // entryKey | state.AppendBatch
+	frameCopyRequest  // entryKey
 )
 
 func (k frameKind) isProposal() bool {
@@ -57,10 +61,12 @@ func setFrameLength(header []byte, frameBytes int) {
 func isUrgentMessage(message []byte) bool {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		_, kind := reader.Byte(), frameKind(reader.Byte())
-		if kind == frameRaft || kind == frameProbe || kind == frameAnswer || kind == frameRelayedAnswer || kind == frameRelayRequest || kind == frameRelayed {
+		switch kind {
+		case frameRaft, frameProbe, frameAnswer, frameRelayedAnswer, frameRelayRequest, frameRelayed, frameForwardOrder, frameEntryCopy, frameCopyRequest:
 			return true
+		default:
+			reader.Raw(int(reader.Uint32()))
 		}
-		reader.Raw(int(reader.Uint32()))
 	}
 	return false
 }
@@ -112,6 +118,12 @@ func (r *Replica) receiveFrame(from uint64, kind frameKind, payload []byte) erro
 		return r.receiveConfiguration(from, payload)
 	case frameRenewals:
 		return r.leases.receiveRenewalNotices(payload)
+	case frameForwardOrder:
+		return r.forwarder.receiveOrder(from, payload)
+	case frameEntryCopy:
+		return r.resolver.receiveCopy(from, payload)
+	case frameCopyRequest:
+		return r.planner.receiveCopyRequest(from, payload)
 	case frameRelayRequest:
 		return r.receiveRelayRequest(from, payload)
 	case frameRelayed:
@@ -128,12 +140,21 @@ func (r *Replica) receiveRaftMessage(from uint64, payload []byte) error {
 	if message.From != from || message.To != r.id {
 		return fmt.Errorf("message from %x to %x arrived on the link from %x to %x", message.From, message.To, from, r.id)
 	}
-	if len(message.Entries) > 0 && r.applier.IsFull() || r.hasDamagedEntry(from, message.Entries) {
-		return nil // The leader sends the entries again.
+	if message.Type == raft.MessageAppend {
+		r.resolver.receiveAppend(message, payload)
+	} else {
+		r.deliverRaftMessage(message)
+	}
+	return nil
+}
+
+// deliverRaftMessage is the only way into the core for entries. A reference counts as a damaged entry here.
+func (r *Replica) deliverRaftMessage(message raft.Message) {
+	if len(message.Entries) > 0 && r.applier.IsFull() || r.hasDamagedEntry(message.From, message.Entries) {
+		return // The leader sends the entries again.
 	}
 	r.core.Step(r.now, message)
 	r.refreshStatus()
-	return nil
 }
 
 func countBytes(parts [][]byte) (byteCount int) {

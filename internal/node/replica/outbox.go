@@ -39,6 +39,12 @@ func (o *outbox) add(to uint64, parts ...[]byte) {
 	}
 }
 
+// addWithData queues a frame whose payload ends with data, which must stay valid until flush. start is an unsealed result of newFrame.
+func (o *outbox) addWithData(to uint64, start, data []byte) {
+	setFrameLength(start, len(start)+len(data))
+	o.add(to, start, data)
+}
+
 func (o *outbox) addDirect(to uint64, parts ...[]byte) {
 	index := slices.IndexFunc(o.messages, func(message outgoingMessage) bool { return message.to == to })
 	if index < 0 {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
@@ -90,6 +91,7 @@ type Config struct {
 	MaxExpiryCost int
 	// MaxLearners, unless 0, limits the permanent learners that this member adds as leader.
 	MaxLearners int
+	Forwarding  ForwardingConfig
 	// TakeRunningTime, unless nil, returns for how long the process may have run since its previous call.
 	TakeRunningTime func() time.Duration
 	// GetTime reads the clock of Step. It may be nil if that clock does not advance during a Step.
@@ -103,8 +105,8 @@ type Config struct {
 // Replica is the logic of one member.
 //
 // Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
-// are declared before it. None refers to the Replica. Two callbacks lead the other way:
-// leaderRole.answerLocally, and the applier's proposals.complete.
+// are declared before it. None refers to the Replica. Three callbacks lead the other way:
+// leaderRole.answerLocally, entryResolver.deliver, and the applier's proposals.complete.
 type Replica struct {
 	stepState
 
@@ -126,6 +128,9 @@ type Replica struct {
 	proposals proposals
 	queries   queries
 	relay     feedRelay
+	planner   forwardingPlanner
+	resolver  entryResolver
+	forwarder entryForwarder
 
 	nextTickAt  time.Duration
 	batching    batching
@@ -152,7 +157,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
 	config.MaxExpiryCost = cmp.Or(config.MaxExpiryCost, defaultMaxExpiryCost)
 	config.Raft.MaxUnsyncedBytes = cmp.Or(config.Raft.MaxUnsyncedBytes, defaultMaxUnsyncedBytes)
-	config.Raft = config.Raft.WithDefaults()
+	config.Raft, config.Forwarding = config.Raft.WithDefaults(), config.Forwarding.withDefaults()
 	config.Health.ID, config.Health.Incarnation = config.Raft.ID, config.Raft.Incarnation
 	config.Routing.ElectionTimeout = config.Raft.ElectionTimeout
 	r := &Replica{
@@ -200,6 +205,13 @@ func (r *Replica) initializeParts() {
 		nextSequence: 1,
 	}
 	r.relay = feedRelay{stepState: step, core: r.core, outbox: &r.outbox, route: &r.route}
+	forwarding := &r.counters.Forwarding
+	r.planner = forwardingPlanner{stepState: step, links: &r.links, outbox: &r.outbox, counters: forwarding}
+	r.resolver = entryResolver{
+		stepState: step, links: &r.links, outbox: &r.outbox, counters: forwarding, deliver: r.deliverRaftMessage,
+		copies: map[entryKey]*pool.Buffer{}, lastCopyAt: map[uint64]time.Duration{},
+	}
+	r.forwarder = entryForwarder{stepState: step, links: &r.links, outbox: &r.outbox, proposals: &r.proposals, resolver: &r.resolver, counters: forwarding}
 	r.queries = queries{stepState: step, inbox: &r.inbox, applier: r.applier, serving: &r.serving, clocks: &r.clocks, route: &r.route}
 }
 
@@ -246,7 +258,9 @@ func (r *Replica) Step(now time.Duration) {
 		r.publishIdentity()
 		r.updateHealth()
 		r.updateHistory()
+		r.planner.update(r.environment.IsCPUCongested)
 	}
+	r.resolver.advance()
 	r.updateImport()
 	isBatchDue, hasRequests := r.isBatchDue(), false
 	if isBatchDue {
@@ -316,6 +330,7 @@ func (r *Replica) refreshStatus() {
 	r.links.discardObsoleteMessages(previous.Leader)
 	r.links.isCommitPathStalled = r.links.detectCommitPathStall()
 	r.leader.leadership, r.leases.leaseTerm = leadership{}, leaseTerm{}
+	r.planner.startTerm(r.resolver.hasLastingReferences())
 	r.resendsAll, r.leaderChangedAt = true, r.now
 	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
 		r.counters.lastLeaderTerm = r.status.Term
@@ -353,7 +368,9 @@ func (r *Replica) executeOutput() {
 	output := r.core.TakeOutput()
 	r.refreshStatus()
 	r.verifyRetainedEntries(&output)
+	r.planner.planEntries(output.Entries)
 	for i := range output.Messages {
+		r.planner.replaceEntries(&output.Messages[i])
 		r.outbox.sendRaftMessage(&output.Messages[i])
 	}
 	if output.WriteID != 0 {

@@ -27,6 +27,7 @@ type Environment struct {
 // Counters count events since the start of the process.
 type Counters struct {
 	LeaderChanges, Handoffs, ExpiredLeases uint64
+	Forwarding                             ForwardingCounters
 	lastLeaderTerm                         uint64
 }
 

@@ -9,6 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/kv/watch"
+	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -19,6 +20,7 @@ type parameters struct {
 	raft                          raft.Config
 	health                        health.Config
 	routing                       routing.Config
+	forwarding                    replica.ForwardingConfig
 	storage                       storage.Config
 	watch                         watch.Config
 	requestTimeout, maxBatchDelay time.Duration

@@ -94,7 +94,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		raftConfig.MaxVersion = version.MinCluster
 	}
 	p.replica = replica.New(replica.Config{
-		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing,
+		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing, Forwarding: h.parameters.forwarding,
 		MaxBatchDelay: h.parameters.maxBatchDelay, ScheduleStep: p.scheduleStep, MaxExpiryCost: h.parameters.maxExpiryCost,
 		Name: fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)

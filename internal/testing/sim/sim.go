@@ -84,12 +84,16 @@ func Run(seed uint64, options Options) Result {
 		if options.defect == 0 && seed%3 == 0 {
 			s.selectLearners()
 		}
+		if options.defect == 0 && seed%7 < 3 {
+			s.enableForwarding()
+		}
 		s.foundCluster()
 		s.startWorkload()
 		s.startFaults()
 		s.runFor(s.parameters.faultDuration)
 		s.checkMajorityLiveness()
 		s.checkConvergence()
+		s.countForwarding()
 	})
 }
 

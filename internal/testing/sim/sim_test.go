@@ -100,6 +100,7 @@ func listRequiredCounters() []string {
 		"entries read from the disk", "import finished", "import resumed after a restart", "import during a backfill", "transfer interrupted", "backfill finished",
 		"transient error: open", "transient error: read", "transient error: write", "transient error: create",
 		"learner fed by the leader", "learner fed by a follower", "learner fed by a learner", "fault during source switch",
+		"entry forwarded by a follower", "reference resolved", "late copy supplied by the leader",
 		"fault during handoff", "fault during election", "fault during catch-up", "fault during compaction",
 	}
 	for _, candidate := range listFaults() {

@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+const (
+	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is requested. It is
+	// multiplied by activeCopyWaitFactor while other copies of its forwarder arrive, because a request would send this one twice.
+	minCopyWait          = 10 * time.Millisecond
+	activeCopyWaitFactor = 4
+	// maxHeldAppends bounds the appends that wait. Their size is bounded by twice the leader's window.
+	maxHeldAppends = 1 << 14
+	// copyOverheadBytes is the memory that a copy takes besides its data.
+	copyOverheadBytes = 128
+)
+
+// entryResolver is the follower's part of forwarding.go. It replaces the references in appends by copies.
+type entryResolver struct {
+	*stepState
+	links    *links
+	outbox   *outbox
+	counters *ForwardingCounters
+	// deliver passes a complete message to the core, and does not retain the data of its entries.
+	deliver func(raft.Message)
+
+	// copies has the batches that arrivals lists, in order of arrival. copyBytes is their size.
+	copies    map[entryKey]*pool.Buffer
+	arrivals  pool.Queue[copyArrival]
+	copyBytes int
+	// lastCopyAt has the time of the last copy from each voter.
+	lastCopyAt map[uint64]time.Duration
+
+	// held has appends of one leader in order of arrival, and heldBytes is their size. The first lacks a copy.
+	held      pool.Queue[heldAppend]
+	heldBytes int
+
+	// References have arrived from firstReferenceAt to lastReferenceAt, without a gap of forwardingWindow.
+	firstReferenceAt, lastReferenceAt time.Duration
+}
+
+type copyArrival struct {
+	key  entryKey
+	time time.Duration
+}
+
+type heldAppend struct {
+	// message aliases buffer.
+	message    raft.Message
+	buffer     *pool.Buffer
+	receivedAt time.Duration
+	// unrequested has the references whose copies may yet have to be requested.
+	unrequested []*raft.Entry
+}
+
+func getEntryKey(message *raft.Message, entry *raft.Entry) entryKey {
+	return entryKey{message.Incarnation, entry.Term, entry.Index}
+}
+
+// receiveAppend delivers message, which was decoded from payload, now or once it and the appends before it are complete.
+func (r *entryResolver) receiveAppend(message raft.Message, payload []byte) {
+	if r.held.Len() > 0 {
+		// The appends of another leader do not wait. Raft tolerates the loss of either's.
+		first := &r.held.Items()[0].message
+		if message.Term < first.Term {
+			return
+		}
+		if message.Term > first.Term || message.Incarnation != first.Incarnation {
+			r.dropHeld()
+		}
+	}
+	if r.held.Len() == 0 && r.resolve(&message) {
+		r.deliver(message)
+		return
+	}
+	if r.held.Len() >= maxHeldAppends || r.heldBytes > 2*r.config.Raft.MaxInflightBytes {
+		return
+	}
+	held := heldAppend{buffer: pool.Clone(payload), receivedAt: r.runningTime}
+	held.message, _ = raft.DecodeMessage(held.buffer.Data) // The caller has decoded the same bytes.
+	for _, entry := range held.message.Entries {
+		if isReference(entry) {
+			held.unrequested = append(held.unrequested, entry)
+		}
+	}
+	r.held.Push(held)
+	r.heldBytes += len(payload)
+}
+
+// resolve replaces all references of message, or returns false and replaces none.
+func (r *entryResolver) resolve(message *raft.Message) bool {
+	if slices.ContainsFunc(message.Entries, func(entry *raft.Entry) bool { return isReference(entry) && r.findCopy(message, entry) == nil }) {
+		return false
+	}
+	for _, entry := range message.Entries {
+		if isReference(entry) {
+			entry.Data = r.findCopy(message, entry)
+			r.recordReference()
+		}
+	}
+	return true
+}
+
+// findCopy returns the data for reference, an entry of message, or nil.
+func (r *entryResolver) findCopy(message *raft.Message, reference *raft.Entry) []byte {
+	found := r.copies[getEntryKey(message, reference)]
+	if found == nil || state.GetBatchChecksum(found.Data) != decodeReference(reference).checksum {
+		return nil
+	}
+	return found.Data
+}
+
+func (r *entryResolver) recordReference() {
+	if r.lastReferenceAt == 0 || r.now-r.lastReferenceAt > forwardingWindow {
+		r.firstReferenceAt = r.now
+	}
+	r.lastReferenceAt = r.now
+	r.counters.Resolved++
+}
+
+// hasLastingReferences is false for a leader that delegated entries only during a fault that soon ended its term.
+func (r *entryResolver) hasLastingReferences() bool {
+	return r.now-r.lastReferenceAt < forwardingWindow && r.lastReferenceAt-r.firstReferenceAt > forwardingWindow
+}
+
+func (r *entryResolver) receiveCopy(from uint64, payload []byte) error {
+	reader := wire.NewReader(payload)
+	key, data := readEntryKey(reader), reader.Raw(reader.Remaining())
+	if reader.Err() == nil && !r.isBatchDamaged(from, data) {
+		r.addCopy(from, key, data)
+	}
+	return reader.Err()
+}
+
+// addCopy takes a verified batch. When the memory is full it keeps the older copies, which are needed first, and has a reserve for the leader's.
+func (r *entryResolver) addCopy(from uint64, key entryKey, data []byte) {
+	maxBytes := r.getMaxCopyBytes()
+	if from == r.status.Leader {
+		maxBytes += 2 * r.config.Raft.MaxInflightBytes
+	} else if r.peers.IsVoter(from) {
+		r.lastCopyAt[from] = r.runningTime
+	}
+	if r.copies[key] != nil || r.copyBytes >= maxBytes {
+		return
+	}
+	r.copies[key] = pool.Clone(data)
+	r.copyBytes += len(data) + copyOverheadBytes
+	r.arrivals.Push(copyArrival{key, r.runningTime})
+	r.deliverCompleted()
+}
+
+func (r *entryResolver) deliverCompleted() {
+	for r.held.Len() > 0 && r.resolve(&r.held.Items()[0].message) {
+		r.deliver(r.held.Items()[0].message)
+		r.dropFirstHeld()
+	}
+}
+
+func (r *entryResolver) dropFirstHeld() {
+	first := r.held.Items()[0].buffer
+	r.heldBytes -= len(first.Data)
+	first.Release()
+	r.held.DropFirst(1)
+}
+
+func (r *entryResolver) dropHeld() {
+	for r.held.Len() > 0 {
+		r.dropFirstHeld()
+	}
+}
+
+// advance runs in each Step. It requests the copies that are late, and ends the wait for those that the leader does not send.
+func (r *entryResolver) advance() {
+	r.discardCopies()
+	if r.held.Len() == 0 {
+		return
+	}
+	first := &r.held.Items()[0]
+	wait := minCopyWait + r.links.monitor.GetRoundTrip(first.message.From)
+	if first.message.Term < r.status.Term || r.runningTime-first.receivedAt > forwardingWindow+wait {
+		r.dropHeld()
+		return
+	}
+	for index := range r.held.Items() {
+		held := &r.held.Items()[index]
+		if r.runningTime-held.receivedAt < wait {
+			return
+		}
+		r.requestLateCopies(held, wait)
+	}
+}
+
+func (r *entryResolver) requestLateCopies(held *heldAppend, wait time.Duration) {
+	remaining := held.unrequested[:0]
+	for _, entry := range held.unrequested {
+		if r.findCopy(&held.message, entry) != nil {
+			continue
+		}
+		isForwarderActive := r.runningTime-r.lastCopyAt[decodeReference(entry).forwarder] < wait
+		if isForwarderActive && r.runningTime-held.receivedAt < activeCopyWaitFactor*wait {
+			remaining = append(remaining, entry)
+			continue
+		}
+		frame := appendEntryKey(r.outbox.newFrame(frameCopyRequest, maxEntryKeyBytes), getEntryKey(&held.message, entry))
+		r.outbox.add(held.message.From, sealFrame(frame))
+	}
+	held.unrequested = remaining
+}
+
+// discardCopies keeps a copy until its entry is committed here, because the core may refuse the append and get it again.
+func (r *entryResolver) discardCopies() {
+	for r.arrivals.Len() > 0 {
+		first := r.arrivals.Items()[0]
+		if first.key.index > r.status.CommitIndex && r.runningTime-first.time < 2*forwardingWindow {
+			return
+		}
+		r.copyBytes -= len(r.copies[first.key].Data) + copyOverheadBytes
+		r.copies[first.key].Release()
+		delete(r.copies, first.key)
+		r.arrivals.DropFirst(1)
+	}
+}
