@@ -30,13 +30,13 @@ type egressMonitor struct {
 
 // update runs at each tick. hasQueue refers to the links to most followers.
 func (m *egressMonitor) update(now time.Duration, hasQueue bool, minBytesPerSecond int) {
-	hasLoad := m.demandBytes*int(time.Second/TickInterval) >= minBytesPerSecond*egressDecayTicks
+	hasLoad := m.getDemandRate() >= minBytesPerSecond
 	m.demandBytes -= m.demandBytes / egressDecayTicks
 	m.queueTickCount++
 	if !hasQueue || !hasLoad {
 		m.queueTickCount = 0
 	}
-	if m.isCongested() {
+	if m.queueTickCount >= congestedTickCount {
 		m.startHold(now)
 	}
 	m.delegatedShare = 0
@@ -45,7 +45,16 @@ func (m *egressMonitor) update(now time.Duration, hasQueue bool, minBytesPerSeco
 	}
 }
 
-func (m *egressMonitor) isCongested() bool { return m.queueTickCount >= congestedTickCount }
+// getDemandRate returns demandBytes in bytes per second.
+func (m *egressMonitor) getDemandRate() int {
+	return m.demandBytes * int(time.Second/TickInterval) / egressDecayTicks
+}
+
+// inherit starts a hold period, and assumes enough load until that is measured.
+func (m *egressMonitor) inherit(now time.Duration, minBytesPerSecond int) {
+	m.demandBytes = minBytesPerSecond
+	m.startHold(now)
+}
 
 // isActive is true during a hold period and its ramp.
 func (m *egressMonitor) isActive(now time.Duration) bool {

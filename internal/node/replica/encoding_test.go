@@ -29,6 +29,7 @@ type discardNetwork struct{}
 func (discardNetwork) Send(uint64, ...[]byte) bool               { return true }
 func (discardNetwork) SendDatagram(uint64, []byte)               {}
 func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
+func (discardNetwork) GetUnacknowledgedBytes(uint64) int         { return 0 }
 func (discardNetwork) SetTopology(_, _ []uint64)                 {}
 func (discardNetwork) DiscardUnsent(uint64)                      {}
 func (discardNetwork) SetConfiguration(*raft.Configuration)      {}

@@ -17,6 +17,8 @@ const (
 	activeCopyWaitFactor = 4
 	// maxHeldAppends bounds the appends that wait. Their size is bounded by twice the leader's window.
 	maxHeldAppends = 1 << 14
+	// maxRequestedAppends bounds the appends whose copies are requested at once.
+	maxRequestedAppends = 128
 	// copyOverheadBytes is the memory that a copy takes besides its data.
 	copyOverheadBytes = 128
 )
@@ -40,6 +42,8 @@ type entryResolver struct {
 	// held has appends of one leader in order of arrival, and heldBytes is their size. The first lacks a copy.
 	held      pool.Queue[heldAppend]
 	heldBytes int
+	// nextRequestAt paces the requests, which are repeated until the copy arrives.
+	nextRequestAt time.Duration
 
 	// References have arrived from firstReferenceAt to lastReferenceAt, without a gap of forwardingWindow.
 	firstReferenceAt, lastReferenceAt time.Duration
@@ -55,8 +59,6 @@ type heldAppend struct {
 	message    raft.Message
 	buffer     *pool.Buffer
 	receivedAt time.Duration
-	// unrequested has the references whose copies may yet have to be requested.
-	unrequested []*raft.Entry
 }
 
 func getEntryKey(message *raft.Message, entry *raft.Entry) entryKey {
@@ -84,11 +86,6 @@ func (r *entryResolver) receiveAppend(message raft.Message, payload []byte) {
 	}
 	held := heldAppend{buffer: pool.Clone(payload), receivedAt: r.runningTime}
 	held.message, _ = raft.DecodeMessage(held.buffer.Data) // The caller has decoded the same bytes.
-	for _, entry := range held.message.Entries {
-		if isReference(entry) {
-			held.unrequested = append(held.unrequested, entry)
-		}
-	}
 	r.held.Push(held)
 	r.heldBytes += len(payload)
 }
@@ -187,7 +184,11 @@ func (r *entryResolver) advance() {
 		r.dropHeld()
 		return
 	}
-	for index := range r.held.Items() {
+	if r.runningTime-first.receivedAt < wait || r.runningTime < r.nextRequestAt {
+		return
+	}
+	r.nextRequestAt = r.runningTime + wait/2
+	for index := range min(r.held.Len(), maxRequestedAppends) {
 		held := &r.held.Items()[index]
 		if r.runningTime-held.receivedAt < wait {
 			return
@@ -197,20 +198,16 @@ func (r *entryResolver) advance() {
 }
 
 func (r *entryResolver) requestLateCopies(held *heldAppend, wait time.Duration) {
-	remaining := held.unrequested[:0]
-	for _, entry := range held.unrequested {
-		if r.findCopy(&held.message, entry) != nil {
+	for _, entry := range held.message.Entries {
+		if !isReference(entry) || r.findCopy(&held.message, entry) != nil {
 			continue
 		}
 		isForwarderActive := r.runningTime-r.lastCopyAt[decodeReference(entry).forwarder] < wait
-		if isForwarderActive && r.runningTime-held.receivedAt < activeCopyWaitFactor*wait {
-			remaining = append(remaining, entry)
-			continue
+		if !isForwarderActive || r.runningTime-held.receivedAt >= activeCopyWaitFactor*wait {
+			frame := appendEntryKey(r.outbox.newFrame(frameCopyRequest, maxEntryKeyBytes), getEntryKey(&held.message, entry))
+			r.outbox.add(held.message.From, sealFrame(frame))
 		}
-		frame := appendEntryKey(r.outbox.newFrame(frameCopyRequest, maxEntryKeyBytes), getEntryKey(&held.message, entry))
-		r.outbox.add(held.message.From, sealFrame(frame))
 	}
-	held.unrequested = remaining
 }
 
 // discardCopies keeps a copy until its entry is committed here, because the core may refuse the append and get it again.

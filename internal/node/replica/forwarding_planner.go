@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,47 +13,29 @@ import (
 )
 
 const (
-	// A member distributes its own entries unless its load exceeds the lowest by a loadToleranceDivisor-th, plus loadToleranceEntries.
+	// A proposer forwards its entry unless its load exceeds the lowest by a loadToleranceDivisor-th, plus loadToleranceEntries.
 	loadToleranceDivisor = 4
 	loadToleranceEntries = 8
-	// A forwarder is avoided while its lateCount is above lateCountFactor times the median, plus a half. A delay that
-	// most share comes from the load or from the receiver, and would grow if fewer members carried the entries.
-	lateCountFactor = 4
-	// lateCountDecay applies at each tick. It halves in about 250 ms.
-	lateCountDecay = 0.97
+	// From a plannedFollower.queueAge of maxSpareQueueAge on an included link, the leader's interface has no room to spare.
+	maxSpareQueueAge = 8 * time.Millisecond
 )
 
 // forwardingPlanner is the leader's part of forwarding.go. It selects the member that sends each entry to the voters.
 type forwardingPlanner struct {
 	*stepState
-	links    *links
 	outbox   *outbox
 	counters *ForwardingCounters
 
-	plannerTerm
-}
-
-// plannerTerm is the state of a forwardingPlanner for one term.
-type plannerTerm struct {
-	egress egressMonitor
-	// followers has the other voters as of the last tick.
-	followers []plannedFollower
+	// The remaining fields are for one term.
+	followers followerSet
+	egress    egressMonitor
+	// hasSpareCapacity is as of the last tick.
+	hasSpareCapacity bool
 	// leaderLoadBytes is plannedFollower.loadBytes for this member.
 	leaderLoadBytes int
 	// plans is in order of index, and plannedBytes is the size of its entries.
 	plans        pool.Queue[*entryPlan]
 	plannedBytes int
-}
-
-type plannedFollower struct {
-	id uint64
-	// loadBytes estimates the entries and proposals that the follower has sent. It decays over egressDecayTicks.
-	loadBytes int
-	// lateCount counts the requests for copies of its entries that a commit waited for. It decays by lateCountDecay.
-	lateCount float64
-	// targetDeadline is forwardingWindow after it was last sent the end of the log. From then on, copies would not reach it in time.
-	targetDeadline time.Duration
-	mayForward     bool
 }
 
 // entryPlan describes an entry that some followers get by reference.
@@ -62,17 +45,19 @@ type entryPlan struct {
 	byteCount int
 	createdAt time.Duration
 	forwarder uint64
-	// holders get reference instead of entry.
-	holders       []uint64
-	reference     raft.Entry
-	referenceData [entryReferenceBytes]byte
+	// holders get reference instead of entry. requesters have asked for the copy, and receivers were sent it.
+	holders, requesters, receivers []uint64
+	reference                      raft.Entry
+	referenceData                  [entryReferenceBytes]byte
 }
 
 // startTerm discards the state of the previous term. With isInherited, its leader needed forwarding, and so will this one.
 func (p *forwardingPlanner) startTerm(isInherited bool) {
-	p.plannerTerm = plannerTerm{}
+	p.followers.members, p.egress, p.plans = nil, egressMonitor{}, pool.Queue[*entryPlan]{}
+	p.hasSpareCapacity, p.leaderLoadBytes, p.plannedBytes = false, 0, 0
 	if isInherited && p.isLeader() {
-		p.egress.startHold(p.now)
+		p.egress.inherit(p.now, p.config.Forwarding.MinBytesPerSecond)
+		p.update(false)
 	}
 }
 
@@ -81,54 +66,40 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 	if !p.isLeader() || !p.hasCommittedVersion4.Load() {
 		return
 	}
-	p.updateFollowers()
-	wasActive, queueCount := p.egress.isActive(p.now), 0
-	for _, follower := range p.followers {
-		maxAge := p.config.Forwarding.MaxEgressDelay + 2*p.links.monitor.GetRecentMinRoundTrip(follower.id)
-		peer, _ := p.links.monitor.GetPeer(p.now, follower.id)
-		if !wasActive && (isCPUCongested || peer.Report.IsCPUCongested) {
+	followers, wasActive := &p.followers, p.egress.isActive(p.now)
+	followers.refresh()
+	queueCount := followers.count(func(follower *plannedFollower) bool {
+		maxAge := p.config.Forwarding.MaxEgressDelay
+		if !wasActive && (isCPUCongested || follower.isCPUCongested) {
 			maxAge += congestedCPUEgressDelay
 		}
-		if peer.IsHeard && p.links.getUnacknowledgedAge(follower.id) > maxAge {
-			queueCount++
-		}
-	}
-	p.egress.update(p.now, len(p.followers) > 1 && 2*queueCount > len(p.followers), p.config.Forwarding.MinBytesPerSecond)
+		return follower.isHeard && follower.queueAge > maxAge
+	})
+	p.egress.update(p.now, len(followers.members) > 1 && 2*queueCount > len(followers.members), p.config.Forwarding.MinBytesPerSecond)
 	if !wasActive && p.egress.isActive(p.now) {
 		p.logger.Info("the links to the followers have a queue; followers now forward entries")
+	}
+	if p.egress.isActive(p.now) {
+		followers.excludeFaulty()
+		p.hasSpareCapacity = followers.count(func(follower *plannedFollower) bool {
+			return followers.mayForward(follower) && follower.queueAge > maxSpareQueueAge
+		}) == 0
+		followers.adjustWindows(!p.hasSpareCapacity, p.egress.getDemandRate()/max(len(followers.members), 1))
 	}
 	p.leaderLoadBytes -= p.leaderLoadBytes / egressDecayTicks
 	p.trimPlans()
 }
 
-func (p *forwardingPlanner) updateFollowers() {
-	configuration := p.status.Configuration
-	p.followers = slices.DeleteFunc(p.followers, func(follower plannedFollower) bool { return !configuration.IsVoter(follower.id) })
-	for _, member := range configuration.Members {
-		if member.ID != p.id && !member.IsLearner && p.findFollower(member.ID) == nil {
-			p.followers = append(p.followers, plannedFollower{id: member.ID})
-		}
+// getSendAllowance implements raft.Config.GetSendAllowance.
+func (p *forwardingPlanner) getSendAllowance(id uint64) int {
+	if p.egress.delegatedShare == 0 {
+		return math.MaxInt
 	}
-	if !p.egress.isActive(p.now) && p.egress.queueTickCount == 0 || len(p.followers) == 0 {
-		return
+	follower := p.followers.find(id)
+	if follower == nil || p.followers.isIncluded(follower) || !p.followers.hasIncludedQuorum() {
+		return math.MaxInt
 	}
-	slices.SortStableFunc(p.followers, func(a, b plannedFollower) int { return cmp.Compare(a.lateCount, b.lateCount) })
-	maxLateCount := lateCountFactor*p.followers[(len(p.followers)-1)/2].lateCount + 0.5
-	for index := range p.followers {
-		follower := &p.followers[index]
-		peer, _ := p.links.monitor.GetPeer(p.now, follower.id)
-		follower.mayForward = peer.IsHeard && p.links.getNextHop(follower.id) == follower.id && follower.lateCount <= maxLateCount
-		follower.lateCount *= lateCountDecay
-		follower.loadBytes -= follower.loadBytes / egressDecayTicks
-	}
-}
-
-func (p *forwardingPlanner) findFollower(id uint64) *plannedFollower {
-	index := slices.IndexFunc(p.followers, func(follower plannedFollower) bool { return follower.id == id })
-	if index < 0 {
-		return nil
-	}
-	return &p.followers[index]
+	return p.followers.getFreeWindowBytes(follower)
 }
 
 func (p *forwardingPlanner) trimPlans() {
@@ -154,7 +125,7 @@ func (p *forwardingPlanner) findPlan(index uint64) *entryPlan {
 func (p *forwardingPlanner) planEntries(entries []*raft.Entry) {
 	for _, entry := range entries {
 		byteCount := len(entry.Data)
-		p.egress.demandBytes += byteCount * len(p.followers)
+		p.egress.demandBytes += byteCount * len(p.followers.members)
 		// A larger entry takes longer over two hops than a follower waits.
 		isSuitable := entry.Type == raft.EntryCommand && entry.Term == p.status.Term && byteCount >= p.config.Forwarding.MinEntryBytes && byteCount <= largeEntryBytes
 		if isSuitable && p.egress.takeShare(byteCount) {
@@ -168,10 +139,10 @@ func (p *forwardingPlanner) planEntry(entry *raft.Entry) {
 	if err != nil {
 		return
 	}
-	proposer := p.findFollower(header.Member)
+	proposer := p.followers.find(header.Member)
 	if proposer != nil {
 		proposer.loadBytes += len(entry.Data)
-		if state.HasSkippedCommand(entry.Data) || p.now >= proposer.targetDeadline {
+		if state.HasSkippedCommand(entry.Data) || proposer.sentIndex < p.status.CommitIndex {
 			proposer = nil
 		}
 	}
@@ -185,8 +156,8 @@ func (p *forwardingPlanner) planEntry(entry *raft.Entry) {
 		p.sendOrder(plan, proposer.id, &order)
 	}
 	if forwarder != nil {
-		for index := range p.followers {
-			if follower := &p.followers[index]; follower != forwarder && follower != proposer && p.now < follower.targetDeadline {
+		for index := range p.followers.members {
+			if follower := &p.followers.members[index]; follower != forwarder && follower != proposer && p.followers.isIncluded(follower) {
 				order.targets = append(order.targets, follower.id)
 			}
 		}
@@ -207,10 +178,9 @@ func (p *forwardingPlanner) planEntry(entry *raft.Entry) {
 
 // selectForwarder returns nil for the leader. proposer is nil unless it is a follower that has the entry's data.
 func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryBytes int) *plannedFollower {
-	isCandidate := func(follower *plannedFollower) bool { return follower.mayForward && p.now < follower.targetDeadline }
 	var leastLoaded *plannedFollower
-	for index := range p.followers {
-		if follower := &p.followers[index]; isCandidate(follower) && (leastLoaded == nil || follower.loadBytes < leastLoaded.loadBytes) {
+	for index := range p.followers.members {
+		if follower := &p.followers.members[index]; p.followers.mayForward(follower) && (leastLoaded == nil || follower.loadBytes < leastLoaded.loadBytes) {
 			leastLoaded = follower
 		}
 	}
@@ -219,9 +189,9 @@ func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryByte
 	}
 	maxLoadBytes := leastLoaded.loadBytes + leastLoaded.loadBytes/loadToleranceDivisor + loadToleranceEntries*entryBytes
 	switch {
-	case proposer != nil && isCandidate(proposer) && proposer.loadBytes <= maxLoadBytes:
+	case proposer != nil && p.followers.mayForward(proposer) && proposer.loadBytes <= maxLoadBytes:
 		return proposer
-	case p.leaderLoadBytes < leastLoaded.loadBytes && !p.egress.isCongested():
+	case p.leaderLoadBytes < leastLoaded.loadBytes && p.hasSpareCapacity && !p.followers.hasRunningExcluded():
 		return nil
 	}
 	return leastLoaded
@@ -235,13 +205,11 @@ func (p *forwardingPlanner) sendOrder(plan *entryPlan, to uint64, order *forward
 
 // replaceEntries puts references into message, if it is an append whose receiver gets copies of its entries.
 func (p *forwardingPlanner) replaceEntries(message *raft.Message) {
-	follower := p.findFollower(message.To)
+	follower := p.followers.find(message.To)
 	if follower == nil || message.Type != raft.MessageAppend || len(message.Entries) == 0 {
 		return
 	}
-	if message.Index+uint64(len(message.Entries)) == p.status.LastIndex {
-		follower.targetDeadline = p.now + forwardingWindow
-	}
+	follower.sentIndex = message.Index + uint64(len(message.Entries))
 	if p.plans.Len() > 0 {
 		message.Entries = slices.Clone(message.Entries) // The original aliases the log.
 	}
@@ -257,15 +225,25 @@ func (p *forwardingPlanner) replaceEntries(message *raft.Message) {
 func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) error {
 	reader := wire.NewReader(payload)
 	key := readEntryKey(reader)
-	err, plan := reader.Finish(), p.findPlan(key.index)
-	if err != nil || plan == nil || key != (entryKey{p.config.Raft.Incarnation, plan.entry.Term, key.index}) || key.index <= p.status.BaseIndex {
+	err, plan, receiver := reader.Finish(), p.findPlan(key.index), p.followers.find(from)
+	if err != nil || plan == nil || receiver == nil || key.index <= p.status.BaseIndex {
 		return err
 	}
-	if forwarder := p.findFollower(plan.forwarder); forwarder != nil && key.index > p.status.CommitIndex {
-		forwarder.lateCount++
+	if key != (entryKey{p.config.Raft.Incarnation, plan.entry.Term, key.index}) || slices.Contains(plan.receivers, from) {
+		return nil
 	}
-	p.outbox.addWithData(from, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), key), plan.entry.Data)
-	p.leaderLoadBytes += plan.byteCount
-	p.counters.Supplied++
+	forwarder := p.followers.find(plan.forwarder)
+	if forwarder != nil && !slices.Contains(plan.requesters, from) {
+		plan.requesters = append(plan.requesters, from)
+		p.followers.recordLateCopy(forwarder, receiver)
+	}
+	// Otherwise the copy is probably in a queue, and a second one would lengthen the queues. The follower asks again.
+	isLost := forwarder == nil || !p.followers.mayForward(forwarder) || !p.followers.isIncluded(receiver)
+	if isLost || p.hasSpareCapacity && p.followers.getFreeWindowBytes(receiver) > 0 {
+		p.outbox.addWithData(from, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), key), plan.entry.Data)
+		plan.receivers = append(plan.receivers, from)
+		p.leaderLoadBytes += plan.byteCount
+		p.counters.Supplied++
+	}
 	return nil
 }

@@ -117,7 +117,7 @@ func TestReferenceIsReplacedOnlyByTheCopyOfItsEntry(t *testing.T) {
 	}
 }
 
-func TestLateCopyIsRequestedOnceAndThenAbandoned(t *testing.T) {
+func TestLateCopyIsRequestedAndThenAbandoned(t *testing.T) {
 	network := newFrameRecorder(frameCopyRequest)
 	r := newFollower(t, network)
 	stepFor(r, time.Second)
@@ -126,12 +126,11 @@ func TestLateCopyIsRequestedOnceAndThenAbandoned(t *testing.T) {
 	if len(network.payloads) > 0 {
 		t.Fatalf("requests before minCopyWait: %v", network.payloads)
 	}
-	for _, duration := range []time.Duration{time.Millisecond, forwardingWindow + time.Millisecond} {
-		stepFor(r, duration)
-		if requests := network.payloads[testLeader]; len(requests) != 1 || readEntryKey(wire.NewReader(requests[0])) != newTestKey(1) {
-			t.Fatalf("requests=%v, expected one for index 1", requests)
-		}
+	stepFor(r, time.Millisecond)
+	if requests := network.payloads[testLeader]; len(requests) != 1 || readEntryKey(wire.NewReader(requests[0])) != newTestKey(1) {
+		t.Fatalf("requests=%v, expected one for index 1", requests)
 	}
+	stepFor(r, forwardingWindow+time.Millisecond)
 	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newTestBatch(1)))
 	checkLastIndex(t, r, 1)
 }
@@ -183,9 +182,9 @@ func TestProposerForwardsOnlyItsPendingBatch(t *testing.T) {
 // newTestPlanner returns a leader that delegates every entry to the followers 2 to 5.
 func newTestPlanner(t *testing.T, network Network) *forwardingPlanner {
 	p := &newFollower(t, network).planner
-	p.status.Term, p.egress.delegatedShare = testTerm, 1
+	p.status.Term, p.egress.delegatedShare, p.hasSpareCapacity = testTerm, 1, true
 	for id := uint64(2); id <= 5; id++ {
-		p.followers = append(p.followers, plannedFollower{id: id, mayForward: true, targetDeadline: time.Hour})
+		p.followers.members = append(p.followers.members, plannedFollower{id: id, isHeard: true})
 	}
 	return p
 }
@@ -195,7 +194,7 @@ func planBatch(p *forwardingPlanner, proposer uint64, commands ...state.Command)
 	data := state.AppendBatch(nil, state.BatchHeader{Member: proposer, HasChecksum: true}, append(commands, make([]byte, 4000)))
 	entries := []*raft.Entry{{Index: p.status.LastIndex, Term: testTerm, Data: data}}
 	p.planEntries(entries)
-	for _, follower := range p.followers {
+	for _, follower := range p.followers.members {
 		p.replaceEntries(&raft.Message{Type: raft.MessageAppend, To: follower.id, Index: p.status.LastIndex - 1, Entries: entries})
 	}
 	p.outbox.flush()
@@ -229,7 +228,7 @@ func TestNoMemberSendsMuchMoreThanOneCopyOfTheLog(t *testing.T) {
 			planBatch(p, test.proposers[index%len(test.proposers)])
 		}
 		maxLoadBytes := p.leaderLoadBytes
-		for _, follower := range p.followers {
+		for _, follower := range p.followers.members {
 			maxLoadBytes = max(maxLoadBytes, follower.loadBytes)
 		}
 		if copies := float64(maxLoadBytes) / (entryCount * entryBytes); copies > test.maxCopies {

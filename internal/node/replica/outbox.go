@@ -57,6 +57,16 @@ func (o *outbox) addDirect(to uint64, parts ...[]byte) {
 	}
 }
 
+// countQueuedBytes returns the size of the frames for the link to peer that await flush.
+func (o *outbox) countQueuedBytes(peer uint64) int {
+	for _, message := range o.messages {
+		if message.to == peer {
+			return message.byteCount
+		}
+	}
+	return 0
+}
+
 func (o *outbox) flush() {
 	for i := range o.messages {
 		if len(o.messages[i].frames) > 0 {

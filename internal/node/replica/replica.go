@@ -59,6 +59,8 @@ type Network interface {
 	// GetUnacknowledgedAge returns the age of the oldest sequenced message that
 	// peer has not received, or 0.
 	GetUnacknowledgedAge(peer uint64) time.Duration
+	// GetUnacknowledgedBytes returns the size of those messages.
+	GetUnacknowledgedBytes(peer uint64) int
 	// HasPartialProgress reports whether peer has just acknowledged a part of a sequenced message.
 	HasPartialProgress(peer uint64) bool
 	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
@@ -105,8 +107,8 @@ type Config struct {
 // Replica is the logic of one member.
 //
 // Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
-// are declared before it. None refers to the Replica. Three callbacks lead the other way:
-// leaderRole.answerLocally, entryResolver.deliver, and the applier's proposals.complete.
+// are declared before it. None refers to the Replica. Four callbacks lead the other way:
+// leaderRole.answerLocally, entryResolver.deliver, the core's forwardingPlanner.getSendAllowance, and the applier's proposals.complete.
 type Replica struct {
 	stepState
 
@@ -165,8 +167,10 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 			config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
 			applied: apply.Progress{Index: restored.Applied.Index, Term: restored.Applied.Term},
 		},
-		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
+		monitor: health.New(config.Health, now),
 	}
+	config.Raft.GetSendAllowance = r.planner.getSendAllowance
+	r.core = raft.New(config.Raft, restored, now)
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	r.initializeParts()
 	r.leases.keeper.Restart(0, config.Machine.Leases().List())
@@ -206,7 +210,7 @@ func (r *Replica) initializeParts() {
 	}
 	r.relay = feedRelay{stepState: step, core: r.core, outbox: &r.outbox, route: &r.route}
 	forwarding := &r.counters.Forwarding
-	r.planner = forwardingPlanner{stepState: step, links: &r.links, outbox: &r.outbox, counters: forwarding}
+	r.planner = forwardingPlanner{stepState: step, outbox: &r.outbox, counters: forwarding, followers: followerSet{stepState: step, links: &r.links, outbox: &r.outbox}}
 	r.resolver = entryResolver{
 		stepState: step, links: &r.links, outbox: &r.outbox, counters: forwarding, deliver: r.deliverRaftMessage,
 		copies: map[entryKey]*pool.Buffer{}, lastCopyAt: map[uint64]time.Duration{},
