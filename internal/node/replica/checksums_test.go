@@ -38,7 +38,7 @@ func TestDamagedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
 		proposalFrame, appendFrame := encodeBatchFrames(isDamaged)
 		receive := func(r *Replica, frame []byte) {
 			t.Helper()
-			if err := r.receive(2, frame, frameRelayed); err != nil {
+			if err := r.dispatcher.receive(2, frame, frameRelayed); err != nil {
 				t.Fatal(err)
 			}
 		}

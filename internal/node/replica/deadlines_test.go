@@ -42,7 +42,7 @@ func TestLeaderAppendsBatchOnlyUntilItsDeadline(t *testing.T) {
 		t.Helper()
 		lastIndex := r.core.Status().LastIndex
 		// frameConfiguration is the limit for a relayed frame.
-		if err := r.receive(2, encodeDeadlineProposal(1, r.now+remaining, false), frameConfiguration); err != nil {
+		if err := r.dispatcher.receive(2, encodeDeadlineProposal(1, r.now+remaining, false), frameConfiguration); err != nil {
 			t.Fatal(err)
 		}
 		r.now += backlogDelay
@@ -60,7 +60,7 @@ func TestRestartedLeaderAppendsOnlyTheCopyWithItsOwnDeadline(t *testing.T) {
 	r := newSoleLeader(t)
 	lastIndex := r.core.Status().LastIndex
 	for expectedCount, incarnation := range []uint64{r.config.Raft.Incarnation + 1, r.config.Raft.Incarnation} {
-		if err := r.receive(2, encodeDeadlineProposal(incarnation, r.now+time.Second, false), frameConfiguration); err != nil {
+		if err := r.dispatcher.receive(2, encodeDeadlineProposal(incarnation, r.now+time.Second, false), frameConfiguration); err != nil {
 			t.Fatal(err)
 		}
 		r.leader.startRequests()
@@ -89,7 +89,7 @@ func TestProposalOfVersion3HasADeadlineOnlyAfterARecentProbe(t *testing.T) {
 		leader := health.New(health.Config{ID: 2, Incarnation: r.config.Raft.Incarnation}, 0)
 		leader.SetMembers(0, []health.Member{{ID: 1}, {ID: 2}})
 		leader.Tick(leaderTime, health.Report{}, health.Slowness{}, func(_ uint64, probe []byte) {
-			if err := r.receiveProbe(2, probe); err != nil {
+			if err := r.dispatcher.receiveProbe(2, probe); err != nil {
 				t.Fatal(err)
 			}
 		})

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
@@ -149,35 +148,6 @@ func (f *feedRelay) handleAnswer(response queryResponse) {
 		frame := binary.AppendUvarint(f.outbox.newFrame(frameRelayedAnswer, 32+4*count), f.status.Term)
 		f.outbox.add(part.from, sealFrame(appendQueryResponse(frame, response)))
 	}
-}
-
-func (r *Replica) receiveQuery(from uint64, payload []byte) error {
-	request, err := decodeQueryRequest(payload)
-	switch {
-	case err != nil:
-	case r.isLeader():
-		r.leader.enqueueQuery(from, request)
-	case request.kind.isRelayed() && r.relay.relaysFor(from):
-		r.relay.addQuery(from, request)
-	}
-	return err
-}
-
-func (r *Replica) receiveRelayedAnswer(payload []byte) error {
-	reader := wire.NewReader(payload)
-	sourceTerm := reader.Uvarint()
-	response, err := decodeQueryResponse(reader.Raw(reader.Remaining()))
-	if err == nil && r.core.IsCoveredByReadIndex(sourceTerm) {
-		r.dispatchAnswer(response)
-	}
-	return err
-}
-
-// dispatchAnswer passes response to the part that has asked.
-func (r *Replica) dispatchAnswer(response queryResponse) {
-	r.proposals.recordResumeAnswer(response)
-	r.queries.handleAnswer(response)
-	r.relay.handleAnswer(response)
 }
 
 // updateFeed tells the core of a fed learner how its applier and its source keep up. It runs once per tick.

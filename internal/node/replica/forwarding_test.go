@@ -168,7 +168,7 @@ func TestProposerForwardsOnlyItsPendingBatch(t *testing.T) {
 	r.proposals.send(false)
 	for _, order := range []forwardOrder{{incarnation: 1, sequence: 2}, {incarnation: 2, sequence: 1}, {incarnation: 1, sequence: 1}} {
 		order.key, order.targets = newTestKey(1), []uint64{3}
-		if err := r.receive(testLeader, newOrderFrame(order), frameRelayed); err != nil {
+		if err := r.dispatcher.receive(testLeader, newOrderFrame(order), frameRelayed); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -229,7 +229,7 @@ func (r *Replica) drainMessages() {
 	for _, message := range taken.messages {
 		if message.buffer == nil {
 			r.links.resetLink(message.from)
-		} else if err := r.receive(message.from, message.buffer.Data, frameRelayed); err != nil {
+		} else if err := r.dispatcher.receive(message.from, message.buffer.Data, frameRelayed); err != nil {
 			r.logger.Warn("dropped a malformed peer message", "peer", FormatID(message.from), "error", err)
 		}
 		message.buffer.Release()

@@ -2,11 +2,9 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -135,38 +133,6 @@ func (l *links) setNextHop(destination, hop uint64) {
 	}
 	l.resetLink(destination)
 	l.logger.Info("route to a peer changed", "peer", FormatID(destination), "next_hop", FormatID(hop))
-}
-
-// receiveRelayRequest always uses the direct link, so that no frame can loop.
-func (r *Replica) receiveRelayRequest(from uint64, payload []byte) error {
-	reader := wire.NewReader(payload)
-	destination, isDatagram, frame := reader.Uint64(), reader.Bool(), reader.Raw(reader.Remaining())
-	if reader.Err() != nil || !r.monitor.HasLink(destination) || r.hasDamagedBatch(from, frame) {
-		return reader.Err()
-	}
-	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(r.outbox.newFrame(frameRelayed, 8+len(frame)), from), frame...))
-	if isDatagram {
-		r.config.Network.SendDatagram(destination, relayed)
-	} else {
-		r.outbox.addDirect(destination, relayed)
-	}
-	return nil
-}
-
-func (r *Replica) receiveRelayed(hop uint64, payload []byte) error {
-	reader := wire.NewReader(payload)
-	source, frame := reader.Uint64(), reader.Raw(reader.Remaining())
-	if reader.Err() != nil || len(frame) < frameHeaderBytes || source == r.id {
-		return wire.ErrMalformed
-	}
-	// The leader can be a member that joined while this one was down, or whose removal did not commit.
-	if r.core.IsRemovalCommitted(source) {
-		return nil
-	}
-	if r.peers.FindMember(source) == nil || r.peers.IsFedLearner(source) {
-		r.links.recordReturnRoute(source, hop)
-	}
-	return r.receive(source, frame, frameConfiguration)
 }
 
 func (l *links) resetLink(peer uint64) {

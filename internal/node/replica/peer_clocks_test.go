@@ -12,7 +12,7 @@ func TestRelayedClockYieldsDeadlineWhileItIsRecent(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.now, r.status.Leader, r.peers.Version = time.Second, 2, version.Cluster3
 	frame := r.outbox.newAnswerFrame(queryResponse{id: clockAnswerID, index: 7, answers: []Answer{{Remaining: time.Hour}}})
-	if err := r.receive(2, frame, frameConfiguration); err != nil {
+	if err := r.dispatcher.receive(2, frame, frameConfiguration); err != nil {
 		t.Fatal(err)
 	}
 	localDeadline := r.now + DefaultRequestTimeout

@@ -236,7 +236,7 @@ func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 		}
 		checkSent("before the answer", false)
 		if isAnswered {
-			if err := r.receiveAnswer(2, appendQueryResponse(nil, queryResponse{id: r.route.lastQueryID, index: readIndex})); err != nil {
+			if err := r.dispatcher.receiveAnswer(2, appendQueryResponse(nil, queryResponse{id: r.route.lastQueryID, index: readIndex})); err != nil {
 				t.Fatal(err)
 			}
 			checkSent("before the commit of the read index", false)

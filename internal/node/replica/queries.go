@@ -153,14 +153,6 @@ func (b *queryBatch) buildRequest() queryRequest {
 	return request
 }
 
-func (r *Replica) receiveAnswer(from uint64, payload []byte) error {
-	response, err := decodeQueryResponse(payload)
-	if err == nil && !r.clocks.recordClockAnswer(from, response) {
-		r.dispatchAnswer(response)
-	}
-	return err
-}
-
 func (q *queries) handleAnswer(response queryResponse) {
 	index := slices.IndexFunc(q.pending, func(pending *queryBatch) bool { return pending.id == response.id })
 	if index < 0 {

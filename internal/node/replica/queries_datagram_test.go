@@ -50,7 +50,7 @@ func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
 	network.datagrams = nil
 	r.leader.sendAnswer(3, queryResponse{id: r.queries.pending[0].id, answers: slices.Repeat([]Answer{{TTL: lease.MaxTTL}}, maxDatagramRenewals)})
 	for _, datagram := range slices.Repeat(network.datagrams, 2) {
-		if err := r.receive(2, datagram, frameRelayed); err != nil {
+		if err := r.dispatcher.receive(2, datagram, frameRelayed); err != nil {
 			t.Fatal(err)
 		}
 	}

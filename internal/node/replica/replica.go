@@ -107,8 +107,8 @@ type Config struct {
 // Replica is the logic of one member.
 //
 // Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
-// are declared before it. None refers to the Replica. Four callbacks lead the other way:
-// leaderRole.answerLocally, entryResolver.deliver, the core's forwardingPlanner.getSendAllowance, and the applier's proposals.complete.
+// are declared before it. None refers to the Replica. Only callbacks lead the other way: leaderRole.answerLocally,
+// entryResolver.deliver, dispatcher.receiveConfiguration, the core's getSendAllowance, and the applier's proposals.complete.
 type Replica struct {
 	stepState
 
@@ -117,22 +117,23 @@ type Replica struct {
 	published published
 
 	// mutex guards the fields below, except where proposals says otherwise. Step holds it throughout.
-	mutex     sync.Mutex
-	core      *raft.Core
-	monitor   *health.Monitor
-	serving   serving
-	links     links
-	outbox    outbox
-	clocks    peerClocks
-	leases    leaseDeadlines
-	leader    leaderRole
-	route     leaderRoute
-	proposals proposals
-	queries   queries
-	relay     feedRelay
-	planner   forwardingPlanner
-	resolver  entryResolver
-	forwarder entryForwarder
+	mutex      sync.Mutex
+	core       *raft.Core
+	monitor    *health.Monitor
+	serving    serving
+	links      links
+	outbox     outbox
+	clocks     peerClocks
+	leases     leaseDeadlines
+	leader     leaderRole
+	route      leaderRoute
+	proposals  proposals
+	queries    queries
+	relay      feedRelay
+	planner    forwardingPlanner
+	resolver   entryResolver
+	forwarder  entryForwarder
+	dispatcher dispatcher
 
 	nextTickAt  time.Duration
 	batching    batching
@@ -197,7 +198,7 @@ func (r *Replica) initializeParts() {
 	r.leases = leaseDeadlines{stepState: step, inbox: &r.inbox, applier: r.applier, core: r.core, clock: newLeaseClock()}
 	r.leader = leaderRole{
 		stepState: step, applier: r.applier, core: r.core, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, leases: &r.leases,
-		answerLocally: r.dispatchAnswer,
+		answerLocally: r.dispatcher.dispatchAnswer,
 	}
 	r.route = leaderRoute{
 		stepState: step, applier: r.applier, monitor: r.monitor, serving: &r.serving, links: &r.links, outbox: &r.outbox, leader: &r.leader,
@@ -217,6 +218,11 @@ func (r *Replica) initializeParts() {
 	}
 	r.forwarder = entryForwarder{stepState: step, links: &r.links, outbox: &r.outbox, proposals: &r.proposals, resolver: &r.resolver, counters: forwarding}
 	r.queries = queries{stepState: step, inbox: &r.inbox, applier: r.applier, serving: &r.serving, clocks: &r.clocks, route: &r.route}
+	r.dispatcher = dispatcher{
+		stepState: step, core: r.core, monitor: r.monitor, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, leases: &r.leases, leader: &r.leader,
+		proposals: &r.proposals, queries: &r.queries, relay: &r.relay, planner: &r.planner, resolver: &r.resolver, forwarder: &r.forwarder,
+		receiveConfiguration: r.receiveConfiguration,
+	}
 }
 
 // signal wakes one waiting goroutine. Notifications coalesce.
@@ -303,6 +309,15 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	}
 	r.outbox.hasLargeCopy = false
 	return gap
+}
+
+// deliverRaftMessage is the only way into the core for entries. A reference counts as a damaged entry here.
+func (r *Replica) deliverRaftMessage(message raft.Message) {
+	if len(message.Entries) > 0 && r.applier.IsFull() || r.hasDamagedEntry(message.From, message.Entries) {
+		return // The leader sends the entries again.
+	}
+	r.core.Step(r.now, message)
+	r.refreshStatus()
 }
 
 // absorbApplied takes the applier's progress, and passes its lease changes on.
