@@ -16,6 +16,8 @@ const (
 	// An import scans the whole index in each round, so a member that has missed less than
 	// diskLogBytesPerVersion of log per retained version is served from the log instead.
 	diskLogBytesPerVersion = 1 << 10
+	// importDurationPerVersion is from journal/disk-log.md.
+	importDurationPerVersion = 3 * time.Microsecond
 	// maxDiskLogEntries bounds the references to 40 MiB. A busy cluster appends that many entries in over a minute.
 	maxDiskLogEntries = 1 << 20
 	// maxEntryReads bounds the batches that are requested or loaded. Further readers wait.
@@ -35,8 +37,8 @@ type DiskLog struct {
 	// mutex guards the fields below. It is never held across I/O.
 	mutex      sync.Mutex
 	references logSuffix[entryReference]
-	// byteCount is the sum of the lengths in references.
-	byteCount int64
+	// byteCount is the sum of the lengths in references, and maxBytes its bound.
+	byteCount, maxBytes int64
 	// reads has at most one element per reader, the oldest first.
 	reads []*entryRead
 }
@@ -72,6 +74,7 @@ func (d *DiskLog) addReference(reference entryReference, maxBytes int64) {
 		d.byteCount -= int64(overwritten.length)
 	}
 	d.byteCount += int64(reference.length)
+	d.maxBytes = maxBytes
 	d.references.add(reference)
 	for d.byteCount > maxBytes || d.references.Len() > maxDiskLogEntries {
 		d.dropFirst(1)
@@ -107,6 +110,13 @@ func (d *DiskLog) FindTerm(index uint64) (term uint64, isFound bool) {
 		return d.references.Get(offset).term, true
 	}
 	return 0, false
+}
+
+// EstimateImportDuration implements raft.DiskLog.
+func (d *DiskLog) EstimateImportDuration() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return time.Duration(d.maxBytes/diskLogBytesPerVersion) * importDurationPerVersion
 }
 
 // TakeEntries implements raft.DiskLog.

@@ -14,8 +14,10 @@ import (
 //   - The core never waits for a read. A receiver has at most one read in progress, and one window in transit.
 
 const (
-	// diskStreamTimeouts is the number of election timeouts in which a receiver must reduce its distance to the log in memory.
-	diskStreamTimeouts = 25
+	// A receiver's progress is measured over a progressPeriodDivisor-th of the duration of an import, within these numbers of election timeouts.
+	progressPeriodDivisor = 4
+	minProgressTimeouts   = 5
+	maxProgressTimeouts   = 25
 	// diskWindowAppends bounds the window, in units of MaxAppendBytes. A receiver whose applier
 	// is full drops the window, which is then read again, and a long backlog keeps it full.
 	diskWindowAppends = 4
@@ -28,6 +30,8 @@ type DiskLog interface {
 	// TakeEntries returns a prefix of the entries in (afterIndex, lastIndex], of about maxBytes, if an earlier call
 	// with readerID and afterIndex has loaded it. Otherwise it requests that read, and returns nil.
 	TakeEntries(readerID, afterIndex, lastIndex uint64, maxBytes int) []*Entry
+	// EstimateImportDuration returns how long an import takes, apart from the transfer. That is shorter than the entries', because it omits overwritten values.
+	EstimateImportDuration() time.Duration
 }
 
 // diskStream is a sender's state for one receiver of entries from the disk.
@@ -76,14 +80,16 @@ func (d *diskStream) start(log *raftLog, t *timing, index uint64) {
 	d.sentIndex, d.inflight = index, nil
 }
 
-// checkProgress reports whether the receiver is approaching the log in memory. A slow disk or link prevents that.
+// checkProgress reports whether the receiver, at its recent pace, reaches the log in memory before an import would end. A slow disk or link prevents that.
 func (d *diskStream) checkProgress(log *raftLog, t *timing, receivedIndex uint64) bool {
-	if t.clock-d.lagTime < diskStreamTimeouts*t.config.ElectionTimeout {
+	importDuration, period := t.config.DiskLog.EstimateImportDuration(), t.clock-d.lagTime
+	if period < min(max(importDuration/progressPeriodDivisor, minProgressTimeouts*t.config.ElectionTimeout), maxProgressTimeouts*t.config.ElectionTimeout) {
 		return true
 	}
 	previousLag := d.lagEntries
 	d.lagEntries, d.lagTime = log.baseIndex-min(receivedIndex, log.baseIndex), t.clock
-	return d.lagEntries < previousLag
+	entriesPerSecond := (float64(previousLag) - float64(d.lagEntries)) / period.Seconds()
+	return float64(d.lagEntries) <= entriesPerSecond*max(importDuration, period).Seconds()
 }
 
 // hasWindow reports whether the unacknowledged entries are below windowBytes and the configured limits.

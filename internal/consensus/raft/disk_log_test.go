@@ -7,10 +7,11 @@ import (
 
 // testDiskLog has the cluster's committed entries from firstIndex on.
 type testDiskLog struct {
-	cluster    *testCluster
-	firstIndex uint64
-	isHung     bool
-	readCount  int
+	cluster        *testCluster
+	firstIndex     uint64
+	isHung         bool
+	readCount      int
+	importDuration time.Duration
 }
 
 func (d *testDiskLog) FindTerm(index uint64) (uint64, bool) {
@@ -26,6 +27,36 @@ func (d *testDiskLog) TakeEntries(_, afterIndex, lastIndex uint64, _ int) []*Ent
 	}
 	d.readCount++
 	return d.cluster.committed[afterIndex:min(afterIndex+8, lastIndex, uint64(len(d.cluster.committed)))]
+}
+
+func (d *testDiskLog) EstimateImportDuration() time.Duration { return d.importDuration }
+
+func TestDiskStreamEndsOnceAnImportWouldBeFaster(t *testing.T) {
+	const lagEntries = 10_000
+	for _, test := range []struct {
+		importDuration   time.Duration
+		entriesPerSecond int
+		// expectedEnd is 0 for a stream that reaches the log in memory.
+		expectedEnd time.Duration
+	}{
+		{time.Second, 1000, time.Second}, {time.Second, 6000, 0}, {30 * time.Second, 1000, 0}, {30 * time.Second, 100, 5 * time.Second},
+	} {
+		clock := timing{config: Config{DiskLog: &testDiskLog{importDuration: test.importDuration}}.WithDefaults()}
+		var log raftLog
+		log.baseIndex = lagEntries
+		var stream diskStream
+		stream.start(&log, &clock, 0)
+		var end time.Duration
+		for index := 0; index < lagEntries && end == 0; index += test.entriesPerSecond / 10 {
+			if !stream.checkProgress(&log, &clock, uint64(index)) {
+				end = clock.clock
+			}
+			clock.clock += time.Second / 10
+		}
+		if end != test.expectedEnd {
+			t.Errorf("%+v: the stream ended after %v", test, end)
+		}
+	}
 }
 
 func TestFormerLeaderBehindTheLogInMemory(t *testing.T) {
