@@ -3,7 +3,6 @@ package raft
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -41,8 +40,6 @@ type Config struct {
 	GetReinstatementMicros func() uint64
 	// DiskLog, unless nil, supplies the entries that have left the memory.
 	DiskLog DiskLog
-	// GetSendAllowance, unless nil, limits the bytes of entries that a leader sends to peer in the current output. The last entry may exceed it.
-	GetSendAllowance func(peer uint64) int
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -75,9 +72,6 @@ func (c Config) WithDefaults() Config {
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 16<<20)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 1<<20)
-	if c.GetSendAllowance == nil {
-		c.GetSendAllowance = func(uint64) int { return math.MaxInt }
-	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -50,6 +50,14 @@ func (c *Core) TakeOutput() Output {
 	return output
 }
 
+// FindEntry returns the entry with index and term if the log in memory has it, or nil. It is valid until ReleaseEntries.
+func (c *Core) FindEntry(index, term uint64) *Entry {
+	if index == c.log.baseIndex || !c.log.contains(index, term) {
+		return nil
+	}
+	return c.log.getEntries(index-1, index)[0]
+}
+
 // ReportSynced says that all writes up to writeID are durable.
 func (c *Core) ReportSynced(writeID uint64) {
 	disk := &c.log.disk

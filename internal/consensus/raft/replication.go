@@ -108,14 +108,8 @@ func (c *Core) sendAppends() {
 }
 
 func (c *Core) sendEntries(peer *peer) {
-	lastIndex, inflightBytes := c.log.getLastIndex(), peer.getInflightBytes(&c.log)
-	if peer.sentIndex == lastIndex {
-		return
-	}
-	windowBytes := min(c.config.MaxInflightBytes, peer.windowBytes)
-	windowBytes = inflightBytes + min(windowBytes-inflightBytes, c.config.GetSendAllowance(peer.id))
-	for peer.sentIndex < lastIndex {
-		freeBytes := windowBytes - peer.getInflightBytes(&c.log)
+	for lastIndex := c.log.getLastIndex(); peer.sentIndex < lastIndex; {
+		freeBytes := min(c.config.MaxInflightBytes, peer.windowBytes) - peer.getInflightBytes(&c.log)
 		if freeBytes <= 0 {
 			return
 		}

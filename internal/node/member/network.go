@@ -27,8 +27,6 @@ func (n *network) GetUnacknowledgedAge(peer uint64) time.Duration {
 	return n.GetLinkStats(peer).OldestUnacknowledged
 }
 
-func (n *network) GetUnacknowledgedBytes(peer uint64) int { return n.GetLinkStats(peer).QueuedBytes }
-
 func (n *network) SetConfiguration(configuration *raft.Configuration) {
 	n.history.addMembers(configuration)
 	if configuration.CountVoters() > 1 {

@@ -29,7 +29,6 @@ type discardNetwork struct{}
 func (discardNetwork) Send(uint64, ...[]byte) bool               { return true }
 func (discardNetwork) SendDatagram(uint64, []byte)               {}
 func (discardNetwork) GetUnacknowledgedAge(uint64) time.Duration { return 0 }
-func (discardNetwork) GetUnacknowledgedBytes(uint64) int         { return 0 }
 func (discardNetwork) SetTopology(_, _ []uint64)                 {}
 func (discardNetwork) DiscardUnsent(uint64)                      {}
 func (discardNetwork) SetConfiguration(*raft.Configuration)      {}
@@ -69,7 +68,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Add(slices.Concat(newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))), newCopyFrame(newTestKey(1), newTestBatch(1))))
 	f.Add(newOrderFrame(forwardOrder{key: newTestKey(1), targets: []uint64{3}, data: newTestBatch(1)}))
-	f.Add(sealFrame(appendEntryKey(newFrame(frameCopyRequest, 0), newTestKey(1))))
+	f.Add(new(outbox).newCopyRequestFrame(copyRequest{key: newTestKey(1), receiver: 2, isLost: true}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := newFollower(t, discardNetwork{})
 		r.HandleMessage(2, pool.Clone(message))

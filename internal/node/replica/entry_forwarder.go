@@ -1,14 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"steadykv.example/steadykv/internal/kv/state"
-)
-
-// maxForwardingBacklog, plus two round trips, is the age of an unacknowledged message from which its link gets no copies.
-// The peer would ask the leader before they arrive.
-const maxForwardingBacklog = 100 * time.Millisecond
+import "steadykv.example/steadykv/internal/kv/state"
 
 // entryForwarder carries out the orders of forwarding.go. It keeps no state: any member may pass on any entry.
 type entryForwarder struct {
@@ -20,39 +12,48 @@ type entryForwarder struct {
 	counters  *ForwardingCounters
 }
 
-func (f *entryForwarder) receiveOrder(from uint64, payload []byte) error {
+// receiveOrder returns to the leader each copy that this member cannot send over a direct link.
+func (f *entryForwarder) receiveOrder(leader uint64, payload []byte) error {
 	order, err := decodeForwardOrder(payload)
 	if err != nil {
 		return err
 	}
 	frame, data := f.newCopyFrame(&order)
-	if frame == nil || f.isBatchDamaged(from, data) {
-		return nil
+	hasData := frame != nil && !f.isBatchDamaged(leader, data)
+	returnCopy := func(receiver uint64) {
+		f.outbox.add(leader, f.outbox.newCopyRequestFrame(copyRequest{key: order.key, receiver: receiver, forwarder: f.id, isLost: true}))
 	}
 	for _, id := range order.targets {
-		if f.mayForwardTo(id) {
+		if hasData && id != f.id && f.links.getNextHop(id) == id {
 			f.outbox.addDirect(id, frame)
+		} else {
+			returnCopy(id)
 		}
 	}
-	if len(order.targets) > 0 {
+	if hasData && len(order.targets) > 0 {
 		f.counters.Forwarded++
 	}
-	f.resolver.addCopy(from, order.key, data)
+	switch isReceiver := len(order.data) > 0 || order.sequence != 0; {
+	case isReceiver && hasData:
+		f.resolver.addCopy(leader, order.key, data)
+	case isReceiver:
+		returnCopy(f.id)
+	}
 	return nil
 }
 
-func (f *entryForwarder) mayForwardTo(id uint64) bool {
-	return id != f.id && f.links.getNextHop(id) == id &&
-		f.links.getUnacknowledgedAge(id) < maxForwardingBacklog+2*f.links.monitor.GetRecentMinRoundTrip(id)
-}
-
-// newCopyFrame returns the frameEntryCopy for order and the batch in it, or nil if order names a batch that is not pending.
+// newCopyFrame returns the frameEntryCopy for order and the batch in it, or nil if this member lacks the batch.
 func (f *entryForwarder) newCopyFrame(order *forwardOrder) (frame, data []byte) {
 	startFrame := func(batchBytes int) []byte {
 		return appendEntryKey(f.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes+batchBytes), order.key)
 	}
-	if len(order.data) > 0 {
-		return sealFrame(append(startFrame(len(order.data)), order.data...)), order.data
+	data = order.data
+	if len(data) == 0 {
+		data = f.resolver.findData(order.key)
+	}
+	if data != nil {
+		frame = sealFrame(append(startFrame(len(data)), data...))
+		return frame, frame[len(frame)-len(data):]
 	}
 	if order.incarnation == f.config.Raft.Incarnation {
 		f.proposals.visitSent(order.sequence, func(header state.BatchHeader, commands []state.Command) {

@@ -6,16 +6,19 @@ import (
 
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
 const (
-	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is requested. It is
-	// multiplied by activeCopyWaitFactor while other copies of its forwarder arrive, because a request would send this one twice.
-	minCopyWait          = 10 * time.Millisecond
-	activeCopyWaitFactor = 4
-	// maxHeldAppends bounds the appends that wait. Their size is bounded by twice the leader's window.
+	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is late.
+	minCopyWait = 10 * time.Millisecond
+	// A late copy is lost if its forwarder has sent no copy or probe for minForwarderSilence, or if the
+	// first held append has waited for it for maxBlockedDuration. That round trip is added to both.
+	minForwarderSilence = 25 * time.Millisecond
+	maxBlockedDuration  = 100 * time.Millisecond
+	// maxHeldAppends bounds the appends that wait.
 	maxHeldAppends = 1 << 14
 	// maxRequestedAppends bounds the appends whose copies are requested at once.
 	maxRequestedAppends = 128
@@ -26,7 +29,8 @@ const (
 // entryResolver is the follower's part of forwarding.go. It replaces the references in appends by copies.
 type entryResolver struct {
 	*stepState
-	links    *links
+	core     *raft.Core
+	monitor  *health.Monitor
 	outbox   *outbox
 	counters *ForwardingCounters
 	// deliver passes a complete message to the core, and does not retain the data of its entries.
@@ -42,10 +46,12 @@ type entryResolver struct {
 	// held has appends of one leader in order of arrival, and heldBytes is their size. The first lacks a copy.
 	held      pool.Queue[heldAppend]
 	heldBytes int
+	// blockedAt is when the first held append became the first.
+	blockedAt time.Duration
 	// nextRequestAt paces the requests, which are repeated until the copy arrives.
 	nextRequestAt time.Duration
 
-	// References have arrived from firstReferenceAt to lastReferenceAt, without a gap of forwardingWindow.
+	// References have arrived from firstReferenceAt to lastReferenceAt, without a gap of copyTimeout.
 	firstReferenceAt, lastReferenceAt time.Duration
 }
 
@@ -65,6 +71,9 @@ func getEntryKey(message *raft.Message, entry *raft.Entry) entryKey {
 	return entryKey{message.Incarnation, entry.Term, entry.Index}
 }
 
+// getMaxBytes bounds the held appends, and likewise the forwarders' copies. It is twice the leader's window.
+func (r *entryResolver) getMaxBytes() int { return 2 * r.config.Raft.MaxInflightBytes }
+
 // receiveAppend delivers message, which was decoded from payload, now or once it and the appends before it are complete.
 func (r *entryResolver) receiveAppend(message raft.Message, payload []byte) {
 	if r.held.Len() > 0 {
@@ -81,11 +90,14 @@ func (r *entryResolver) receiveAppend(message raft.Message, payload []byte) {
 		r.deliver(message)
 		return
 	}
-	if r.held.Len() >= maxHeldAppends || r.heldBytes > 2*r.config.Raft.MaxInflightBytes {
+	if r.held.Len() >= maxHeldAppends || r.heldBytes > r.getMaxBytes() {
 		return
 	}
 	held := heldAppend{buffer: pool.Clone(payload), receivedAt: r.runningTime}
 	held.message, _ = raft.DecodeMessage(held.buffer.Data) // The caller has decoded the same bytes.
+	if r.held.Len() == 0 {
+		r.blockedAt = r.runningTime
+	}
 	r.held.Push(held)
 	r.heldBytes += len(payload)
 }
@@ -106,15 +118,26 @@ func (r *entryResolver) resolve(message *raft.Message) bool {
 
 // findCopy returns the data for reference, an entry of message, or nil.
 func (r *entryResolver) findCopy(message *raft.Message, reference *raft.Entry) []byte {
-	found := r.copies[getEntryKey(message, reference)]
-	if found == nil || state.GetBatchChecksum(found.Data) != decodeReference(reference).checksum {
+	data := r.findData(getEntryKey(message, reference))
+	if data == nil || state.GetBatchChecksum(data) != decodeReference(reference).checksum {
 		return nil
 	}
-	return found.Data
+	return data
+}
+
+// findData returns the batch of the entry with key from a copy or from the log, or nil. It is valid until the next advance.
+func (r *entryResolver) findData(key entryKey) []byte {
+	if found := r.copies[key]; found != nil {
+		return found.Data
+	}
+	if entry := r.core.FindEntry(key.index, key.term); entry != nil && entry.Type == raft.EntryCommand {
+		return entry.Data
+	}
+	return nil
 }
 
 func (r *entryResolver) recordReference() {
-	if r.lastReferenceAt == 0 || r.now-r.lastReferenceAt > forwardingWindow {
+	if r.lastReferenceAt == 0 || r.now-r.lastReferenceAt > copyTimeout {
 		r.firstReferenceAt = r.now
 	}
 	r.lastReferenceAt = r.now
@@ -123,7 +146,7 @@ func (r *entryResolver) recordReference() {
 
 // hasLastingReferences is false for a leader that delegated entries only during a fault that soon ended its term.
 func (r *entryResolver) hasLastingReferences() bool {
-	return r.now-r.lastReferenceAt < forwardingWindow && r.lastReferenceAt-r.firstReferenceAt > forwardingWindow
+	return r.now-r.lastReferenceAt < copyTimeout && r.lastReferenceAt-r.firstReferenceAt > copyTimeout
 }
 
 func (r *entryResolver) receiveCopy(from uint64, payload []byte) error {
@@ -137,9 +160,9 @@ func (r *entryResolver) receiveCopy(from uint64, payload []byte) error {
 
 // addCopy takes a verified batch. When the memory is full it keeps the older copies, which are needed first, and has a reserve for the leader's.
 func (r *entryResolver) addCopy(from uint64, key entryKey, data []byte) {
-	maxBytes := r.getMaxCopyBytes()
+	maxBytes := r.getMaxBytes()
 	if from == r.status.Leader {
-		maxBytes += 2 * r.config.Raft.MaxInflightBytes
+		maxBytes *= 2
 	} else if r.peers.IsVoter(from) {
 		r.lastCopyAt[from] = r.runningTime
 	}
@@ -164,6 +187,7 @@ func (r *entryResolver) dropFirstHeld() {
 	r.heldBytes -= len(first.Data)
 	first.Release()
 	r.held.DropFirst(1)
+	r.blockedAt = r.runningTime
 }
 
 func (r *entryResolver) dropHeld() {
@@ -179,11 +203,12 @@ func (r *entryResolver) advance() {
 		return
 	}
 	first := &r.held.Items()[0]
-	wait := minCopyWait + r.links.monitor.GetRoundTrip(first.message.From)
-	if first.message.Term < r.status.Term || r.runningTime-first.receivedAt > forwardingWindow+wait {
+	roundTrip := r.monitor.GetRoundTrip(first.message.From)
+	if first.message.Term < r.status.Term || r.runningTime-r.blockedAt > copyTimeout+roundTrip {
 		r.dropHeld()
 		return
 	}
+	wait := minCopyWait + roundTrip
 	if r.runningTime-first.receivedAt < wait || r.runningTime < r.nextRequestAt {
 		return
 	}
@@ -193,28 +218,30 @@ func (r *entryResolver) advance() {
 		if r.runningTime-held.receivedAt < wait {
 			return
 		}
-		r.requestLateCopies(held, wait)
+		r.requestLateCopies(held, roundTrip)
 	}
 }
 
-func (r *entryResolver) requestLateCopies(held *heldAppend, wait time.Duration) {
+func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Duration) {
+	isBlocked := r.runningTime-r.blockedAt >= maxBlockedDuration+roundTrip
 	for _, entry := range held.message.Entries {
 		if !isReference(entry) || r.findCopy(&held.message, entry) != nil {
 			continue
 		}
-		isForwarderActive := r.runningTime-r.lastCopyAt[decodeReference(entry).forwarder] < wait
-		if !isForwarderActive || r.runningTime-held.receivedAt >= activeCopyWaitFactor*wait {
-			frame := appendEntryKey(r.outbox.newFrame(frameCopyRequest, maxEntryKeyBytes), getEntryKey(&held.message, entry))
-			r.outbox.add(held.message.From, sealFrame(frame))
-		}
+		forwarder := decodeReference(entry).forwarder
+		peer, _ := r.monitor.GetPeer(r.now, forwarder)
+		isSilent := min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minForwarderSilence+roundTrip
+		request := copyRequest{getEntryKey(&held.message, entry), r.id, forwarder, isSilent || isBlocked}
+		r.outbox.add(held.message.From, r.outbox.newCopyRequestFrame(request))
 	}
 }
 
-// discardCopies keeps a copy until its entry is committed here, because the core may refuse the append and get it again.
+// discardCopies keeps a copy until the log has its entry, because the core may refuse the append and get it again.
 func (r *entryResolver) discardCopies() {
 	for r.arrivals.Len() > 0 {
 		first := r.arrivals.Items()[0]
-		if first.key.index > r.status.CommitIndex && r.runningTime-first.time < 2*forwardingWindow {
+		isNeeded := first.key.index > r.status.CommitIndex && r.core.FindEntry(first.key.index, first.key.term) == nil
+		if isNeeded && r.runningTime-first.time < 2*copyTimeout {
 			return
 		}
 		r.copyBytes -= len(r.copies[first.key].Data) + copyOverheadBytes

@@ -12,25 +12,28 @@ import (
 // A leader sends each entry to every follower, so its interface is the first to fill. While it is full
 // (egress_monitor.go), the leader lets followers carry the data. See journal/entry-forwarding.md.
 //
-//  1. The leader selects a forwarder for the entry, normally its proposer, and sends it an order (forwarding_planner.go).
-//  2. The forwarder sends a copy to the other voters, without waiting for its own log (entry_forwarder.go).
-//  3. The leader's appends have a reference instead of the data. A follower holds an append, and those after
-//     it, until it has the copies. It asks the leader for a copy that is late (entry_resolver.go).
+//  1. For each entry in its appends, the leader selects a forwarder and sends it an order (forwarding_planner.go).
+//     That is normally the proposer, and for a voter that lags it is any follower with the entry.
+//  2. The forwarder sends a copy to the other receivers of the entry, without waiting for its own log (entry_forwarder.go).
+//  3. The appends have a reference instead of the data. A follower holds an append, and those after
+//     it, until it has the copies. It tells the leader of a copy that is late (entry_resolver.go).
+//  4. The leader sends a late copy itself if it is lost, or if it excludes the forwarder (forwarding_followers.go).
 //
 // The invariants are:
 //
 //   - The Raft core sends and receives only complete entries, so it acknowledges no entry whose data is not durable.
 //     To the core, a held append is delayed, and one that is never completed is lost.
-//   - A reference is replaced only by the data of its entry. An entryKey names one entry, because a process never changes an
-//     entry of a term in which it leads. A proposer supplies the data only for a batch without skipped commands, of which there
-//     is one encoding. The proposer's checksum detects damage at each hop, and identifies nothing.
-//   - Progress needs no forwarder. The leader supplies any copy, and after forwardingWindow it sends the entry itself.
+//   - A reference is replaced only by the data of its entry. Index and term identify that, as they do for Raft.
+//     A proposer supplies the data only for a batch without skipped commands, of which there is one encoding.
+//     The proposer's checksum detects damage at each hop, and identifies nothing.
+//   - Progress needs no forwarder. A copy that blocks a follower for maxBlockedDuration counts as lost, and the leader
+//     sends by reference only what it has in memory.
 //   - Copies and held appends are bounded in size and age, and nothing of this is stored.
 //   - A leader begins only after cluster version 4 is committed.
 
 const (
-	// forwardingWindow is how long after its append an entry is sent by reference.
-	forwardingWindow = time.Second
+	// copyTimeout is how long the first held append waits before all are dropped.
+	copyTimeout = time.Second
 
 	defaultMinForwardedBytes = 1 << 10
 	defaultMinForwardingRate = 2 << 20
@@ -63,10 +66,7 @@ type ForwardingCounters struct {
 	Forwarded, Resolved uint64
 }
 
-// getMaxCopyBytes bounds the copies on a follower, and so the entries that a leader sends by reference.
-func (s *stepState) getMaxCopyBytes() int { return s.config.Raft.MaxUnsyncedBytes / 4 }
-
-// entryKey identifies an entry that the process with leaderIncarnation appended as the leader of term. Its encoding is:
+// entryKey identifies an entry in the log of the process with leaderIncarnation. Its encoding is:
 //
 //	leader's incarnation uint64 | term uvarint | index uvarint
 type entryKey struct{ leaderIncarnation, term, index uint64 }
@@ -92,10 +92,9 @@ type entryReference struct {
 
 const entryReferenceBytes = 1 + 8 + 4
 
-func encodeReference(reference entryReference) (data [entryReferenceBytes]byte) {
-	binary.LittleEndian.PutUint64(data[1:], reference.forwarder)
-	binary.LittleEndian.PutUint32(data[9:], reference.checksum)
-	return data
+func encodeReference(reference entryReference) []byte {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 1, entryReferenceBytes), reference.forwarder)
+	return binary.LittleEndian.AppendUint32(data, reference.checksum)
 }
 
 func isReference(entry *raft.Entry) bool {
@@ -107,13 +106,13 @@ func decodeReference(entry *raft.Entry) entryReference {
 	return entryReference{binary.LittleEndian.Uint64(entry.Data[1:]), binary.LittleEndian.Uint32(entry.Data[9:])}
 }
 
-// forwardOrder tells its receiver to keep the data of an entry, and to send it to targets. Its encoding is:
+// forwardOrder tells its receiver to send an entry to targets. Its encoding is:
 //
 //	entryKey | count uvarint | count * target uint64 | proposer's incarnation uint64 | sequence uvarint | batch
 type forwardOrder struct {
 	key     entryKey
 	targets []uint64
-	// incarnation and sequence name a batch of the receiver, if data is empty.
+	// Without data, the receiver has the entry, or it has proposed the batch with incarnation and sequence.
 	incarnation, sequence uint64
 	data                  []byte
 }
@@ -143,4 +142,28 @@ func decodeForwardOrder(payload []byte) (forwardOrder, error) {
 	order.incarnation, order.sequence = reader.Uint64(), reader.Uvarint()
 	order.data = reader.Raw(reader.Remaining())
 	return order, reader.Err()
+}
+
+// copyRequest tells the leader that receiver lacks a copy from forwarder. Either of them sends it. Its encoding is:
+//
+//	entryKey | receiver uint64 | forwarder uint64 | is lost bool
+type copyRequest struct {
+	key                 entryKey
+	receiver, forwarder uint64
+	// isLost is false for a copy that may be in a queue.
+	isLost bool
+}
+
+const maxCopyRequestBytes = maxEntryKeyBytes + 2*8 + 1
+
+func appendCopyRequest(destination []byte, request copyRequest) []byte {
+	destination = binary.LittleEndian.AppendUint64(appendEntryKey(destination, request.key), request.receiver)
+	destination = binary.LittleEndian.AppendUint64(destination, request.forwarder)
+	return wire.AppendBool(destination, request.isLost)
+}
+
+func decodeCopyRequest(payload []byte) (copyRequest, error) {
+	reader := wire.NewReader(payload)
+	request := copyRequest{readEntryKey(reader), reader.Uint64(), reader.Uint64(), reader.Bool()}
+	return request, reader.Finish()
 }

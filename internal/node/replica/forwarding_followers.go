@@ -7,12 +7,8 @@ import (
 	"steadykv.example/steadykv/internal/consensus/health"
 )
 
-// While entries are delegated, no interface may have room to repeat them. So a follower with bad links, or
-// one that lags, is excluded: it neither forwards nor gets copies. The leader sends it the entries, within a
-// window that yields to the other followers, for as long as those make a quorum.
-
 const (
-	// A follower is excluded if its measure exceeds that of the median follower by these factors.
+	// A follower is excluded if its measure exceeds that of a typical follower by these factors.
 	// A delay that most share comes from the load or from the leader, and would grow if fewer members carried the entries.
 	stallAgeFactor  = 3
 	lateCountFactor = 1.5
@@ -22,12 +18,6 @@ const (
 	// exclusionPeriod follows late copies, and stallExclusionPeriod the end of a stall or a verdict.
 	exclusionPeriod      = 2 * time.Second
 	stallExclusionPeriod = 200 * time.Millisecond
-
-	// A window is at least minWindowBytes, and what the log grows in minWindowDuration.
-	minWindowBytes    = 64 << 10
-	minWindowDuration = 4 * time.Millisecond
-	// maxWindowAge, plus two round trips, is the age of an unacknowledged message from which a window shrinks.
-	maxWindowAge = 50 * time.Millisecond
 )
 
 // plannedFollower is what a leader knows about the forwarding of another voter.
@@ -37,25 +27,23 @@ type plannedFollower struct {
 	sentIndex uint64
 	// loadBytes estimates the entries and proposals that it has sent. It decays over egressDecayTicks.
 	loadBytes int
-	// lateCount counts the late copies from and to it.
-	lateCount     float64
+	// lateCount counts the requests for late copies from and to it.
+	lateCount float64
+	// Before excludedUntil it forwards nothing. It still gets copies, so that no single interface carries all of its entries.
 	excludedUntil time.Duration
-	// windowBytes bounds the leader's queue to it, for late copies and during an exclusion.
-	windowBytes int
 
 	// These are as of the last tick. queueAge is the age of the oldest unacknowledged message, beyond two round trips.
 	queueAge                                    time.Duration
 	isHeard, isRelayed, isLossy, isCPUCongested bool
 }
 
-// followerSet has the other voters of a leader.
+// followerSet has the other voters of a leader, and decides which of them may forward.
 type followerSet struct {
 	*stepState
-	links  *links
-	outbox *outbox
+	links *links
 
 	members []plannedFollower
-	// values is scratch space for getMedian.
+	// values is scratch space for getTypicalValue.
 	values []float64
 }
 
@@ -67,13 +55,8 @@ func (s *followerSet) find(id uint64) *plannedFollower {
 	return &s.members[index]
 }
 
-// isIncluded reports whether follower gets copies.
-func (s *followerSet) isIncluded(follower *plannedFollower) bool {
-	return s.now >= follower.excludedUntil && follower.sentIndex >= s.status.CommitIndex
-}
-
 func (s *followerSet) mayForward(follower *plannedFollower) bool {
-	return s.isIncluded(follower) && follower.isHeard && !follower.isRelayed
+	return s.now >= follower.excludedUntil && follower.sentIndex >= s.status.CommitIndex && follower.isHeard && !follower.isRelayed
 }
 
 func (s *followerSet) count(isCounted func(*plannedFollower) bool) (count int) {
@@ -85,29 +68,29 @@ func (s *followerSet) count(isCounted func(*plannedFollower) bool) (count int) {
 	return count
 }
 
-// hasRunningExcluded reports whether the leader sends some follower the entries itself.
-func (s *followerSet) hasRunningExcluded() bool {
-	return s.count(func(follower *plannedFollower) bool { return follower.isHeard && !s.isIncluded(follower) }) > 0
+// findLeastLoaded returns nil if no follower may forward.
+func (s *followerSet) findLeastLoaded() (found *plannedFollower) {
+	for index := range s.members {
+		if follower := &s.members[index]; s.mayForward(follower) && (found == nil || follower.loadBytes < found.loadBytes) {
+			found = follower
+		}
+	}
+	return found
 }
 
-// hasIncludedQuorum reports whether commits need no excluded follower.
-func (s *followerSet) hasIncludedQuorum() bool {
-	return 2*(1+s.count(s.mayForward)) > 1+len(s.members)
-}
-
-// getMedian returns the lower median among the included followers, or 0.
-func (s *followerSet) getMedian(getValue func(*plannedFollower) float64) float64 {
+// getTypicalValue returns the highest value in the better half of the followers that may forward. Two of them share every bad link, so it is 0 then.
+func (s *followerSet) getTypicalValue(getValue func(*plannedFollower) float64) float64 {
 	s.values = s.values[:0]
 	for index := range s.members {
-		if follower := &s.members[index]; s.isIncluded(follower) {
+		if follower := &s.members[index]; s.mayForward(follower) {
 			s.values = append(s.values, getValue(follower))
 		}
 	}
-	if len(s.values) == 0 {
+	if len(s.values) <= 2 {
 		return 0
 	}
 	slices.Sort(s.values)
-	return s.values[(len(s.values)-1)/2]
+	return s.values[len(s.values)/2-1]
 }
 
 // refresh follows the configuration, and measures the links.
@@ -133,18 +116,18 @@ func (s *followerSet) refresh() {
 
 // excludeFaulty runs at each tick while entries are delegated.
 func (s *followerSet) excludeFaulty() {
-	medianAge := time.Duration(s.getMedian(func(follower *plannedFollower) float64 { return float64(follower.queueAge) }))
+	typicalAge := time.Duration(s.getTypicalValue(func(follower *plannedFollower) float64 { return float64(follower.queueAge) }))
 	for index := range s.members {
-		if follower := &s.members[index]; follower.isLossy || follower.queueAge > max(minStallAge, stallAgeFactor*medianAge) {
+		if follower := &s.members[index]; follower.isLossy || follower.queueAge > max(minStallAge, stallAgeFactor*typicalAge) {
 			s.exclude(follower, stallExclusionPeriod)
 		}
 	}
 }
 
-// exclude leaves at least half of the followers included.
+// exclude leaves half of the followers as forwarders, unless the leader has only two.
 func (s *followerSet) exclude(follower *plannedFollower, period time.Duration) {
-	if s.isIncluded(follower) {
-		if 2*(s.count(s.isIncluded)-1) < len(s.members) {
+	if s.mayForward(follower) {
+		if len(s.members) > 2 && 2*(s.count(s.mayForward)-1) < len(s.members) {
 			return
 		}
 		for index := range s.members {
@@ -154,9 +137,9 @@ func (s *followerSet) exclude(follower *plannedFollower, period time.Duration) {
 	follower.excludedUntil = max(follower.excludedUntil, s.now+period)
 }
 
-// recordLateCopy excludes forwarder or receiver if most late copies involve it, unless the leader already serves an excluded follower.
+// recordLateCopy excludes forwarder or receiver if most late copies involve it. An exclusion of either explains the delay.
 func (s *followerSet) recordLateCopy(forwarder, receiver *plannedFollower) {
-	if !s.isIncluded(forwarder) || !s.isIncluded(receiver) || s.hasRunningExcluded() {
+	if !s.mayForward(forwarder) || !s.mayForward(receiver) {
 		return
 	}
 	forwarder.lateCount++
@@ -165,28 +148,8 @@ func (s *followerSet) recordLateCopy(forwarder, receiver *plannedFollower) {
 	if receiver.lateCount > forwarder.lateCount {
 		suspect = receiver
 	}
-	medianCount := s.getMedian(func(follower *plannedFollower) float64 { return follower.lateCount })
-	if suspect.lateCount > lateCountFactor*medianCount+minLateCount {
+	typicalCount := s.getTypicalValue(func(follower *plannedFollower) float64 { return follower.lateCount })
+	if suspect.lateCount > lateCountFactor*typicalCount+minLateCount {
 		s.exclude(suspect, exclusionPeriod)
 	}
-}
-
-// adjustWindows runs at each tick while entries are delegated. hasQueue refers to the links to the included followers.
-func (s *followerSet) adjustWindows(hasQueue bool, logBytesPerSecond int) {
-	minBytes := max(minWindowBytes, logBytesPerSecond/int(time.Second/minWindowDuration))
-	for index := range s.members {
-		follower := &s.members[index]
-		switch {
-		case hasQueue || follower.queueAge > maxWindowAge || s.isIncluded(follower):
-			follower.windowBytes /= 2
-		case s.getFreeWindowBytes(follower) < follower.windowBytes/2:
-			follower.windowBytes += follower.windowBytes / 4
-		}
-		follower.windowBytes = min(max(follower.windowBytes, minBytes), s.config.Raft.MaxInflightBytes)
-	}
-}
-
-func (s *followerSet) getFreeWindowBytes(follower *plannedFollower) int {
-	hop := s.links.getNextHop(follower.id)
-	return follower.windowBytes - s.config.Network.GetUnacknowledgedBytes(hop) - s.outbox.countQueuedBytes(hop)
 }

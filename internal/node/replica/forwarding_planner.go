@@ -2,12 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"math"
+	"maps"
 	"slices"
 	"time"
 
-	"steadykv.example/steadykv/internal/base/pool"
-	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 )
@@ -16,15 +14,19 @@ const (
 	// A proposer forwards its entry unless its load exceeds the lowest by a loadToleranceDivisor-th, plus loadToleranceEntries.
 	loadToleranceDivisor = 4
 	loadToleranceEntries = 8
-	// From a plannedFollower.queueAge of maxSpareQueueAge on an included link, the leader's interface has no room to spare.
+	// From a plannedFollower.queueAge of maxSpareQueueAge to a forwarder, the leader's interface has no room to spare.
 	maxSpareQueueAge = 8 * time.Millisecond
 )
 
 // forwardingPlanner is the leader's part of forwarding.go. It selects the member that sends each entry to the voters.
 type forwardingPlanner struct {
 	*stepState
+	core     *raft.Core
 	outbox   *outbox
 	counters *ForwardingCounters
+
+	// transfers is scratch space for delegateEntries.
+	transfers []entryTransfer
 
 	// The remaining fields are for one term.
 	followers followerSet
@@ -33,28 +35,23 @@ type forwardingPlanner struct {
 	hasSpareCapacity bool
 	// leaderLoadBytes is plannedFollower.loadBytes for this member.
 	leaderLoadBytes int
-	// plans is in order of index, and plannedBytes is the size of its entries.
-	plans        pool.Queue[*entryPlan]
-	plannedBytes int
+	// suppliedAt has the copies that were sent within copyTimeout, so that a repeated request sends no second one.
+	suppliedAt map[suppliedCopy]time.Duration
 }
 
-// entryPlan describes an entry that some followers get by reference.
-type entryPlan struct {
-	// entry has valid Data while it is above Status.BaseIndex.
-	entry     *raft.Entry
-	byteCount int
-	createdAt time.Duration
-	forwarder uint64
-	// holders get reference instead of entry. requesters have asked for the copy, and receivers were sent it.
-	holders, requesters, receivers []uint64
-	reference                      raft.Entry
-	referenceData                  [entryReferenceBytes]byte
+// entryTransfer is one entry in an append to receiver.
+type entryTransfer struct {
+	// slot is an element of the append's Entries.
+	slot     **raft.Entry
+	receiver *plannedFollower
 }
+
+type suppliedCopy struct{ receiver, index uint64 }
 
 // startTerm discards the state of the previous term. With isInherited, its leader needed forwarding, and so will this one.
 func (p *forwardingPlanner) startTerm(isInherited bool) {
-	p.followers.members, p.egress, p.plans = nil, egressMonitor{}, pool.Queue[*entryPlan]{}
-	p.hasSpareCapacity, p.leaderLoadBytes, p.plannedBytes = false, 0, 0
+	p.followers.members, p.egress, p.leaderLoadBytes = nil, egressMonitor{}, 0
+	clear(p.suppliedAt)
 	if isInherited && p.isLeader() {
 		p.egress.inherit(p.now, p.config.Forwarding.MinBytesPerSecond)
 		p.update(false)
@@ -84,106 +81,117 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 		p.hasSpareCapacity = followers.count(func(follower *plannedFollower) bool {
 			return followers.mayForward(follower) && follower.queueAge > maxSpareQueueAge
 		}) == 0
-		followers.adjustWindows(!p.hasSpareCapacity, p.egress.getDemandRate()/max(len(followers.members), 1))
 	}
 	p.leaderLoadBytes -= p.leaderLoadBytes / egressDecayTicks
-	p.trimPlans()
+	maps.DeleteFunc(p.suppliedAt, func(_ suppliedCopy, sentAt time.Duration) bool { return p.now-sentAt > copyTimeout })
 }
 
-// getSendAllowance implements raft.Config.GetSendAllowance.
-func (p *forwardingPlanner) getSendAllowance(id uint64) int {
-	if p.egress.delegatedShare == 0 {
-		return math.MaxInt
-	}
-	follower := p.followers.find(id)
-	if follower == nil || p.followers.isIncluded(follower) || !p.followers.hasIncludedQuorum() {
-		return math.MaxInt
-	}
-	return p.followers.getFreeWindowBytes(follower)
-}
-
-func (p *forwardingPlanner) trimPlans() {
-	for p.plans.Len() > 0 {
-		first := p.plans.Items()[0]
-		if p.now-first.createdAt < forwardingWindow && p.plannedBytes <= p.getMaxCopyBytes() {
-			return
-		}
-		p.plannedBytes -= first.byteCount
-		p.plans.DropFirst(1)
-	}
-}
-
-func (p *forwardingPlanner) findPlan(index uint64) *entryPlan {
-	position, isFound := slices.BinarySearchFunc(p.plans.Items(), index, func(plan *entryPlan, index uint64) int { return cmp.Compare(plan.entry.Index, index) })
-	if !isFound {
-		return nil
-	}
-	return p.plans.Items()[position]
-}
-
-// planEntries takes the new entries of an output, before its messages are sent.
-func (p *forwardingPlanner) planEntries(entries []*raft.Entry) {
-	for _, entry := range entries {
-		byteCount := len(entry.Data)
-		p.egress.demandBytes += byteCount * len(p.followers.members)
-		// A larger entry takes longer over two hops than a follower waits.
-		isSuitable := entry.Type == raft.EntryCommand && entry.Term == p.status.Term && byteCount >= p.config.Forwarding.MinEntryBytes && byteCount <= largeEntryBytes
-		if isSuitable && p.egress.takeShare(byteCount) {
-			p.planEntry(entry)
-		}
-	}
-}
-
-func (p *forwardingPlanner) planEntry(entry *raft.Entry) {
-	header, err := state.DecodeBatchHeader(entry.Data)
-	if err != nil {
+// delegateEntries sends orders for the entries in the appends of output, and replaces them by references.
+// The core's flow control thus covers the forwarders' queues too.
+func (p *forwardingPlanner) delegateEntries(output *raft.Output) {
+	if len(p.followers.members) == 0 {
 		return
 	}
-	proposer := p.followers.find(header.Member)
-	if proposer != nil {
-		proposer.loadBytes += len(entry.Data)
-		if state.HasSkippedCommand(entry.Data) || proposer.sentIndex < p.status.CommitIndex {
-			proposer = nil
+	for _, entry := range output.Entries {
+		p.egress.demandBytes += len(entry.Data) * len(p.followers.members)
+	}
+	if p.egress.delegatedShare > 0 {
+		p.collectTransfers(output.Messages)
+	}
+	for remaining := p.transfers; len(remaining) > 0; {
+		count := 1
+		for count < len(remaining) && *remaining[count].slot == *remaining[0].slot {
+			count++
+		}
+		p.delegateEntry(remaining[:count])
+		remaining = remaining[count:]
+	}
+	clear(p.transfers)
+	p.transfers = p.transfers[:0]
+	for index := range output.Messages {
+		if message := &output.Messages[index]; message.Type == raft.MessageAppend && len(message.Entries) > 0 {
+			p.recordAppend(message)
 		}
 	}
-	forwarder := p.selectForwarder(proposer, len(entry.Data))
-	if forwarder == nil && proposer == nil {
-		return
-	}
-	plan := &entryPlan{entry: entry, byteCount: len(entry.Data), createdAt: p.now}
-	order := forwardOrder{key: entryKey{p.config.Raft.Incarnation, entry.Term, entry.Index}, incarnation: header.Incarnation, sequence: header.Sequence}
-	if proposer != nil && proposer != forwarder {
-		p.sendOrder(plan, proposer.id, &order)
-	}
-	if forwarder != nil {
-		for index := range p.followers.members {
-			if follower := &p.followers.members[index]; follower != forwarder && follower != proposer && p.followers.isIncluded(follower) {
-				order.targets = append(order.targets, follower.id)
+}
+
+// collectTransfers fills transfers in order of index.
+func (p *forwardingPlanner) collectTransfers(messages []raft.Message) {
+	for index := range messages {
+		message := &messages[index]
+		receiver := p.followers.find(message.To)
+		if message.Type != raft.MessageAppend || receiver == nil {
+			continue
+		}
+		message.Entries = slices.Clone(message.Entries) // The original aliases the log.
+		for position, entry := range message.Entries {
+			// A larger entry takes longer over two hops than a follower waits, and no member could supply one from the disk.
+			hasSuitableSize := len(entry.Data) >= p.config.Forwarding.MinEntryBytes && len(entry.Data) <= largeEntryBytes
+			if entry.Type == raft.EntryCommand && hasSuitableSize && entry.Index > p.status.BaseIndex {
+				p.transfers = append(p.transfers, entryTransfer{&message.Entries[position], receiver})
 			}
 		}
-		if forwarder != proposer {
+	}
+	slices.SortStableFunc(p.transfers, func(a, b entryTransfer) int { return cmp.Compare((*a.slot).Index, (*b.slot).Index) })
+}
+
+func (p *forwardingPlanner) recordAppend(message *raft.Message) {
+	if receiver := p.followers.find(message.To); receiver != nil {
+		receiver.sentIndex = message.Index + uint64(len(message.Entries))
+	}
+	for _, entry := range message.Entries {
+		p.leaderLoadBytes += len(entry.Data)
+	}
+}
+
+// delegateEntry takes all transfers of one entry.
+func (p *forwardingPlanner) delegateEntry(transfers []entryTransfer) {
+	entry := *transfers[0].slot
+	header, err := state.DecodeBatchHeader(entry.Data)
+	if err != nil || !p.egress.takeShare(len(entry.Data)) {
+		return
+	}
+	isReceiver := func(follower *plannedFollower) bool {
+		return slices.ContainsFunc(transfers, func(transfer entryTransfer) bool { return transfer.receiver == follower })
+	}
+	order := forwardOrder{key: entryKey{p.config.Raft.Incarnation, entry.Term, entry.Index}}
+	proposer := p.followers.find(header.Member)
+	if proposer != nil && isReceiver(proposer) && !state.HasSkippedCommand(entry.Data) {
+		proposer.loadBytes += len(entry.Data)
+		order.incarnation, order.sequence = header.Incarnation, header.Sequence
+	} else {
+		proposer = nil
+	}
+	forwarder := p.selectForwarder(proposer, len(entry.Data))
+	if proposer != nil && proposer != forwarder {
+		p.sendOrder(proposer.id, &order)
+	}
+	reference := entryReference{checksum: state.GetBatchChecksum(entry.Data)}
+	if forwarder != nil {
+		for _, transfer := range transfers {
+			if transfer.receiver != forwarder && transfer.receiver != proposer {
+				order.targets = append(order.targets, transfer.receiver.id)
+			}
+		}
+		if forwarder != proposer && (isReceiver(forwarder) || forwarder.sentIndex < entry.Index) {
 			order.data = entry.Data
 		}
-		p.sendOrder(plan, forwarder.id, &order)
-		plan.forwarder = forwarder.id
+		p.sendOrder(forwarder.id, &order)
+		reference.forwarder = forwarder.id
 		forwarder.loadBytes += len(order.targets) * len(entry.Data)
 		p.counters.Delegated++
 	}
-	plan.referenceData = encodeReference(entryReference{plan.forwarder, state.GetBatchChecksum(entry.Data)})
-	plan.reference = raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: plan.referenceData[:]}
-	p.plans.Push(plan)
-	p.plannedBytes += plan.byteCount
-	p.trimPlans()
+	replacement := &raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: encodeReference(reference)}
+	for _, transfer := range transfers {
+		if forwarder != nil || transfer.receiver == proposer {
+			*transfer.slot = replacement
+		}
+	}
 }
 
 // selectForwarder returns nil for the leader. proposer is nil unless it is a follower that has the entry's data.
 func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryBytes int) *plannedFollower {
-	var leastLoaded *plannedFollower
-	for index := range p.followers.members {
-		if follower := &p.followers.members[index]; p.followers.mayForward(follower) && (leastLoaded == nil || follower.loadBytes < leastLoaded.loadBytes) {
-			leastLoaded = follower
-		}
-	}
+	leastLoaded := p.followers.findLeastLoaded()
 	if leastLoaded == nil {
 		return nil
 	}
@@ -191,59 +199,38 @@ func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryByte
 	switch {
 	case proposer != nil && p.followers.mayForward(proposer) && proposer.loadBytes <= maxLoadBytes:
 		return proposer
-	case p.leaderLoadBytes < leastLoaded.loadBytes && p.hasSpareCapacity && !p.followers.hasRunningExcluded():
+	case p.leaderLoadBytes < leastLoaded.loadBytes && p.hasSpareCapacity:
 		return nil
 	}
 	return leastLoaded
 }
 
-func (p *forwardingPlanner) sendOrder(plan *entryPlan, to uint64, order *forwardOrder) {
+func (p *forwardingPlanner) sendOrder(to uint64, order *forwardOrder) {
 	p.outbox.addWithData(to, appendOrderHeader(p.outbox.newFrame(frameForwardOrder, order.getHeaderSizeBound()), order), order.data)
-	plan.holders = append(append(plan.holders, to), order.targets...)
 	p.leaderLoadBytes += len(order.data)
 }
 
-// replaceEntries puts references into message, if it is an append whose receiver gets copies of its entries.
-func (p *forwardingPlanner) replaceEntries(message *raft.Message) {
-	follower := p.followers.find(message.To)
-	if follower == nil || message.Type != raft.MessageAppend || len(message.Entries) == 0 {
-		return
-	}
-	follower.sentIndex = message.Index + uint64(len(message.Entries))
-	if p.plans.Len() > 0 {
-		message.Entries = slices.Clone(message.Entries) // The original aliases the log.
-	}
-	for index, entry := range message.Entries {
-		if plan := p.findPlan(entry.Index); plan != nil && plan.entry == entry && slices.Contains(plan.holders, follower.id) {
-			message.Entries[index] = &plan.reference
-		}
-		p.leaderLoadBytes += len(message.Entries[index].Data)
-	}
-}
-
-// receiveCopyRequest sends the entry that payload names, unless the leader no longer sends it by reference.
-func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) error {
-	reader := wire.NewReader(payload)
-	key := readEntryKey(reader)
-	err, plan, receiver := reader.Finish(), p.findPlan(key.index), p.followers.find(from)
-	if err != nil || plan == nil || receiver == nil || key.index <= p.status.BaseIndex {
+// receiveCopyRequest sends the entry that payload names, if its copy is lost or the forwarder is to blame.
+// Any other copy is in a queue, which a second one would lengthen.
+func (p *forwardingPlanner) receiveCopyRequest(payload []byte) error {
+	request, err := decodeCopyRequest(payload)
+	receiver, forwarder := p.followers.find(request.receiver), p.followers.find(request.forwarder)
+	if err != nil || receiver == nil || request.key.leaderIncarnation != p.config.Raft.Incarnation {
 		return err
 	}
-	if key != (entryKey{p.config.Raft.Incarnation, plan.entry.Term, key.index}) || slices.Contains(plan.receivers, from) {
-		return nil
-	}
-	forwarder := p.followers.find(plan.forwarder)
-	if forwarder != nil && !slices.Contains(plan.requesters, from) {
-		plan.requesters = append(plan.requesters, from)
+	if forwarder != nil {
 		p.followers.recordLateCopy(forwarder, receiver)
 	}
-	// Otherwise the copy is probably in a queue, and a second one would lengthen the queues. The follower asks again.
-	isLost := forwarder == nil || !p.followers.mayForward(forwarder) || !p.followers.isIncluded(receiver)
-	if isLost || p.hasSpareCapacity && p.followers.getFreeWindowBytes(receiver) > 0 {
-		p.outbox.addWithData(from, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), key), plan.entry.Data)
-		plan.receivers = append(plan.receivers, from)
-		p.leaderLoadBytes += plan.byteCount
-		p.counters.Supplied++
+	isForwarderLate := forwarder == nil || !p.followers.mayForward(forwarder) && p.followers.mayForward(receiver)
+	supplied := suppliedCopy{receiver.id, request.key.index}
+	_, isSupplied := p.suppliedAt[supplied]
+	entry := p.core.FindEntry(request.key.index, request.key.term)
+	if isSupplied || entry == nil || !request.isLost && !isForwarderLate {
+		return nil
 	}
+	p.outbox.addWithData(receiver.id, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), request.key), entry.Data)
+	p.suppliedAt[supplied] = p.now
+	p.leaderLoadBytes += len(entry.Data)
+	p.counters.Supplied++
 	return nil
 }

@@ -49,8 +49,7 @@ func newTestBatch(sequence uint64) []byte {
 }
 
 func newReferenceTo(batch []byte) []byte {
-	data := encodeReference(entryReference{testForwarder, state.GetBatchChecksum(batch)})
-	return data[:]
+	return encodeReference(entryReference{testForwarder, state.GetBatchChecksum(batch)})
 }
 
 func newAppendFrame(term, index uint64, data []byte) []byte {
@@ -130,7 +129,7 @@ func TestLateCopyIsRequestedAndThenAbandoned(t *testing.T) {
 	if requests := network.payloads[testLeader]; len(requests) != 1 || readEntryKey(wire.NewReader(requests[0])) != newTestKey(1) {
 		t.Fatalf("requests=%v, expected one for index 1", requests)
 	}
-	stepFor(r, forwardingWindow+time.Millisecond)
+	stepFor(r, copyTimeout+time.Millisecond)
 	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newTestBatch(1)))
 	checkLastIndex(t, r, 1)
 }
@@ -144,16 +143,16 @@ func TestAppendOfANewLeaderDoesNotWaitForACopy(t *testing.T) {
 
 func TestCopiesAreBoundedInSizeAndAge(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
-	r.config.Raft.MaxUnsyncedBytes = 16 << 10
+	r.config.Raft.MaxInflightBytes = 2 << 10
 	for index := range uint64(1000) {
 		deliverFrame(r, testForwarder, newCopyFrame(newTestKey(index+1), newTestBatch(index+1)))
 	}
-	if maxBytes := r.getMaxCopyBytes() + len(newTestBatch(1)) + copyOverheadBytes; r.resolver.copyBytes > maxBytes {
+	if maxBytes := r.resolver.getMaxBytes() + len(newTestBatch(1)) + copyOverheadBytes; r.resolver.copyBytes > maxBytes {
 		t.Errorf("copyBytes=%d, expected at most %d", r.resolver.copyBytes, maxBytes)
 	}
 	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))))
 	checkLastIndex(t, r, 1)
-	stepFor(r, 2*forwardingWindow)
+	stepFor(r, 2*copyTimeout)
 	if r.resolver.copyBytes != 0 || len(r.resolver.copies) != 0 {
 		t.Errorf("%d copies of %d bytes remain, expected none", len(r.resolver.copies), r.resolver.copyBytes)
 	}
@@ -193,10 +192,11 @@ func planBatch(p *forwardingPlanner, proposer uint64, commands ...state.Command)
 	p.status.LastIndex++
 	data := state.AppendBatch(nil, state.BatchHeader{Member: proposer, HasChecksum: true}, append(commands, make([]byte, 4000)))
 	entries := []*raft.Entry{{Index: p.status.LastIndex, Term: testTerm, Data: data}}
-	p.planEntries(entries)
+	output := raft.Output{Entries: entries}
 	for _, follower := range p.followers.members {
-		p.replaceEntries(&raft.Message{Type: raft.MessageAppend, To: follower.id, Index: p.status.LastIndex - 1, Entries: entries})
+		output.Messages = append(output.Messages, raft.Message{Type: raft.MessageAppend, To: follower.id, Index: p.status.LastIndex - 1, Entries: entries})
 	}
+	p.delegateEntries(&output)
 	p.outbox.flush()
 }
 

@@ -38,7 +38,7 @@ const (
 	// The frames of forwarding.go require cluster version 4.
 	frameForwardOrder // forwardOrder
 	frameEntryCopy    // entryKey | state.AppendBatch
-	frameCopyRequest  // entryKey
+	frameCopyRequest  // copyRequest
 )
 
 func (k frameKind) isProposal() bool {

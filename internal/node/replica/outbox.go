@@ -57,16 +57,6 @@ func (o *outbox) addDirect(to uint64, parts ...[]byte) {
 	}
 }
 
-// countQueuedBytes returns the size of the frames for the link to peer that await flush.
-func (o *outbox) countQueuedBytes(peer uint64) int {
-	for _, message := range o.messages {
-		if message.to == peer {
-			return message.byteCount
-		}
-	}
-	return 0
-}
-
 func (o *outbox) flush() {
 	for i := range o.messages {
 		if len(o.messages[i].frames) > 0 {
@@ -131,6 +121,10 @@ func (o *outbox) newRelayRequest(destination uint64, isDatagram bool, parts ...[
 
 func (o *outbox) newQueryFrame(request queryRequest) []byte {
 	return sealFrame(appendQueryRequest(o.newFrame(frameQuery, 16+8*len(request.leaseIDs)), request))
+}
+
+func (o *outbox) newCopyRequestFrame(request copyRequest) []byte {
+	return sealFrame(appendCopyRequest(o.newFrame(frameCopyRequest, maxCopyRequestBytes), request))
 }
 
 func (o *outbox) newAnswerFrame(response queryResponse) []byte {

@@ -59,8 +59,6 @@ type Network interface {
 	// GetUnacknowledgedAge returns the age of the oldest sequenced message that
 	// peer has not received, or 0.
 	GetUnacknowledgedAge(peer uint64) time.Duration
-	// GetUnacknowledgedBytes returns the size of those messages.
-	GetUnacknowledgedBytes(peer uint64) int
 	// HasPartialProgress reports whether peer has just acknowledged a part of a sequenced message.
 	HasPartialProgress(peer uint64) bool
 	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
@@ -108,7 +106,7 @@ type Config struct {
 //
 // Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
 // are declared before it. None refers to the Replica. Only callbacks lead the other way: leaderRole.answerLocally,
-// entryResolver.deliver, dispatcher.receiveConfiguration, the core's getSendAllowance, and the applier's proposals.complete.
+// entryResolver.deliver, dispatcher.receiveConfiguration, and the applier's proposals.complete.
 type Replica struct {
 	stepState
 
@@ -168,10 +166,8 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 			config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
 			applied: apply.Progress{Index: restored.Applied.Index, Term: restored.Applied.Term},
 		},
-		monitor: health.New(config.Health, now),
+		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
 	}
-	config.Raft.GetSendAllowance = r.planner.getSendAllowance
-	r.core = raft.New(config.Raft, restored, now)
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	r.initializeParts()
 	r.leases.keeper.Restart(0, config.Machine.Leases().List())
@@ -211,9 +207,12 @@ func (r *Replica) initializeParts() {
 	}
 	r.relay = feedRelay{stepState: step, core: r.core, outbox: &r.outbox, route: &r.route}
 	forwarding := &r.counters.Forwarding
-	r.planner = forwardingPlanner{stepState: step, outbox: &r.outbox, counters: forwarding, followers: followerSet{stepState: step, links: &r.links, outbox: &r.outbox}}
+	r.planner = forwardingPlanner{
+		stepState: step, core: r.core, outbox: &r.outbox, counters: forwarding,
+		followers: followerSet{stepState: step, links: &r.links}, suppliedAt: map[suppliedCopy]time.Duration{},
+	}
 	r.resolver = entryResolver{
-		stepState: step, links: &r.links, outbox: &r.outbox, counters: forwarding, deliver: r.deliverRaftMessage,
+		stepState: step, core: r.core, monitor: r.monitor, outbox: &r.outbox, counters: forwarding, deliver: r.deliverRaftMessage,
 		copies: map[entryKey]*pool.Buffer{}, lastCopyAt: map[uint64]time.Duration{},
 	}
 	r.forwarder = entryForwarder{stepState: step, links: &r.links, outbox: &r.outbox, proposals: &r.proposals, resolver: &r.resolver, counters: forwarding}
@@ -387,9 +386,8 @@ func (r *Replica) executeOutput() {
 	output := r.core.TakeOutput()
 	r.refreshStatus()
 	r.verifyRetainedEntries(&output)
-	r.planner.planEntries(output.Entries)
+	r.planner.delegateEntries(&output)
 	for i := range output.Messages {
-		r.planner.replaceEntries(&output.Messages[i])
 		r.outbox.sendRaftMessage(&output.Messages[i])
 	}
 	if output.WriteID != 0 {

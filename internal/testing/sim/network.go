@@ -81,14 +81,6 @@ func (p *process) GetUnacknowledgedAge(peer uint64) time.Duration {
 	return 0
 }
 
-// GetUnacknowledgedBytes implements replica.Network.
-func (p *process) GetUnacknowledgedBytes(peer uint64) (byteCount int) {
-	for _, message := range p.getLink(peer).queue {
-		byteCount += len(message.data)
-	}
-	return byteCount
-}
-
 // HasPartialProgress implements replica.Network. Simulated messages arrive whole.
 func (p *process) HasPartialProgress(uint64) bool { return false }
 
