@@ -12,12 +12,13 @@ import (
 )
 
 const (
-	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is late.
-	minCopyWait = 10 * time.Millisecond
-	// A late copy is lost if its forwarder has sent no copy or probe for minForwarderSilence, or if the
-	// first held append has waited for it for maxBlockedDuration. That round trip is added to both.
-	minForwarderSilence = 25 * time.Millisecond
-	maxBlockedDuration  = 100 * time.Millisecond
+	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is late. Queues cause shorter waits.
+	minCopyWait = 25 * time.Millisecond
+	// A late copy is lost if its forwarder has sent no copy or probe for as long, or if the first
+	// held append has waited for maxBlockedDuration plus that round trip.
+	maxBlockedDuration = 60 * time.Millisecond
+	// requestInterval is the time between the requests for a late copy.
+	requestInterval = 5 * time.Millisecond
 	// maxHeldAppends bounds the appends that wait.
 	maxHeldAppends = 1 << 14
 	// maxRequestedAppends bounds the appends whose copies are requested at once.
@@ -212,7 +213,7 @@ func (r *entryResolver) advance() {
 	if r.runningTime-first.receivedAt < wait || r.runningTime < r.nextRequestAt {
 		return
 	}
-	r.nextRequestAt = r.runningTime + wait/2
+	r.nextRequestAt = r.runningTime + requestInterval + roundTrip
 	for index := range min(r.held.Len(), maxRequestedAppends) {
 		held := &r.held.Items()[index]
 		if r.runningTime-held.receivedAt < wait {
@@ -230,7 +231,7 @@ func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Durat
 		}
 		forwarder := decodeReference(entry).forwarder
 		peer, _ := r.monitor.GetPeer(r.now, forwarder)
-		isSilent := min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minForwarderSilence+roundTrip
+		isSilent := min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip
 		request := copyRequest{getEntryKey(&held.message, entry), r.id, forwarder, isSilent || isBlocked}
 		r.outbox.add(held.message.From, r.outbox.newCopyRequestFrame(request))
 	}

@@ -7,17 +7,18 @@ import (
 	"steadykv.example/steadykv/internal/consensus/health"
 )
 
+// A delay that several forwarders share comes from the load, and would grow if fewer of them carried the entries.
+// So a follower is excluded only if it is an outlier, and a second one only on stronger evidence.
 const (
-	// A follower is excluded if its measure exceeds that of a typical follower by these factors.
-	// A delay that most share comes from the load or from the leader, and would grow if fewer members carried the entries.
-	stallAgeFactor  = 3
-	lateCountFactor = 1.5
-	minLateCount    = 2
+	// An outlier's measure exceeds the others' by outlierFactor, and one of these minimums.
+	outlierFactor     = 4
+	minLateCount      = 2
+	minSecondStallAge = 100 * time.Millisecond
 	// lateCountDecay applies at each tick. It halves in about 70 ms.
 	lateCountDecay = 0.9
-	// exclusionPeriod follows late copies, and stallExclusionPeriod the end of a stall or a verdict.
-	exclusionPeriod      = 2 * time.Second
-	stallExclusionPeriod = 200 * time.Millisecond
+	// lateExclusionPeriod follows late copies, and stallExclusionPeriod the end of a stall or a verdict.
+	lateExclusionPeriod  = 500 * time.Millisecond
+	stallExclusionPeriod = 100 * time.Millisecond
 )
 
 // plannedFollower is what a leader knows about the forwarding of another voter.
@@ -27,7 +28,7 @@ type plannedFollower struct {
 	sentIndex uint64
 	// loadBytes estimates the entries and proposals that it has sent. It decays over egressDecayTicks.
 	loadBytes int
-	// lateCount counts the requests for late copies from and to it.
+	// lateCount counts the requests for its copies of uncommitted entries.
 	lateCount float64
 	// Before excludedUntil it forwards nothing. It still gets copies, so that no single interface carries all of its entries.
 	excludedUntil time.Duration
@@ -43,7 +44,7 @@ type followerSet struct {
 	links *links
 
 	members []plannedFollower
-	// values is scratch space for getTypicalValue.
+	// values is scratch space for isOutlier.
 	values []float64
 }
 
@@ -78,19 +79,20 @@ func (s *followerSet) findLeastLoaded() (found *plannedFollower) {
 	return found
 }
 
-// getTypicalValue returns the highest value in the better half of the followers that may forward. Two of them share every bad link, so it is 0 then.
-func (s *followerSet) getTypicalValue(getValue func(*plannedFollower) float64) float64 {
-	s.values = s.values[:0]
+// isOutlier compares follower with the median of the other forwarders, or with the worst of them while some follower may not forward.
+func (s *followerSet) isOutlier(follower *plannedFollower, getValue func(*plannedFollower) float64) bool {
+	s.values = append(s.values[:0], 0)
 	for index := range s.members {
-		if follower := &s.members[index]; s.mayForward(follower) {
-			s.values = append(s.values, getValue(follower))
+		if other := &s.members[index]; other != follower && s.mayForward(other) {
+			s.values = append(s.values, getValue(other))
 		}
 	}
-	if len(s.values) <= 2 {
-		return 0
-	}
 	slices.Sort(s.values)
-	return s.values[len(s.values)/2-1]
+	reference := s.values[len(s.values)-1]
+	if len(s.values) == len(s.members) {
+		reference = s.values[len(s.values)/2]
+	}
+	return getValue(follower) > outlierFactor*reference
 }
 
 // refresh follows the configuration, and measures the links.
@@ -116,40 +118,32 @@ func (s *followerSet) refresh() {
 
 // excludeFaulty runs at each tick while entries are delegated.
 func (s *followerSet) excludeFaulty() {
-	typicalAge := time.Duration(s.getTypicalValue(func(follower *plannedFollower) float64 { return float64(follower.queueAge) }))
 	for index := range s.members {
-		if follower := &s.members[index]; follower.isLossy || follower.queueAge > max(minStallAge, stallAgeFactor*typicalAge) {
+		follower, minAge := &s.members[index], minStallAge
+		if s.count(func(other *plannedFollower) bool { return other != follower && !s.mayForward(other) }) > 0 {
+			minAge = minSecondStallAge
+		}
+		isStalled := follower.queueAge > minAge && s.isOutlier(follower, func(other *plannedFollower) float64 { return float64(other.queueAge) })
+		if isStalled || follower.isLossy {
 			s.exclude(follower, stallExclusionPeriod)
 		}
 	}
 }
 
-// exclude leaves half of the followers as forwarders, unless the leader has only two.
+// exclude leaves half of the followers as forwarders.
 func (s *followerSet) exclude(follower *plannedFollower, period time.Duration) {
-	if s.mayForward(follower) {
-		if len(s.members) > 2 && 2*(s.count(s.mayForward)-1) < len(s.members) {
-			return
-		}
-		for index := range s.members {
-			s.members[index].lateCount = 0
-		}
+	if !s.mayForward(follower) || 2*(s.count(s.mayForward)-1) >= len(s.members) {
+		follower.excludedUntil = max(follower.excludedUntil, s.now+period)
 	}
-	follower.excludedUntil = max(follower.excludedUntil, s.now+period)
 }
 
-// recordLateCopy excludes forwarder or receiver if most late copies involve it. An exclusion of either explains the delay.
-func (s *followerSet) recordLateCopy(forwarder, receiver *plannedFollower) {
-	if !s.mayForward(forwarder) || !s.mayForward(receiver) {
+// recordLateCopy says that a commit may be waiting for forwarder.
+func (s *followerSet) recordLateCopy(forwarder *plannedFollower) {
+	if !s.mayForward(forwarder) {
 		return
 	}
 	forwarder.lateCount++
-	receiver.lateCount++
-	suspect := forwarder
-	if receiver.lateCount > forwarder.lateCount {
-		suspect = receiver
-	}
-	typicalCount := s.getTypicalValue(func(follower *plannedFollower) float64 { return follower.lateCount })
-	if suspect.lateCount > lateCountFactor*typicalCount+minLateCount {
-		s.exclude(suspect, exclusionPeriod)
+	if forwarder.lateCount > minLateCount && s.isOutlier(forwarder, func(other *plannedFollower) float64 { return other.lateCount }) {
+		s.exclude(forwarder, lateExclusionPeriod)
 	}
 }

@@ -14,8 +14,6 @@ const (
 	// A proposer forwards its entry unless its load exceeds the lowest by a loadToleranceDivisor-th, plus loadToleranceEntries.
 	loadToleranceDivisor = 4
 	loadToleranceEntries = 8
-	// From a plannedFollower.queueAge of maxSpareQueueAge to a forwarder, the leader's interface has no room to spare.
-	maxSpareQueueAge = 8 * time.Millisecond
 )
 
 // forwardingPlanner is the leader's part of forwarding.go. It selects the member that sends each entry to the voters.
@@ -31,8 +29,6 @@ type forwardingPlanner struct {
 	// The remaining fields are for one term.
 	followers followerSet
 	egress    egressMonitor
-	// hasSpareCapacity is as of the last tick.
-	hasSpareCapacity bool
 	// leaderLoadBytes is plannedFollower.loadBytes for this member.
 	leaderLoadBytes int
 	// suppliedAt has the copies that were sent within copyTimeout, so that a repeated request sends no second one.
@@ -78,9 +74,6 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 	}
 	if p.egress.isActive(p.now) {
 		followers.excludeFaulty()
-		p.hasSpareCapacity = followers.count(func(follower *plannedFollower) bool {
-			return followers.mayForward(follower) && follower.queueAge > maxSpareQueueAge
-		}) == 0
 	}
 	p.leaderLoadBytes -= p.leaderLoadBytes / egressDecayTicks
 	maps.DeleteFunc(p.suppliedAt, func(_ suppliedCopy, sentAt time.Duration) bool { return p.now-sentAt > copyTimeout })
@@ -162,7 +155,9 @@ func (p *forwardingPlanner) delegateEntry(transfers []entryTransfer) {
 	} else {
 		proposer = nil
 	}
-	forwarder := p.selectForwarder(proposer, len(entry.Data))
+	// The leader's data for a relayed receiver would delay the relay's own appends.
+	hasRelayed := slices.ContainsFunc(transfers, func(transfer entryTransfer) bool { return transfer.receiver.isRelayed })
+	forwarder := p.selectForwarder(proposer, len(entry.Data), !hasRelayed && p.egress.queueTickCount == 0)
 	if proposer != nil && proposer != forwarder {
 		p.sendOrder(proposer.id, &order)
 	}
@@ -190,7 +185,7 @@ func (p *forwardingPlanner) delegateEntry(transfers []entryTransfer) {
 }
 
 // selectForwarder returns nil for the leader. proposer is nil unless it is a follower that has the entry's data.
-func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryBytes int) *plannedFollower {
+func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryBytes int, mayUseLeader bool) *plannedFollower {
 	leastLoaded := p.followers.findLeastLoaded()
 	if leastLoaded == nil {
 		return nil
@@ -199,7 +194,7 @@ func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryByte
 	switch {
 	case proposer != nil && p.followers.mayForward(proposer) && proposer.loadBytes <= maxLoadBytes:
 		return proposer
-	case p.leaderLoadBytes < leastLoaded.loadBytes && p.hasSpareCapacity:
+	case mayUseLeader && p.leaderLoadBytes < leastLoaded.loadBytes:
 		return nil
 	}
 	return leastLoaded
@@ -218,8 +213,9 @@ func (p *forwardingPlanner) receiveCopyRequest(payload []byte) error {
 	if err != nil || receiver == nil || request.key.leaderIncarnation != p.config.Raft.Incarnation {
 		return err
 	}
-	if forwarder != nil {
-		p.followers.recordLateCopy(forwarder, receiver)
+	delaysCommit := request.key.index > p.status.CommitIndex
+	if forwarder != nil && delaysCommit {
+		p.followers.recordLateCopy(forwarder)
 	}
 	isForwarderLate := forwarder == nil || !p.followers.mayForward(forwarder) && p.followers.mayForward(receiver)
 	supplied := suppliedCopy{receiver.id, request.key.index}

@@ -181,7 +181,7 @@ func TestProposerForwardsOnlyItsPendingBatch(t *testing.T) {
 // newTestPlanner returns a leader that delegates every entry to the followers 2 to 5.
 func newTestPlanner(t *testing.T, network Network) *forwardingPlanner {
 	p := &newFollower(t, network).planner
-	p.status.Term, p.egress.delegatedShare, p.hasSpareCapacity = testTerm, 1, true
+	p.status.Term, p.egress.delegatedShare = testTerm, 1
 	for id := uint64(2); id <= 5; id++ {
 		p.followers.members = append(p.followers.members, plannedFollower{id: id, isHeard: true})
 	}
