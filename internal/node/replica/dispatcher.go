@@ -82,7 +82,7 @@ func (d *dispatcher) receiveFrame(from uint64, kind frameKind, payload []byte) e
 	case frameEntryCopy:
 		return d.resolver.receiveCopy(from, payload)
 	case frameCopyRequest:
-		return d.planner.receiveCopyRequest(payload)
+		return d.planner.receiveCopyRequest(from, payload)
 	case frameRelayRequest:
 		return d.receiveRelayRequest(from, payload)
 	case frameRelayed:

@@ -8,18 +8,21 @@ import (
 )
 
 // A delay that several forwarders share comes from the load, and would grow if fewer of them carried the entries.
-// So a follower is excluded only if it is an outlier, and a second one only on stronger evidence.
+// So a follower is excluded only if it is an outlier, and a second one only for a verdict or a long stall.
 const (
 	// An outlier's measure exceeds the others' by outlierFactor, and one of these minimums.
 	outlierFactor     = 4
 	minLateCount      = 2
-	minSecondStallAge = 100 * time.Millisecond
+	minSecondStallAge = 150 * time.Millisecond
 	// lateCountDecay applies at each tick. It halves in about 70 ms.
 	lateCountDecay = 0.9
 	// lateExclusionPeriod follows late copies, and stallExclusionPeriod the end of a stall or a verdict.
 	lateExclusionPeriod  = 500 * time.Millisecond
 	stallExclusionPeriod = 100 * time.Millisecond
 )
+
+// linkFaultCodes are the verdicts that load does not cause.
+var linkFaultCodes = []health.Code{health.CodeIsolated, health.CodeSendBlocked, health.CodeSendLoss, health.CodeReceiveLoss}
 
 // plannedFollower is what a leader knows about the forwarding of another voter.
 type plannedFollower struct {
@@ -34,8 +37,8 @@ type plannedFollower struct {
 	excludedUntil time.Duration
 
 	// These are as of the last tick. queueAge is the age of the oldest unacknowledged message, beyond two round trips.
-	queueAge                                    time.Duration
-	isHeard, isRelayed, isLossy, isCPUCongested bool
+	queueAge                                         time.Duration
+	isHeard, isRelayed, hasLinkFault, isCPUCongested bool
 }
 
 // followerSet has the other voters of a leader, and decides which of them may forward.
@@ -79,20 +82,21 @@ func (s *followerSet) findLeastLoaded() (found *plannedFollower) {
 	return found
 }
 
-// isOutlier compares follower with the median of the other forwarders, or with the worst of them while some follower may not forward.
+// mayOthersForward reports whether every follower but this one may forward.
+func (s *followerSet) mayOthersForward(follower *plannedFollower) bool {
+	return s.count(func(other *plannedFollower) bool { return other != follower && !s.mayForward(other) }) == 0
+}
+
+// isOutlier compares follower with the median of the other forwarders.
 func (s *followerSet) isOutlier(follower *plannedFollower, getValue func(*plannedFollower) float64) bool {
-	s.values = append(s.values[:0], 0)
+	s.values = s.values[:0]
 	for index := range s.members {
 		if other := &s.members[index]; other != follower && s.mayForward(other) {
 			s.values = append(s.values, getValue(other))
 		}
 	}
 	slices.Sort(s.values)
-	reference := s.values[len(s.values)-1]
-	if len(s.values) == len(s.members) {
-		reference = s.values[len(s.values)/2]
-	}
-	return getValue(follower) > outlierFactor*reference
+	return len(s.values) > 0 && getValue(follower) > outlierFactor*s.values[len(s.values)/2]
 }
 
 // refresh follows the configuration, and measures the links.
@@ -110,7 +114,7 @@ func (s *followerSet) refresh() {
 		peer, _ := monitor.GetPeer(s.now, follower.id)
 		follower.queueAge = s.links.getUnacknowledgedAge(follower.id) - 2*monitor.GetRecentMinRoundTrip(hop)
 		follower.isHeard, follower.isRelayed, follower.isCPUCongested = peer.IsHeard, hop != follower.id, peer.Report.IsCPUCongested
-		follower.isLossy = peer.Verdict.Code == health.CodeSendLoss || peer.Verdict.Code == health.CodeReceiveLoss
+		follower.hasLinkFault = slices.Contains(linkFaultCodes, peer.Verdict.Code)
 		follower.lateCount *= lateCountDecay
 		follower.loadBytes -= follower.loadBytes / egressDecayTicks
 	}
@@ -120,11 +124,11 @@ func (s *followerSet) refresh() {
 func (s *followerSet) excludeFaulty() {
 	for index := range s.members {
 		follower, minAge := &s.members[index], minStallAge
-		if s.count(func(other *plannedFollower) bool { return other != follower && !s.mayForward(other) }) > 0 {
+		if !s.mayOthersForward(follower) {
 			minAge = minSecondStallAge
 		}
 		isStalled := follower.queueAge > minAge && s.isOutlier(follower, func(other *plannedFollower) float64 { return float64(other.queueAge) })
-		if isStalled || follower.isLossy {
+		if isStalled || follower.hasLinkFault {
 			s.exclude(follower, stallExclusionPeriod)
 		}
 	}
@@ -139,7 +143,7 @@ func (s *followerSet) exclude(follower *plannedFollower, period time.Duration) {
 
 // recordLateCopy says that a commit may be waiting for forwarder.
 func (s *followerSet) recordLateCopy(forwarder *plannedFollower) {
-	if !s.mayForward(forwarder) {
+	if !s.mayForward(forwarder) || !s.mayOthersForward(forwarder) {
 		return
 	}
 	forwarder.lateCount++

@@ -155,9 +155,9 @@ func (p *forwardingPlanner) delegateEntry(transfers []entryTransfer) {
 	} else {
 		proposer = nil
 	}
-	// The leader's data for a relayed receiver would delay the relay's own appends.
-	hasRelayed := slices.ContainsFunc(transfers, func(transfer entryTransfer) bool { return transfer.receiver.isRelayed })
-	forwarder := p.selectForwarder(proposer, len(entry.Data), !hasRelayed && p.egress.queueTickCount == 0)
+	// The backlog of a relayed receiver would delay the relay's own appends.
+	isRelayedBacklog := len(transfers) == 1 && transfers[0].receiver.isRelayed
+	forwarder := p.selectForwarder(proposer, len(entry.Data), !isRelayedBacklog)
 	if proposer != nil && proposer != forwarder {
 		p.sendOrder(proposer.id, &order)
 	}
@@ -207,13 +207,14 @@ func (p *forwardingPlanner) sendOrder(to uint64, order *forwardOrder) {
 
 // receiveCopyRequest sends the entry that payload names, if its copy is lost or the forwarder is to blame.
 // Any other copy is in a queue, which a second one would lengthen.
-func (p *forwardingPlanner) receiveCopyRequest(payload []byte) error {
+func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) error {
 	request, err := decodeCopyRequest(payload)
 	receiver, forwarder := p.followers.find(request.receiver), p.followers.find(request.forwarder)
 	if err != nil || receiver == nil || request.key.leaderIncarnation != p.config.Raft.Incarnation {
 		return err
 	}
-	delaysCommit := request.key.index > p.status.CommitIndex
+	// A copy that its forwarder returns delays nothing.
+	delaysCommit := from == receiver.id && request.key.index > p.status.CommitIndex
 	if forwarder != nil && delaysCommit {
 		p.followers.recordLateCopy(forwarder)
 	}
