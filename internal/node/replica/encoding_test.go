@@ -68,7 +68,7 @@ func FuzzHandleMessage(f *testing.F) {
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Add(slices.Concat(newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))), newCopyFrame(newTestKey(1), newTestBatch(1))))
 	f.Add(newOrderFrame(forwardOrder{key: newTestKey(1), targets: []uint64{3}, data: newTestBatch(1)}))
-	f.Add(new(outbox).newCopyRequestFrame(copyRequest{key: newTestKey(1), receiver: 2, isLost: true}))
+	f.Add(new(outbox).newCopyRequestFrame(copyRequest{key: newTestKey(1), receiver: 2, cause: copyLost}))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		r := newFollower(t, discardNetwork{})
 		r.HandleMessage(2, pool.Clone(message))

@@ -21,7 +21,7 @@ func (f *entryForwarder) receiveOrder(leader uint64, payload []byte) error {
 	frame, data := f.newCopyFrame(&order)
 	hasData := frame != nil && !f.isBatchDamaged(leader, data)
 	returnCopy := func(receiver uint64) {
-		f.outbox.add(leader, f.outbox.newCopyRequestFrame(copyRequest{key: order.key, receiver: receiver, forwarder: f.id, isLost: true}))
+		f.outbox.add(leader, f.outbox.newCopyRequestFrame(copyRequest{key: order.key, receiver: receiver, forwarder: f.id, cause: copyLost}))
 	}
 	for _, id := range order.targets {
 		if hasData && id != f.id && f.links.getNextHop(id) == id {

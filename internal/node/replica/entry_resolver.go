@@ -14,8 +14,7 @@ import (
 const (
 	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is late. Queues cause shorter waits.
 	minCopyWait = 25 * time.Millisecond
-	// A late copy is lost if its forwarder has sent no copy or probe for as long, or if the first
-	// held append has waited for maxBlockedDuration plus that round trip.
+	// It is lost if its forwarder has sent no copy or probe for as long. The round trip is added to maxBlockedDuration too.
 	maxBlockedDuration = 60 * time.Millisecond
 	// requestInterval is the time between the requests for a late copy.
 	requestInterval = 5 * time.Millisecond
@@ -231,8 +230,12 @@ func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Durat
 		}
 		forwarder := decodeReference(entry).forwarder
 		peer, _ := r.monitor.GetPeer(r.now, forwarder)
-		isSilent := min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip
-		request := copyRequest{getEntryKey(&held.message, entry), r.id, forwarder, isSilent || isBlocked}
+		request := copyRequest{getEntryKey(&held.message, entry), r.id, forwarder, copyLate}
+		if min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip {
+			request.cause = copyLost
+		} else if isBlocked {
+			request.cause = copyBlocking
+		}
 		r.outbox.add(held.message.From, r.outbox.newCopyRequestFrame(request))
 	}
 }

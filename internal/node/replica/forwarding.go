@@ -26,8 +26,8 @@ import (
 //   - A reference is replaced only by the data of its entry. Index and term identify that, as they do for Raft.
 //     A proposer supplies the data only for a batch without skipped commands, of which there is one encoding.
 //     The proposer's checksum detects damage at each hop, and identifies nothing.
-//   - Progress needs no forwarder. A copy that blocks a follower for maxBlockedDuration counts as lost, and the leader
-//     sends by reference only what it has in memory.
+//   - Progress needs no forwarder. Unless its own links have a queue, the leader supplies a copy that blocks a follower
+//     for maxBlockedDuration. It sends by reference only what it has in memory.
 //   - Copies and held appends are bounded in size and age, and nothing of this is stored.
 //   - A leader begins only after cluster version 4 is committed.
 
@@ -146,24 +146,35 @@ func decodeForwardOrder(payload []byte) (forwardOrder, error) {
 
 // copyRequest tells the leader that receiver lacks a copy from forwarder. Either of them sends it. Its encoding is:
 //
-//	entryKey | receiver uint64 | forwarder uint64 | is lost bool
+//	entryKey | receiver uint64 | forwarder uint64 | cause byte
 type copyRequest struct {
 	key                 entryKey
 	receiver, forwarder uint64
-	// isLost is false for a copy that may be in a queue.
-	isLost bool
+	cause               copyCause
 }
+
+// copyCause says why a copy is requested.
+type copyCause byte
+
+const (
+	// copyLate may be in a queue.
+	copyLate copyCause = iota
+	// copyBlocking is late, and its receiver has completed no append for maxBlockedDuration.
+	copyBlocking
+	// copyLost has a forwarder that is silent, or that cannot send it.
+	copyLost
+)
 
 const maxCopyRequestBytes = maxEntryKeyBytes + 2*8 + 1
 
 func appendCopyRequest(destination []byte, request copyRequest) []byte {
 	destination = binary.LittleEndian.AppendUint64(appendEntryKey(destination, request.key), request.receiver)
 	destination = binary.LittleEndian.AppendUint64(destination, request.forwarder)
-	return wire.AppendBool(destination, request.isLost)
+	return append(destination, byte(request.cause))
 }
 
 func decodeCopyRequest(payload []byte) (copyRequest, error) {
 	reader := wire.NewReader(payload)
-	request := copyRequest{readEntryKey(reader), reader.Uint64(), reader.Uint64(), reader.Bool()}
+	request := copyRequest{readEntryKey(reader), reader.Uint64(), reader.Uint64(), copyCause(reader.Byte())}
 	return request, reader.Finish()
 }

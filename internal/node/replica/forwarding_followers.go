@@ -16,9 +16,8 @@ const (
 	minSecondStallAge = 150 * time.Millisecond
 	// lateCountDecay applies at each tick. It halves in about 70 ms.
 	lateCountDecay = 0.9
-	// lateExclusionPeriod follows late copies, and stallExclusionPeriod the end of a stall or a verdict.
-	lateExclusionPeriod  = 500 * time.Millisecond
-	stallExclusionPeriod = 100 * time.Millisecond
+	// exclusionPeriod follows late copies, or the end of a stall or a verdict. The follower catches up meanwhile.
+	exclusionPeriod = 500 * time.Millisecond
 )
 
 // linkFaultCodes are the verdicts that load does not cause.
@@ -129,15 +128,15 @@ func (s *followerSet) excludeFaulty() {
 		}
 		isStalled := follower.queueAge > minAge && s.isOutlier(follower, func(other *plannedFollower) float64 { return float64(other.queueAge) })
 		if isStalled || follower.hasLinkFault {
-			s.exclude(follower, stallExclusionPeriod)
+			s.exclude(follower)
 		}
 	}
 }
 
 // exclude leaves half of the followers as forwarders.
-func (s *followerSet) exclude(follower *plannedFollower, period time.Duration) {
+func (s *followerSet) exclude(follower *plannedFollower) {
 	if !s.mayForward(follower) || 2*(s.count(s.mayForward)-1) >= len(s.members) {
-		follower.excludedUntil = max(follower.excludedUntil, s.now+period)
+		follower.excludedUntil = s.now + exclusionPeriod
 	}
 }
 
@@ -148,6 +147,6 @@ func (s *followerSet) recordLateCopy(forwarder *plannedFollower) {
 	}
 	forwarder.lateCount++
 	if forwarder.lateCount > minLateCount && s.isOutlier(forwarder, func(other *plannedFollower) float64 { return other.lateCount }) {
-		s.exclude(forwarder, lateExclusionPeriod)
+		s.exclude(forwarder)
 	}
 }

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A proposer forwards its entry unless its load exceeds the lowest by a loadToleranceDivisor-th, plus loadToleranceEntries.
+	// A proposer forwards its entry unless its load exceeds the lowest by a loadToleranceDivisor-th, plus loadToleranceBytes.
 	loadToleranceDivisor = 4
-	loadToleranceEntries = 8
+	loadToleranceBytes   = 64 << 10
 )
 
 // forwardingPlanner is the leader's part of forwarding.go. It selects the member that sends each entry to the voters.
@@ -68,7 +68,8 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 		}
 		return follower.isHeard && follower.queueAge > maxAge
 	})
-	p.egress.update(p.now, len(followers.members) > 1 && 2*queueCount > len(followers.members), p.config.Forwarding.MinBytesPerSecond)
+	heardCount := followers.count(func(follower *plannedFollower) bool { return follower.isHeard })
+	p.egress.update(p.now, heardCount > 1 && 2*queueCount > heardCount, p.config.Forwarding.MinBytesPerSecond)
 	if !wasActive && p.egress.isActive(p.now) {
 		p.logger.Info("the links to the followers have a queue; followers now forward entries")
 	}
@@ -155,49 +156,58 @@ func (p *forwardingPlanner) delegateEntry(transfers []entryTransfer) {
 	} else {
 		proposer = nil
 	}
-	// The backlog of a relayed receiver would delay the relay's own appends.
-	isRelayedBacklog := len(transfers) == 1 && transfers[0].receiver.isRelayed
-	forwarder := p.selectForwarder(proposer, len(entry.Data), !isRelayedBacklog)
+	forwarder, isLeaderLeastLoaded := p.selectForwarder(proposer)
 	if proposer != nil && proposer != forwarder {
 		p.sendOrder(proposer.id, &order)
+		replaceByReference(transfers, entry, 0, func(receiver *plannedFollower) bool { return receiver == proposer })
 	}
-	reference := entryReference{checksum: state.GetBatchChecksum(entry.Data)}
-	if forwarder != nil {
-		for _, transfer := range transfers {
-			if transfer.receiver != forwarder && transfer.receiver != proposer {
-				order.targets = append(order.targets, transfer.receiver.id)
-			}
+	if forwarder == nil {
+		return
+	}
+	// The leader sends no data to a follower that may not forward. That backlog would delay every order and reference.
+	for _, transfer := range transfers {
+		if receiver := transfer.receiver; receiver != forwarder && receiver != proposer && (!isLeaderLeastLoaded || !p.followers.mayForward(receiver)) {
+			order.targets = append(order.targets, receiver.id)
 		}
-		if forwarder != proposer && (isReceiver(forwarder) || forwarder.sentIndex < entry.Index) {
+	}
+	if forwarder != proposer {
+		if len(order.targets) == 0 {
+			return
+		}
+		if isReceiver(forwarder) || forwarder.sentIndex < entry.Index {
 			order.data = entry.Data
 		}
-		p.sendOrder(forwarder.id, &order)
-		reference.forwarder = forwarder.id
-		forwarder.loadBytes += len(order.targets) * len(entry.Data)
-		p.counters.Delegated++
 	}
-	replacement := &raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: encodeReference(reference)}
+	p.sendOrder(forwarder.id, &order)
+	replaceByReference(transfers, entry, forwarder.id, func(receiver *plannedFollower) bool {
+		return receiver == forwarder || slices.Contains(order.targets, receiver.id)
+	})
+	forwarder.loadBytes += len(order.targets) * len(entry.Data)
+	p.counters.Delegated++
+}
+
+// replaceByReference replaces entry in the transfers whose receiver is selected.
+func replaceByReference(transfers []entryTransfer, entry *raft.Entry, forwarder uint64, isSelected func(*plannedFollower) bool) {
+	data := encodeReference(entryReference{forwarder, state.GetBatchChecksum(entry.Data)})
+	reference := &raft.Entry{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: data}
 	for _, transfer := range transfers {
-		if forwarder != nil || transfer.receiver == proposer {
-			*transfer.slot = replacement
+		if isSelected(transfer.receiver) {
+			*transfer.slot = reference
 		}
 	}
 }
 
-// selectForwarder returns nil for the leader. proposer is nil unless it is a follower that has the entry's data.
-func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower, entryBytes int, mayUseLeader bool) *plannedFollower {
+// selectForwarder returns nil if no follower may forward. proposer is nil unless it is a follower that has the entry's data.
+func (p *forwardingPlanner) selectForwarder(proposer *plannedFollower) (forwarder *plannedFollower, isLeaderLeastLoaded bool) {
 	leastLoaded := p.followers.findLeastLoaded()
 	if leastLoaded == nil {
-		return nil
+		return nil, false
 	}
-	maxLoadBytes := leastLoaded.loadBytes + leastLoaded.loadBytes/loadToleranceDivisor + loadToleranceEntries*entryBytes
-	switch {
-	case proposer != nil && p.followers.mayForward(proposer) && proposer.loadBytes <= maxLoadBytes:
-		return proposer
-	case mayUseLeader && p.leaderLoadBytes < leastLoaded.loadBytes:
-		return nil
+	maxLoadBytes := leastLoaded.loadBytes + leastLoaded.loadBytes/loadToleranceDivisor + loadToleranceBytes
+	if proposer != nil && p.followers.mayForward(proposer) && proposer.loadBytes <= maxLoadBytes {
+		return proposer, false
 	}
-	return leastLoaded
+	return leastLoaded, p.leaderLoadBytes < leastLoaded.loadBytes
 }
 
 func (p *forwardingPlanner) sendOrder(to uint64, order *forwardOrder) {
@@ -205,7 +215,7 @@ func (p *forwardingPlanner) sendOrder(to uint64, order *forwardOrder) {
 	p.leaderLoadBytes += len(order.data)
 }
 
-// receiveCopyRequest sends the entry that payload names, if its copy is lost or the forwarder is to blame.
+// receiveCopyRequest sends the entry that payload names, if its copy is lost or overdue, or the forwarder is to blame.
 // Any other copy is in a queue, which a second one would lengthen.
 func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) error {
 	request, err := decodeCopyRequest(payload)
@@ -219,10 +229,12 @@ func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) erro
 		p.followers.recordLateCopy(forwarder)
 	}
 	isForwarderLate := forwarder == nil || !p.followers.mayForward(forwarder) && p.followers.mayForward(receiver)
+	// While the leader's links have a queue, the order is probably still in it.
+	isOverdue := request.cause == copyBlocking && p.egress.queueTickCount == 0 && receiver.queueAge < minStallAge
 	supplied := suppliedCopy{receiver.id, request.key.index}
 	_, isSupplied := p.suppliedAt[supplied]
 	entry := p.core.FindEntry(request.key.index, request.key.term)
-	if isSupplied || entry == nil || !request.isLost && !isForwarderLate {
+	if isSupplied || entry == nil || request.cause != copyLost && !isOverdue && !isForwarderLate {
 		return nil
 	}
 	p.outbox.addWithData(receiver.id, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), request.key), entry.Data)
