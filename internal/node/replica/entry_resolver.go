@@ -14,8 +14,10 @@ import (
 const (
 	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is late. Queues cause shorter waits.
 	minCopyWait = 25 * time.Millisecond
-	// It is lost if its forwarder has sent no copy or probe for as long. The round trip is added to maxBlockedDuration too.
-	maxBlockedDuration = 60 * time.Millisecond
+	// It is lost if its forwarder has sent no copy or probe for as long, or once the first held append has waited for
+	// lostBlockedDuration. It is blocking from minBlockedDuration. The round trip is added to both.
+	minBlockedDuration  = 60 * time.Millisecond
+	lostBlockedDuration = 300 * time.Millisecond
 	// requestInterval is the time between the requests for a late copy.
 	requestInterval = 5 * time.Millisecond
 	// maxHeldAppends bounds the appends that wait.
@@ -223,7 +225,7 @@ func (r *entryResolver) advance() {
 }
 
 func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Duration) {
-	isBlocked := r.runningTime-r.blockedAt >= maxBlockedDuration+roundTrip
+	blockedDuration := r.runningTime - r.blockedAt - roundTrip
 	for _, entry := range held.message.Entries {
 		if !isReference(entry) || r.findCopy(&held.message, entry) != nil {
 			continue
@@ -231,9 +233,9 @@ func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Durat
 		forwarder := decodeReference(entry).forwarder
 		peer, _ := r.monitor.GetPeer(r.now, forwarder)
 		request := copyRequest{getEntryKey(&held.message, entry), r.id, forwarder, copyLate}
-		if min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip {
+		if min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip || blockedDuration >= lostBlockedDuration {
 			request.cause = copyLost
-		} else if isBlocked {
+		} else if blockedDuration >= minBlockedDuration {
 			request.cause = copyBlocking
 		}
 		r.outbox.add(held.message.From, r.outbox.newCopyRequestFrame(request))

@@ -26,8 +26,8 @@ import (
 //   - A reference is replaced only by the data of its entry. Index and term identify that, as they do for Raft.
 //     A proposer supplies the data only for a batch without skipped commands, of which there is one encoding.
 //     The proposer's checksum detects damage at each hop, and identifies nothing.
-//   - Progress needs no forwarder. Unless its own links have a queue, the leader supplies a copy that blocks a follower
-//     for maxBlockedDuration. It sends by reference only what it has in memory.
+//   - Progress needs no forwarder. The leader supplies every copy that blocks a follower for lostBlockedDuration,
+//     and it sends by reference only what it has in memory.
 //   - Copies and held appends are bounded in size and age, and nothing of this is stored.
 //   - A leader begins only after cluster version 4 is committed.
 
@@ -159,9 +159,9 @@ type copyCause byte
 const (
 	// copyLate may be in a queue.
 	copyLate copyCause = iota
-	// copyBlocking is late, and its receiver has completed no append for maxBlockedDuration.
+	// copyBlocking is late, and its receiver has completed no append for minBlockedDuration.
 	copyBlocking
-	// copyLost has a forwarder that is silent, or that cannot send it.
+	// copyLost has a forwarder that is silent or cannot send it, or has blocked its receiver for lostBlockedDuration.
 	copyLost
 )
 
