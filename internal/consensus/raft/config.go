@@ -3,6 +3,7 @@ package raft
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -40,6 +41,8 @@ type Config struct {
 	GetReinstatementMicros func() uint64
 	// DiskLog, unless nil, supplies the entries that have left the memory.
 	DiskLog DiskLog
+	// GetWindowLimit, unless nil, lowers MaxInflightBytes for one follower.
+	GetWindowLimit func(peer uint64) int
 	// Logger may be nil.
 	Logger *slog.Logger
 
@@ -72,6 +75,9 @@ func (c Config) WithDefaults() Config {
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 16<<20)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 1<<20)
+	if c.GetWindowLimit == nil {
+		c.GetWindowLimit = func(uint64) int { return math.MaxInt }
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

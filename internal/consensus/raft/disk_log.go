@@ -184,7 +184,7 @@ func (c *Core) sendDiskAppend(peer *peer, previousTerm uint64) {
 	stream := &peer.diskStream
 	message := c.newLeaderMessage(MessageAppend, peer)
 	message.Index, message.LogTerm, message.Epoch = stream.sentIndex, previousTerm, peer.epoch
-	if stream.hasWindow(&c.config, peer.receivedIndex, peer.freeBufferBytes) {
+	if stream.hasWindow(&c.config, peer.receivedIndex, min(peer.freeBufferBytes, c.config.GetWindowLimit(peer.id))) {
 		message.Entries = stream.takeEntries(&c.log, &c.config, peer.id, stream.sentIndex)
 	}
 	if len(message.Entries) == 0 {

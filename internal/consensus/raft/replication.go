@@ -109,7 +109,7 @@ func (c *Core) sendAppends() {
 
 func (c *Core) sendEntries(peer *peer) {
 	for lastIndex := c.log.getLastIndex(); peer.sentIndex < lastIndex; {
-		freeBytes := min(c.config.MaxInflightBytes, peer.windowBytes) - peer.getInflightBytes(&c.log)
+		freeBytes := min(c.config.MaxInflightBytes, peer.windowBytes, c.config.GetWindowLimit(peer.id)) - peer.getInflightBytes(&c.log)
 		if freeBytes <= 0 {
 			return
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type plannedFollower struct {
 	lateCount float64
 	// Before excludedUntil it forwards nothing. It still gets copies, so that no single interface carries all of its entries.
 	excludedUntil time.Duration
+	// windowBytes bounds its entries in transit while it may not forward.
+	windowBytes int
 
 	// These are as of the last tick. queueAge is the age of the oldest unacknowledged message, beyond two round trips.
 	queueAge                                         time.Duration
@@ -149,4 +152,48 @@ func (s *followerSet) recordLateCopy(forwarder *plannedFollower) {
 	if forwarder.lateCount > minLateCount && s.isOutlier(forwarder, func(other *plannedFollower) float64 { return other.lateCount }) {
 		s.exclude(forwarder)
 	}
+}
+
+// Retransmissions to a lossy follower, or the backlog of one that returns, can fill every interface. So the
+// window of a follower that may not forward shrinks while the forwarders have a queue, unless commits need it.
+const (
+	// A window has what the log grows in this range of durations. Two round trips are added to the longer one.
+	minWindowDuration = 2 * time.Millisecond
+	maxWindowDuration = 100 * time.Millisecond
+	// Under little load, the ends of that range are minWindowBytes and minWindowLimitBytes.
+	minWindowBytes      = 16 << 10
+	minWindowLimitBytes = 2 << 20
+	// From a plannedFollower.queueAge of maxForwarderQueueAge, the forwarder's interface or the leader's has a queue.
+	maxForwarderQueueAge = 10 * time.Millisecond
+	// These apply at each tick.
+	windowReduction = 0.7
+	windowGrowth    = 1.1
+)
+
+// adjustWindows runs at each tick while entries are delegated.
+func (s *followerSet) adjustWindows(logBytesPerSecond int) {
+	factor := windowGrowth
+	if s.count(func(follower *plannedFollower) bool {
+		return s.mayForward(follower) && follower.queueAge > maxForwarderQueueAge
+	}) > 0 {
+		factor = windowReduction
+	}
+	getLogBytes := func(duration time.Duration) int { return int(duration.Seconds() * float64(logBytesPerSecond)) }
+	for index := range s.members {
+		follower := &s.members[index]
+		maxBytes := max(getLogBytes(maxWindowDuration+2*s.links.monitor.GetRecentMinRoundTrip(follower.id)), minWindowLimitBytes)
+		if s.mayForward(follower) || follower.windowBytes == 0 {
+			follower.windowBytes = maxBytes / 2
+		} else {
+			follower.windowBytes = min(max(int(factor*float64(follower.windowBytes)), getLogBytes(minWindowDuration), minWindowBytes), maxBytes)
+		}
+	}
+}
+
+func (s *followerSet) getWindowLimit(id uint64) int {
+	follower := s.find(id)
+	if follower == nil || s.mayForward(follower) || 2*(1+s.count(s.mayForward)) <= 1+len(s.members) {
+		return math.MaxInt
+	}
+	return follower.windowBytes
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -75,9 +76,18 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 	}
 	if p.egress.isActive(p.now) {
 		followers.excludeFaulty()
+		followers.adjustWindows(p.egress.getDemandRate() / max(len(followers.members), 1))
 	}
 	p.leaderLoadBytes -= p.leaderLoadBytes / egressDecayTicks
 	maps.DeleteFunc(p.suppliedAt, func(_ suppliedCopy, sentAt time.Duration) bool { return p.now-sentAt > copyTimeout })
+}
+
+// getWindowLimit implements raft.Config.GetWindowLimit.
+func (p *forwardingPlanner) getWindowLimit(id uint64) int {
+	if p.egress.delegatedShare == 0 {
+		return math.MaxInt
+	}
+	return p.followers.getWindowLimit(id)
 }
 
 // delegateEntries sends orders for the entries in the appends of output, and replaces them by references.

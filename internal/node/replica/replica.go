@@ -106,7 +106,7 @@ type Config struct {
 //
 // Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
 // are declared before it. None refers to the Replica. Only callbacks lead the other way: leaderRole.answerLocally,
-// entryResolver.deliver, dispatcher.receiveConfiguration, and the applier's proposals.complete.
+// entryResolver.deliver, dispatcher.receiveConfiguration, the core's getWindowLimit, and the applier's proposals.complete.
 type Replica struct {
 	stepState
 
@@ -166,8 +166,10 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 			config: config, id: config.Raft.ID, logger: config.Raft.Logger, now: now,
 			applied: apply.Progress{Index: restored.Applied.Index, Term: restored.Applied.Term},
 		},
-		core: raft.New(config.Raft, restored, now), monitor: health.New(config.Health, now),
+		monitor: health.New(config.Health, now),
 	}
+	config.Raft.GetWindowLimit = r.planner.getWindowLimit
+	r.core = raft.New(config.Raft, restored, now)
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	r.initializeParts()
 	r.leases.keeper.Restart(0, config.Machine.Leases().List())
