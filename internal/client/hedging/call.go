@@ -108,6 +108,7 @@ type Call struct {
 func (p *Policy) NewCall(kind Kind, now time.Time) Call {
 	p.Statistics.Calls++
 	p.budget.recordCall()
+	p.urgent.recordCall(now)
 	estimator := p.getEstimator(kind)
 	isSample := kind != KindScan && !estimator.isSampling
 	estimator.isSampling = estimator.isSampling || isSample

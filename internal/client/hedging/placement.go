@@ -39,9 +39,6 @@ type dialState struct {
 	callCount int
 	// hasStarted is set once the first connections are complete, which are not delayed.
 	hasStarted bool
-	// isUrgent starts the next dial at once. dialUnlessAny does not set it again before nextUrgentTime.
-	isUrgent       bool
-	nextUrgentTime time.Time
 }
 
 // RemoveMember stops using m, whose connection has ended or takes no new calls. A cause counts as a failure of its endpoint.
@@ -117,8 +114,8 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 	}
 	d := &p.dialing
 	d.hasStarted = d.hasStarted || candidate == nil || len(p.members) >= targetMembers
-	isUrgent := d.isUrgent
-	d.isUrgent = false
+	isUrgent := p.urgent.isDue
+	p.urgent.isDue = false
 	if candidate == nil {
 		d.dueTime = time.Time{}
 		return

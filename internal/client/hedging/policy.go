@@ -40,6 +40,7 @@ type Policy struct {
 	clusterID uint64
 	history   clusterHistory
 	dialing   dialState
+	urgent    urgentDials
 
 	// primary got the first copy of the latest call.
 	primary *Member
@@ -53,7 +54,7 @@ type Policy struct {
 // New returns a Policy for the given URLs. Proxies need different seeds.
 func New(urls []string, seed uint64, now time.Time) *Policy {
 	p := &Policy{
-		random: rand.New(rand.NewPCG(seed, 0)), seed: seed, wakeTime: now,
+		random: rand.New(rand.NewPCG(seed, 0)), seed: seed, wakeTime: now, urgent: urgentDials{meanCallGap: time.Second},
 		readDelay: delayEstimator{quantile: minDelay}, writeDelay: delayEstimator{quantile: initialWriteDelay}, budget: budget{credit: initialCredit},
 	}
 	p.SetEndpoints(urls, now)

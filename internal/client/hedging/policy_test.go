@@ -131,9 +131,9 @@ func TestProxiesLeaveTwoMembersThatFailTogether(t *testing.T) {
 	}
 }
 
-func TestCallsLeaveTwoSlowMembersWithinTheFirstSecond(t *testing.T) {
+func TestBusyClientsLeaveTwoSlowMembersWithinTheFirstSecond(t *testing.T) {
 	for name, fault := range map[string]modelFault{"hang": newDelay(never), "delay": newDelay(400 * time.Millisecond), "redirects": {isRedirecting: true, callDelay: time.Second}} {
-		w := newModel(sidecarCount, sidecarInterval, allURLs...)
+		w := newModel(50, 10*time.Millisecond, allURLs...)
 		w.runFor(5 * time.Second)
 		w.setFault(0, fault)
 		w.setFault(1, fault)
@@ -144,19 +144,23 @@ func TestCallsLeaveTwoSlowMembersWithinTheFirstSecond(t *testing.T) {
 	}
 }
 
-func TestClientWithoutCallsDialsOnceIfBothPingsAreLate(t *testing.T) {
-	for _, answeringCount := range []int{0, 1} {
+func TestQuietClientOfASmallFleetDialsIfBothPingsAreLate(t *testing.T) {
+	for _, test := range []struct {
+		quietInterval                 time.Duration
+		answeringCount, expectedCount int
+	}{{minIdleInterval, 0, 1}, {minIdleInterval, 1, 0}, {time.Second, 0, 0}} {
 		p := New([]string{"0", "1", "2"}, 1, startTime)
+		p.RecordQuietInterval(test.quietInterval)
 		for _, e := range p.Maintain(startTime).Dials {
 			p.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, 0, startTime)
 		}
 		p.Maintain(startTime)
-		for _, m := range p.StartPings(0, startTime)[:answeringCount] {
+		for _, m := range p.StartPings(0, startTime)[:test.answeringCount] {
 			p.RecordPing(m, startTime)
 		}
 		earlyCount := len(p.Maintain(startTime.Add(longSilence)).Dials)
-		if dialCount := len(p.Maintain(startTime.Add(2 * longSilence)).Dials); earlyCount != 0 || dialCount != 1-answeringCount {
-			t.Errorf("answeringCount=%d: %d and then %d dials, expected 0 and %d", answeringCount, earlyCount, dialCount, 1-answeringCount)
+		if dialCount := len(p.Maintain(startTime.Add(2 * longSilence)).Dials); earlyCount != 0 || dialCount != test.expectedCount {
+			t.Errorf("%+v: %d and then %d dials", test, earlyCount, dialCount)
 		}
 	}
 }

@@ -7,6 +7,9 @@ import (
 
 // No comparison finds two faulty members, so a third is dialed at once if both are slow by themselves.
 // A stall of the commits is no such case, because it delays no ping.
+//
+// Overload delays both members too, and the dials of a whole fleet would sustain it. So only those clients dial
+// of which there cannot be many: busy ones, and those whose member has few streams. See journal/go-package.md.
 
 const (
 	// A call is stranded after strandedFactor times its usual latency, and at least longSilence.
@@ -15,7 +18,31 @@ const (
 	slowPingTime = longSilence / 2
 	// urgentDialInterval bounds the handshakes that a fault of all members causes.
 	urgentDialInterval = 10 * time.Second
+	// maxBusyCallGap is the mean time between the calls of a busy client, over about callGapWeight calls.
+	maxBusyCallGap = 50 * time.Millisecond
+	callGapWeight  = 8
+	// maxSmallFleetInterval is the quiet interval of a member with 250 streams.
+	maxSmallFleetInterval = 125 * time.Millisecond
 )
+
+// urgentDials has the state of this file's rules.
+type urgentDials struct {
+	// isDue starts the next dial at once. It is not set again before nextTime.
+	isDue              bool
+	nextTime, callTime time.Time
+	meanCallGap        time.Duration
+	isInSmallFleet     bool
+}
+
+func (u *urgentDials) recordCall(now time.Time) {
+	u.meanCallGap += (min(now.Sub(u.callTime), time.Second) - u.meanCallGap) / callGapWeight
+	u.callTime = now
+}
+
+// RecordQuietInterval takes the limit that IdleProbe.Advance does, which grows with the member's streams.
+func (p *Policy) RecordQuietInterval(interval time.Duration) {
+	p.urgent.isInSmallFleet = interval <= maxSmallFleetInterval
+}
 
 // checkStrandedCall dials if c is very late, and each member has been slow or has redirected since c began.
 func (p *Policy) checkStrandedCall(c *Call, delay time.Duration, now time.Time) {
@@ -41,13 +68,14 @@ func (p *Policy) checkStrandedStreams(now time.Time) {
 }
 
 func (p *Policy) dialUnlessAny(now time.Time, seemsHealthy func(*Member) bool) {
-	d := &p.dialing
-	if len(p.members) != targetMembers || now.Before(d.nextUrgentTime) || slices.ContainsFunc(p.members, seemsHealthy) {
+	u := &p.urgent
+	isBusy := max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
+	if !isBusy && !u.isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
 		return
 	}
 	for _, m := range p.members {
 		p.SuspectMember(m, now)
 	}
-	d.isUrgent, d.nextUrgentTime = true, now.Add(urgentDialInterval)
+	u.isDue, u.nextTime = true, now.Add(urgentDialInterval)
 	p.wakeAt(now)
 }

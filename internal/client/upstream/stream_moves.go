@@ -69,7 +69,9 @@ func (l *link) checkIdle() {
 			l.idleTimeout.Store(0)
 			return
 		}
-		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), time.Duration(l.idleTimeout.Load()))
+		quietInterval := time.Duration(l.idleTimeout.Load())
+		c.policy.RecordQuietInterval(quietInterval)
+		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), quietInterval)
 		if shouldPing && !l.isProbing.Swap(true) {
 			go l.probe()
 		} else if shouldPing {
