@@ -77,6 +77,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [One budget for moving clients](move-budget.md)
 - [A CPU quota far below the load](cpu-starvation.md)
 - [Stock clients leave a lossy or starved member](leaving-quickly.md)
+- [A follower takes over from a slow leader](takeover.md)
 - [Clients other than clientv3 with all endpoints](other-clients.md)
 - [A proxy's choice of members and copies](hedging.md)
 - [Streams and tokens behind the proxy](proxy-streams.md)

@@ -38,7 +38,7 @@ A call that waits in the gate has not been proposed and keeps its absolute deadl
 - **Refusing after 1.5 s from the start.** A model tester compared finite loads with 0.4.0, which refused none of them. The gate refused 22 of 300 puts of 1 MiB, and 1,883 calls of a steady 4,000 a second
   after a restart. The first refusal now takes 7 s, a timeout in the queue, or arrivals that would wait for 7 s. Without the last, the write p99 beside transactions was 72-143 ms instead of 63 ms.
 - **Reopening the window only after a rise of the base by 250 ms.** With syncs of 100 ms, a call waits for up to two, which is near the target, so a window that had shrunk grew by 5% a round.
-  Of 10,000 puts at once, 8,129 were refused. They now take 1.7 s, against 0.6 s in 0.4.0 ([bug 860](bugs/bug-860-burst-on-slow-disks.md)).
+  Of 10,000 puts at once, 8,129 were refused. They now take 1.7 s, against 0.6 s in 0.4.0 (later fixed: [bug 860](bugs/bug-860-burst-on-slow-disks.md)).
   That applies only from a commit latency of 90 ms. Without that bound, the write p99 beside large puts was 156-504 ms instead of 50-99 ms.
 
 ## The lease clock

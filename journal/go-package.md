@@ -92,3 +92,21 @@ None of these windows failed a call or lost a lease. Two earlier ones are not in
   That looks like the saturation above, and precedes its fix.
 
 A client avoids a failed member for at least 10 s. The first runs therefore measured victims without clients, and a fleet now reconnects between windows.
+
+## Two faulty members
+
+One client in ten has both connections to the two victims. No comparison finds that, so it waited 0.5-1 s for a third (`urgent_dial.go` has the new rules).
+Cells are the worst second in ms, in single runs with a leader and a follower as victims, at the load of [the takeover](takeover.md), which is part of the gain.
+
+| Fault | Before | A third member is dialed after 100 ms |
+|---|---|---|
+| 30% loss | 827 | 85 |
+| 30 Mbit/s | 860 | 156 |
+| Quota of 5-6% | 2,064 | 369 |
+| Freeze | 1,081 | 115 |
+
+**That collapsed a fleet.** With 5,000 agents in one process and two members at 5%, four runs of four saturated the generator for the whole window, and two failed over 12,000 calls.
+Two runs without the rule, alternating with three of those, failed none, with a worst second of 1.4 and 2.0 s. The handshakes probably delayed the pings of healthy connections, whose clients then dialed too.
+A limit for each process would not stop the same loop on the members. So only busy clients and small fleets dial at once, and **the quiet agents of a large fleet still miss 250 ms** beside two faulty members.
+
+A member may refuse a copy that was sent only for lateness. If the first copy had been redirected meanwhile, that refusal failed the call. Three writes of one run failed with that error.

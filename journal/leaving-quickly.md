@@ -131,3 +131,29 @@ So members instead avoid the redirects that gain nothing: for the lag of a pause
     done; done; done
 
 Each fleet window needs a new cluster, because clients return to a drained member only after a minute.
+
+## Later changes
+
+**Clients with one endpoint** fared worse than in 0.4.0. Three members; one client with only the victim and one with all members, on one address, each with 50 puts a second for 6 s. Cells are the first client's worst call in seconds.
+
+| Victim's pauses, ms | 0.4.0 | Before | No suspension under a light load | And a proof that awaits handlers |
+|---|---|---|---|---|
+| Follower, 150 of 200 | 0.35, 1.8 | 0.56, 4.8 | 1.6, 1.6, 1.5 | 0.36, 0.36 |
+| Leader, 150 of 200 | 0.36, 1.6 | 2.1, 3.8 | 0.35, 1.8, 1.6 | 0.37, 0.36 |
+| Leader, 80 of 100 | 1.5, 1.5 | 2.1, 6.3 | 2.4, 1.6, 1.5 | 0.29, 0.27 |
+| Follower, 95 of 100 | 1.8, 4.7 | 5.2, 9.1 | 10, 3.5, 10 | 0.59, 0.37 |
+
+Only the first two columns alternated. After a pause, the answer to a ping could be handled before the retry that had preceded it. The member took that for another endpoint, and held the client for 1.2 s, as 0.4.0 did.
+On a loaded member such a client still waits while replication is suspended.
+
+**Stall checks and the wait for moving streams are back,** in a smaller form, with their tests. Their replacement did not drain a stalled connection on which no request arrived.
+A request for trials during the first hold was lost, which the replacement's test hid by repeating it.
+
+**Two starved members** fail no call at the small load if the leader is replaced within 200 ms, in four of five such runs; the fifth had two members exclude 142 calls, which is not explained.
+With 5,000 agents, 884 writes failed. A member cannot tell a repeated call from a first one without reading it, and its quota barely covers the GOAWAYs.
+
+**Uneven streams** after a disk stall at the target load were no effect of the stall. In one logged run a member lagged while the leases were granted. Each redirect advanced a client's round robin,
+so the watch streams that opened next skipped one member and doubled on the following one. No rebalancing followed, because there had been no streams at the recovery. A lasting skew now starts one.
+
+**Members still forward with grpc-go,** and renew forwarded leases with their own code; only the watch relay is shared with the proxy. `grpcclient` would raise a slow client's window from 64 KiB to
+256 KiB or more, and needs its own dialing and keepalives. That was not built.

@@ -1,0 +1,40 @@
+# A follower takes over from a slow leader
+
+Five members and the generator had 12 CPUs of a busy machine, with 0-25% steal. The load was `faults --scale 0.3 --keys 30000 --agents 200` (4,500 writes/s), for which
+30 Mbit/s and a quota of 6% are as severe as 100 Mbit/s and 20% at the reference load. Each figure is one run, and old and new did not alternate. Models made the runs.
+
+## Problem
+
+With the Go package, the worst second equals the time to a new leader. That was 320-470 ms under a bandwidth cap and 450-870 ms under a CPU quota. The leader decided, so its fault delayed
+the decision three times: the peers' reports waited in its queue, it confirmed its slowness with one tick between two pauses, and its handoff waited in that queue again.
+The same time multiplies the wait of a second slow member, which answers its writes only when it has the log up to them.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Lower thresholds on the leader | Not built. At 10 Mbit/s the handoff alone takes 250 ms to cross the queue. |
+| Late messages count as silence | Not built. A bulk load that fills the leader's link would cause an election. |
+| Followers decide alone | They do not know of a large write, a catch-up or congestion, and two would poll at once. |
+| **The leader names a standby while it has no such explanation** | Chosen. The probes already have each follower's round trip to the leader. |
+
+The standby starts the poll of a handoff, which changes no rule of votes, so `model/` is unchanged. The simulator's seeds take over at any rate of commits.
+
+| Fault of the leader: worst second in ms | Before | After |
+|---|---|---|
+| 30 Mbit/s | 295 | 164, 160, 195 |
+| 10 Mbit/s | 414 | 126 |
+| Quota of 5-6% | 496, 1,016 | 105, 88, 266 |
+
+In the first two quota runs after the change, an ordinary election came first. That happens whenever the first pause exceeds 70 ms. A shorter one triples the silence timeout, and only then does the standby matter.
+
+## What failed
+
+- The first version limited each silence *of the probes* to 50 ms of evidence. At 10 Mbit/s probes arrive 140 ms apart, and the worst second was 295 and 319 ms. Any message of the leader now ends a silence.
+- With three voters, the leader's own slow time raised the standby's threshold. The simulator showed that.
+- With two starved members, one of six runs had no takeover and failed 1,130 calls, probably because the standby was the second. So there is a second standby.
+
+## Limits
+
+- Below 128 KiB/s of commits, and during a hold-down, only the leader decides. A delay that keeps moving to the leader therefore costs as much as [before](zones.md#a-delay-that-moves).
+- The standby does not know the fault, so its record holds down handoffs for both pauses and slow links.
