@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,8 @@ import (
 )
 
 const (
-	floodLoopCount = 4
+	// A flood has one loop for each processorsPerFloodLoop, and at least minFloodLoops. More would delay the protected load.
+	processorsPerFloodLoop, minFloodLoops = 4, 2
 	// maxFloodCalls bounds the calls in flight of an open loop. A call beyond it is not offered.
 	maxFloodCalls    = 1 << 17
 	floodTimeout     = 5 * time.Second
@@ -29,7 +31,7 @@ const (
 type floodTraffic struct {
 	kind     FloodKind
 	requests []floodRequest
-	senders  [floodLoopCount]floodSender
+	senders  []floodSender
 
 	offeredCount, servedCount, refusedCount, failedCount atomic.Int64
 }
@@ -53,7 +55,7 @@ type floodStream struct {
 
 // startFloodTraffic opens connectionCount connections, and sends nothing before setLoad.
 func startFloodTraffic(ctx context.Context, client *clientv3.Client, kind FloodKind, prefixes, endpoints []string, connectionCount int) (_ *floodTraffic, err error) {
-	f := &floodTraffic{kind: kind}
+	f := &floodTraffic{kind: kind, senders: make([]floodSender, max(runtime.GOMAXPROCS(0)/processorsPerFloodLoop, minFloodLoops))}
 	grant, err := client.Grant(ctx, floodLeaseTTL)
 	if err != nil {
 		return nil, err
@@ -73,12 +75,12 @@ func startFloodTraffic(ctx context.Context, client *clientv3.Client, kind FloodK
 	}
 	for index := range f.senders {
 		s := &f.senders[index]
-		s.floodTraffic, s.sentCount = f, index*kind.requestCount/floodLoopCount
+		s.floodTraffic, s.sentCount = f, index*kind.requestCount/len(f.senders)
 		if s.loop, err = leanclient.StartLoop(); err != nil {
 			f.close()
 			return nil, err
 		}
-		s.loop.Do(func() { err = s.connect(endpoints, index, max(connectionCount, floodLoopCount)) })
+		s.loop.Do(func() { err = s.connect(endpoints, index, max(connectionCount, len(f.senders))) })
 		if err != nil {
 			f.close()
 			return nil, err
@@ -88,7 +90,7 @@ func startFloodTraffic(ctx context.Context, client *clientv3.Client, kind FloodK
 }
 
 func (s *floodSender) connect(endpoints []string, firstIndex, connectionCount int) error {
-	for index := firstIndex; index < connectionCount; index += floodLoopCount {
+	for index := firstIndex; index < connectionCount; index += len(s.senders) {
 		client, err := s.loop.NewClient([]string{endpoints[index%len(endpoints)]})
 		if err != nil {
 			return err
