@@ -124,10 +124,14 @@ func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time
 	} else if int64(now.Sub(g.startTime)) < g.limitedUntil.Load() {
 		pressure = fairness.PressureCongested
 	}
-	if g.gate.IsOverloaded(now) {
-		return g.gate.ShouldRefuse(&account.Source, now, pressure)
+	if !g.gate.IsOverloaded(now) {
+		return pressure == fairness.PressureExcessive && !account.IsLight()
 	}
-	return pressure == fairness.PressureExcessive && !account.IsLight()
+	isRefused := g.gate.ShouldRefuse(&account.Source, now, pressure)
+	if isRefused && g.monitor.GetCongestion(now).IsCurrent {
+		g.gate.ReportCongestion(now)
+	}
+	return isRefused
 }
 
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.

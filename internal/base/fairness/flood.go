@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// A report of congestion counts as congestionDelay for congestionLifetime. The window is in balance with reports for about a third of the time.
+	congestionDelay    = 100 * time.Millisecond
+	congestionLifetime = 20 * time.Millisecond
 	// readDelayPerSource lets all flooding connections together be read about 4,000 times a second.
 	readDelayPerSource = 300 * time.Microsecond
 	// A delay below minReadDelay saves less than its timer costs. maxReadDelay bounds the wait of a renewal on such a connection.
@@ -71,6 +74,20 @@ func (g *Gate) ShrinkWindow() {
 		g.window.limit = min(g.window.limit, max(g.occupiedCost/2, idleWindowCost))
 		g.mutex.Unlock()
 	}
+}
+
+// ReportCongestion follows a refusal while goroutines wait for a processor. A leader's own calls skip the
+// peer messages that such waits delay, so by latency alone it would keep its window and squeeze its followers'.
+func (g *Gate) ReportCongestion(now time.Time) {
+	g.congestedUntil.Store(int64(now.Sub(g.startTime) + congestionLifetime))
+}
+
+// getCongestionDelay returns the queueing delay for which ReportCongestion counts at now.
+func (g *Gate) getCongestionDelay(now time.Time) time.Duration {
+	if int64(now.Sub(g.startTime)) < g.congestedUntil.Load() {
+		return congestionDelay
+	}
+	return 0
 }
 
 // ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.

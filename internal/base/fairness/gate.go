@@ -74,6 +74,8 @@ type Gate struct {
 	startTime time.Time
 	// waitingCount and waitingSourceCount are written under mutex.
 	waitingCount, waitingSourceCount atomic.Int64
+	// congestedUntil is an offset from startTime.
+	congestedUntil atomic.Int64
 	// peakSourceCount is the highest waitingSourceCount of the last sweeps. It is written under mutex.
 	peakSourceCount atomic.Int64
 	// overflowCount is the length of the queue from which ShouldRefuse applies. It is written under mutex.
@@ -254,6 +256,7 @@ func (g *Gate) admitWaiting(now time.Time) {
 func (g *Gate) Leave(call *Call, hasSucceeded bool) {
 	now, delays := time.Now(), g.cluster.GetDelays()
 	latency, occupiedCost := now.Sub(call.startTime), call.occupiedCost
+	delays.Lag = max(delays.Lag, g.getCongestionDelay(now))
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if hasSucceeded && g.window.addSample(now, getLatencyClass(call.Kind, call.Cost), latency, delays.Lag) && g.window.endRound(now, delays.Commit) {
