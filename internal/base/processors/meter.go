@@ -1,7 +1,9 @@
 package processors
 
 import (
+	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -12,6 +14,22 @@ const (
 	maxSchedulingDelay = 4 * time.Millisecond
 	maxDelayedShare    = 0.1
 )
+
+// A backlog of jobs is long from backlogPerProcessor for each processor, and minLongBacklog, which take about maxSchedulingDelay.
+const backlogPerProcessor, minLongBacklog = 256, 512
+
+// longBacklogCount counts the calls of CheckBacklog that returned true.
+var longBacklogCount atomic.Uint64
+
+// CheckBacklog takes the number of jobs that wait for a processor outside the Go scheduler, and
+// reports whether that is long. The process is then congested, although its goroutines may not wait.
+func CheckBacklog(jobCount int) (isLong bool) {
+	if jobCount < minLongBacklog || jobCount < backlogPerProcessor*runtime.GOMAXPROCS(0) {
+		return false
+	}
+	longBacklogCount.Add(1)
+	return true
+}
 
 const (
 	runningMetric  = "/sched/goroutines/running:goroutines"
@@ -33,6 +51,7 @@ type counters struct {
 	time                     time.Time
 	cpuTime                  time.Duration
 	delayCount, delayedCount uint64
+	longBacklogCount         uint64
 }
 
 // Meter measures the CPU load of the process. It is not safe for concurrent use.
@@ -61,7 +80,8 @@ func (m *Meter) TakeSample() Sample {
 		CoreCount:        float64(end.cpuTime-start.cpuTime) / float64(max(end.time.Sub(start.time), samplePeriod)),
 		Duration:         end.time.Sub(start.time),
 		HasIdleProcessor: runningCount+runnableCount < processorCount,
-		IsCongested:      float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount),
+		IsCongested: float64(end.delayedCount-start.delayedCount) > maxDelayedShare*float64(end.delayCount-start.delayCount) ||
+			end.longBacklogCount != start.longBacklogCount,
 	}
 }
 
@@ -76,6 +96,7 @@ func (m *Meter) readCounters() counters {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	result := counters{time: time.Now(), cpuTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	result.longBacklogCount = longBacklogCount.Load()
 	metrics.Read(m.samples)
 	histogram := m.samples[0].Value.Float64Histogram()
 	for i, count := range histogram.Counts {

@@ -267,7 +267,9 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		c.unaryCallCount++
 	}
 	c.server.tasks.Add(1)
-	c.server.workers.start(&s.call)
+	if isBacklogged := c.server.workers.start(&s.call); isBacklogged {
+		c.parser.backloggedCount++
+	}
 }
 
 func (c *Connection) refuseCall(f grpcwire.Frame, err error) {

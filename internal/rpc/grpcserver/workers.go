@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 const (
@@ -32,11 +33,13 @@ type workerPool struct {
 	isStopped bool
 }
 
-// start does not block.
-func (p *workerPool) start(next job) {
+// start does not block. It reports whether the queue is long.
+func (p *workerPool) start(next job) (isBacklogged bool) {
 	p.mutex.Lock()
 	p.queue.Push(next)
+	jobCount := p.queue.Len()
 	p.unlockAndWake()
+	return processors.CheckBacklog(jobCount)
 }
 
 // unlockAndWake restores the invariant after one change of queue or wakingCount.
