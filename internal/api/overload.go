@@ -28,6 +28,8 @@ const (
 	maxCallsPerProcessor = 512
 	// minCallLimit admits a thousand concurrent callers on any machine.
 	minCallLimit = 1024
+	// maxUsualBacklog is the duration of usual load that may be in flight beyond those limits.
+	maxUsualBacklog = 500 * time.Millisecond
 	// congestionHoldTime keeps the bound while it is what relieves the congestion.
 	congestionHoldTime = 700 * time.Millisecond
 	// pacedWatchStreamRate, per second, applies while arrivals are paced. clientv3
@@ -134,6 +136,16 @@ func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time
 	return isRefused
 }
 
+// hasUsualBacklog reports whether the calls in flight are those of a short delay, as after a failover, and will end by themselves.
+func (g *overloadGuard) hasUsualBacklog(now time.Time) bool {
+	return !g.gate.IsOverloaded(now) && g.callCount.Load()*fairness.CallCost < g.gate.GetUsualCost(maxUsualBacklog)
+}
+
+func (s *Server) isServing() bool {
+	decision, _ := s.member.GetDecision()
+	return decision.Mode == routing.ModeServe
+}
+
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.
 func (m *method) countsAsLoad() bool {
 	return m.unaryHandler != nil && (m.serviceName == pb.KV_ServiceDesc.ServiceName || m.serviceName == pb.Lease_ServiceDesc.ServiceName)
@@ -153,7 +165,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	if conn := getConnection(ctx); conn != nil {
 		account = &conn.Account
 	}
-	if !s.overload.shouldShedFrom(account, time.Now()) {
+	if now := time.Now(); !s.overload.shouldShedFrom(account, now) || s.overload.hasUsualBacklog(now) && s.isServing() {
 		s.overload.callCount.Add(1)
 		return nil
 	}

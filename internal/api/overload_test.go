@@ -15,6 +15,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api/load"
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/member"
@@ -93,6 +94,33 @@ func TestAdmissionCountsCallsThatHaveNotStarted(t *testing.T) {
 			t.Errorf("%s returned %v at the limit, expected admission", name, err)
 		}
 	}
+}
+
+// instantCluster implements fairness.Cluster.
+type instantCluster struct{}
+
+func (instantCluster) CheckStall() error          { return nil }
+func (instantCluster) GetDelays() fairness.Delays { return fairness.Delays{} }
+
+func TestBacklogOfUsualLoadIsBoundedByItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callsPerSecond = 10_000
+		guard := newOverloadGuard(nil, instantCluster{})
+		call := &fairness.Call{Class: fairness.Class{Kind: fairness.KindWrite, Cost: fairness.CallCost}, Source: new(fairness.Source)}
+		for range 15 * callsPerSecond {
+			time.Sleep(time.Second / callsPerSecond)
+			if err := guard.gate.Enter(t.Context(), call, func() string { return "" }, func() {}); err != nil {
+				t.Fatal(err)
+			}
+			guard.gate.Leave(call, true)
+		}
+		for callCount, expected := range map[int64]bool{callsPerSecond / 3: true, callsPerSecond: false} {
+			guard.callCount.Store(callCount)
+			if actual := guard.hasUsualBacklog(time.Now()); actual != expected {
+				t.Errorf("callCount=%d: hasUsualBacklog returned %t, expected %t", callCount, actual, expected)
+			}
+		}
+	})
 }
 
 func newFixedGuard(isCongested bool) *overloadGuard {

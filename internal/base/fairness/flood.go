@@ -67,6 +67,13 @@ func (g *Gate) IsOverloaded(now time.Time) bool {
 	return g.waitingCount.Load() > 0 || g.isRecent(g.refusedAt.Load(), now)
 }
 
+// GetUsualCost returns the cost that arrived in duration before any overload.
+func (g *Gate) GetUsualCost(duration time.Duration) int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return int64(g.history.total.getRate(g.history.clock) * duration.Seconds())
+}
+
 // ShrinkWindow follows PressureExcessive. The latency of a call does not show its wait for a processor
 // before the gate, so the window could stay too large for a queue to form. It does not block.
 func (g *Gate) ShrinkWindow() {
