@@ -12,7 +12,8 @@ import (
 )
 
 // maxBackloggedCalls is the number of calls that a connection may add to a long queue of the workers in one pass of that queue.
-const maxBackloggedCalls = 4
+// With 4, 2,000 flooding connections were slowed enough to escape refusal, and their calls timed out in the sockets.
+const maxBackloggedCalls = 64
 
 // parser is the state between two calls of Receive.
 type parser struct {
