@@ -1,5 +1,7 @@
 # Wake-ups, and the CPU time of a write
 
+[write-cpu.md](write-cpu.md) has the second round, which built a single poller and the fall to one processor.
+
 ## Problem
 
 Five members used 2.1-2.5 ms of CPU per write at 1,000 writes/s, 0.37-0.41 ms at 15,000 and 0.22 ms at 75,000. The goals are 1.2, 0.25 and 0.15 ms,

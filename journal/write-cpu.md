@@ -38,3 +38,49 @@ Fair admission, usage and `top` together take 1.6-2.0%, against a limit of 3%. T
 
 No function of ours has over 1.2% at the target, and even one that only calls the next costs 0.3 µs. The time goes to caches that are cold after each wake-up and each
 move to another CPU, so fewer wake-ups and fewer processors help, and faster instructions do not.
+
+## What is built
+
+Unless a row says otherwise, the figures are from an otherwise idle 32-vCPU machine with tmpfs, `--baseline-fsync` and `--lean-client`, in three alternating runs of 4 s.
+The target's rates ran on 500,000 keys and 100,000 watches, and the reference load's on 100,000 keys. Runs of the same code differ by up to 6%, and by 15% at 1,000 writes/s.
+
+| Change | Gain by itself | Cost |
+|---|---|---|
+| One poller with a timerfd reads all sockets, and starts up to eight readers while it is behind (`frontend/poller.go`) | With the encoder of puts: 0.205-0.216 to 0.186-0.199 ms at the target, and 0.47-0.62 to 0.44-0.45 at the reference load | It is now paced at the reference load too, which added 0.5 ms there |
+| A follower sends its batch when the handlers of a period's reads have begun (`member/bursts.go`) | No CPU time. p50 8.0-8.1 ms against 8.1-8.5, in two runs on a busy machine | |
+| A member that needs under 0.7 cores runs on one processor (`processors/quiet.go`) | 1,000 writes/s: 1.98-2.50 to 1.52-1.88 ms. On a busy machine 1.44-1.52 to 1.11-1.17 | See below |
+| Workers take jobs from a queue, with one wake-up for 16 | None beyond noise. The queue's order is what the end of a burst needs | |
+| Puts, renewals and watch events are encoded by hand (`base/etcdwire`) | They were 3% of the profile at the target. A put's response takes 0.4 µs, not 1.0 | |
+
+The eight pollers were never paced at the reference load, because each saw an eighth of the events. No wake-up is lost in the new design, and no socket has two readers;
+the type's comment has the invariants. Its tests include TLS, but no measurement does.
+
+### One processor
+
+The first round rejected this, because a list or a blocking system call would hold the only processor. Now scans, large requests and responses, bcrypt and
+maintenance restore the other processors before they start. Anything else delays the consensus loop's tick by at most two time slices of 10 ms, and a tick that is 5 ms late keeps them for 5 s.
+A real sync holds the processor until the runtime's monitor thread takes it. That is the remaining cost, and setting `GOMAXPROCS` avoids it.
+
+| 1,000 writes/s, three pairs | CPU per write before, ms | After | Write p99 before, ms | After |
+|---|---|---|---|---|
+| 256 B, idle machine | 2.50, 1.98, 2.21 | 1.88, 1.78, 1.81 | 11.0, 10.5, 11.0 | 10.6, 10.5, 11.1 |
+| 4 KB, lists of 120 MB and a compaction every 8 s, busy machine | 2.00, 1.98, 2.02 | 1.72, 1.69, 1.70 | 11.1, 11.5, 11.3 | 11.8, 12.2, 11.4 |
+| A real disk's own syncs, idle machine | 3.67, 3.45, 3.46 | 3.77, 3.30, 3.49 | 4.2, 3.7, 3.7 | 4.2, 4.2, 3.9 |
+| The same on a busy machine | 2.71, 2.63, 2.65 | 2.51, 2.40, 2.42 | 6.0, 4.7, 5.2 | 6.5, 5.4, 5.7 |
+
+## What was rejected
+
+These were run-time switches of prototypes that are not in the history. The baseline has the new poller, the workers, one processor and the encoder of puts.
+
+| Option | Outcome |
+|---|---|
+| Profile-guided optimization | 0.191-0.195 ms against 0.187-0.198 at the target, and 2% at the reference load. A cold build takes five times the CPU time. The guess was 7%, because the profile is flat. |
+| Huge pages for the Go heap | 3% at the target and 4% at the reference load. **Rejected:** with `MADV_HUGEPAGE`, a page fault in the consensus loop can wait for the kernel to compact memory. |
+| Huge pages for the executable | Nothing |
+| A poll period and a batch delay of 2 ms | 0.165-0.176 ms at the target, 0.36-0.38 at the reference load and 1.30-1.48 at 1,000 writes/s. **Rejected:** p50 rose by 0.5-1.5 ms, and p99 by 2 ms at the reference load. |
+| `GOMAXPROCS=4` instead of 6 at the target | 0.169-0.177 ms, with the same latency. The adaptive count takes part of this; a fixed count turns it off. |
+| Unary writes without a goroutine | Not built. Channels and the scheduler are 13% at the target, of which it could save about half, and routing, the gate, auth and the budgets can each wait. |
+
+## The generator
+
+Each tick of a lean loop visited every client and stream, which was a tenth of the loop's time. It now visits a tenth of them.
