@@ -1,17 +1,21 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -222,5 +226,52 @@ func TestSecondMajorityFormsNoClusterFromTheSameRestore(t *testing.T) {
 	waitForStatusError(t, cluster, members[1], "a majority does not suffice")
 	if phase := cluster.ReadStatus(members[2]).Phase; phase != "forming" {
 		t.Fatalf("phase is %q, expected forming", phase)
+	}
+}
+
+// The former leader's log is longer, but ends with entries that never committed.
+func TestForcedMemberComparesLogsByTermBeforeIndex(t *testing.T) {
+	t.Parallel()
+	for _, forcesFormerLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("forcesFormerLeader=", forcesFormerLeader), func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+			formerLeader := cluster.WaitForLeader()
+			others, client := cluster.ListOthers(formerLeader), cluster.NewClient(formerLeader)
+			putOnAll(t, cluster, "early")
+			// The followers' heartbeats keep the leader in office, and their kill drops its entries.
+			for _, member := range others {
+				cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+			}
+			const minUncommittedCount = 20
+			harness.WaitUntil(t, "the leader has uncommitted entries", func() bool {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Millisecond)
+				defer cancel()
+				_, _ = client.Put(ctx, "uncommitted", "value")
+				status := cluster.ReadStatus(formerLeader)
+				return status.DurableIndex > status.AppliedIndex+minUncommittedCount
+			})
+			cluster.Kill()
+			cluster.StartMembers(others...)
+			putOnAll(t, cluster, "acknowledged")
+			cluster.Kill()
+
+			forced, running := others[0], formerLeader
+			if forcesFormerLeader {
+				forced, running = running, forced
+			}
+			startMembers(t, running)
+			waitForStatusError(t, cluster, running, forceFlag)
+			addForceFlag(forced)
+			startMembers(t, forced)
+			harness.WaitUntil(t, "the forced member serves or waits", func() bool {
+				status := cluster.ReadStatus(forced)
+				isWaiting := strings.Contains(strings.Join(status.Errors, "\n"), "loses the writes that only it has")
+				if isWaiting && !forcesFormerLeader || status.Leader != 0 && forcesFormerLeader {
+					t.Fatalf("leader is %v with errors %q, expected that only the member without the acknowledged write waits", status.Leader, status.Errors)
+				}
+				return isWaiting || status.Leader != 0
+			})
+		})
 	}
 }

@@ -51,6 +51,8 @@ type Identity struct {
 	ServingDuration time.Duration
 	// InitialCopyLimit is the --initial-disk-copies of the process.
 	InitialCopyLimit raft.CopyLimit
+	// WriteEnd is raft.Status.WriteEnd. It is zero during an import, and until the log is loaded.
+	WriteEnd raft.LogEnd
 }
 
 // AppendIdentity appends the encoding of identity:

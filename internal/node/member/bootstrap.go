@@ -135,7 +135,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		return nil
 	}
 	identity := *recorded
-	identity.InitialCopyLimit = m.config.InitialCopyLimit
+	identity.InitialCopyLimit, identity.WriteEnd = m.config.InitialCopyLimit, raft.LogEnd{}
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.config.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
 	lineage := m.lineage.current.Load()
@@ -150,6 +150,9 @@ func (m *Member) describeSelf() *formation.Identity {
 			position = n.machine.Applied()
 		}
 		identity.CommitIndex = status.CommitIndex
+		if !status.IsImporting {
+			identity.WriteEnd = status.WriteEnd
+		}
 		if position.Index > identity.Position.Index && position.Configuration != nil {
 			identity.Position = position
 		}

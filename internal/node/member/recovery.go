@@ -50,7 +50,7 @@ func (m *Member) GetLoggedAuth() *auth.State {
 
 // describeRecovery returns the elements of Status.Errors that explain the lack of a quorum.
 func describeRecovery(status raft.Status) (descriptions []string) {
-	const restoreAdvice = "if they are lost for good, restart only the member with the longest log with --force-new-cluster, " +
+	const restoreAdvice = "if they are lost for good, restart only the member whose log ends at the highest term, and then index, with --force-new-cluster, " +
 		"or restore a backup: `steadykv snapshot save --without-quorum` reads the running members, " +
 		"and `steadykv snapshot export` on every member that has data shows the highest term and index"
 	if status.Leader == 0 && status.DiskStatus == raft.DiskStale {
