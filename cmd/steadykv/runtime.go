@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/pagelock"
@@ -26,17 +27,24 @@ const (
 // tuneRuntime sets the defaults of the garbage collector and the scheduler, except
 // where the environment has a setting. See journal/runtime-defaults.md. The caller
 // keeps heapBallast alive. It is never written, so it occupies no physical memory.
-func tuneRuntime(ctx context.Context, limits admission.Limits, headroomBytes uint64, minProcessors int) (heapBallast []byte) {
+func tuneRuntime(ctx context.Context, limits admission.Limits, headroomBytes uint64, minProcessors int) (heapBallast *strings.Builder) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		heapBallast = make([]byte, headroomBytes*100/heapGrowthPercent)
+		heapBallast = allocateUntouched(int(headroomBytes * 100 / heapGrowthPercent))
 		debug.SetGCPercent(heapGrowthPercent)
 		// While all budgets are full, garbage must not take the memory of the store, which is outside the heap, or of the kernel.
-		debug.SetMemoryLimit(limits.TotalBytes - limits.StoreBytes - limits.TotalBytes/kernelMemoryDivisor + int64(len(heapBallast)))
+		debug.SetMemoryLimit(limits.TotalBytes - limits.StoreBytes - limits.TotalBytes/kernelMemoryDivisor + int64(heapBallast.Cap()))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		processors.Start(ctx, minProcessors)
 	}
 	return heapBallast
+}
+
+// allocateUntouched does not clear its memory. make clears all of it if even one page was in use before.
+func allocateUntouched(byteCount int) *strings.Builder {
+	var buffer strings.Builder
+	buffer.Grow(byteCount)
+	return &buffer
 }
 
 // lockPages locks the executable, and all memory if the machine can swap or requiresAll is set.
