@@ -32,7 +32,7 @@ func TestRetentionKeepsEveryStateFromHorizonAndTheLatestOne(t *testing.T) {
 		addTimeline(t, store, 0, 4, 0, 2)
 		addTimeline(t, store, 6, 12, 6, 8, 11)
 		addTimeline(t, store, 14, 15)
-		if err := removeExpired(t.Context(), store, testTime.Add(time.Duration(horizonHour)*time.Hour)); err != nil {
+		if err := removeExpired(t.Context(), store, testTime.Add(time.Duration(horizonHour+24)*time.Hour), 24*time.Hour); err != nil {
 			t.Fatal(err)
 		}
 		for _, hour := range []int{1, 2, 3, 4, 7, 8, 9, 10, 11, 12} {
@@ -70,4 +70,50 @@ func FuzzLinkNames(f *testing.F) {
 			}
 		}
 	})
+}
+
+// addObjects stores a full backup and the increment after it for each of times, and returns the last revision.
+func addObjects(t *testing.T, store Store, parent timeline, revision int64, times ...time.Time) int64 {
+	for _, moment := range times {
+		index := uint64(revision)
+		full := object{timeline: parent, time: moment, endIndex: index + 5, revision: revision + 5}
+		revision += 10
+		for _, added := range []object{full, {timeline: parent, time: moment.Add(time.Second), startIndex: index, endIndex: index + 10, revision: revision}} {
+			if err := store.Put(t.Context(), added.getName(), strings.NewReader("")); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	return revision
+}
+
+func TestBackupsOutlastPeriodWithWrongClock(t *testing.T) {
+	for _, year := range []int{1970, 2100} {
+		store, now := Directory(t.TempDir()), testTime.Add(4*time.Hour)
+		wrongTime := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
+		addObjects(t, store, timeline{startTime: testTime, clusterID: 1}, 10, testTime, testTime.Add(time.Hour), wrongTime, testTime.Add(3*time.Hour))
+		if err := removeExpired(t.Context(), store, now, 24*time.Hour); err != nil {
+			t.Fatal(err)
+		}
+		for _, target := range []Target{{Revision: 20}, {Time: testTime.Add(time.Minute)}} {
+			if plan, err := MakePlan(t.Context(), store, target); err != nil || plan.Revision != 20 {
+				t.Errorf("after a clock in %d, %+v selects %+v with error %v, expected revision 20", year, target, plan, err)
+			}
+		}
+		if err := removeExpired(t.Context(), store, now, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		if timelines, err := ListTimelines(t.Context(), store); err != nil || timelines[0].FullCount != 1 {
+			t.Errorf("after a clock in %d, the timelines are %+v with error %v, expected one full backup", year, timelines, err)
+		}
+	}
+}
+
+func TestLatestStateIsInNewTimelineAfterClockWentBack(t *testing.T) {
+	store := Directory(t.TempDir())
+	revision := addObjects(t, store, timeline{startTime: testTime, clusterID: 1}, 10, testTime, testTime.Add(2*time.Hour))
+	revision = addObjects(t, store, timeline{startTime: testTime.Add(time.Hour), clusterID: 1}, revision, testTime.Add(time.Hour))
+	if plan, err := MakePlan(t.Context(), store, Target{}); err != nil || plan.Revision != revision {
+		t.Errorf("the plan is %+v with error %v, expected revision %d", plan, err, revision)
+	}
 }

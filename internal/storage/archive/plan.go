@@ -69,12 +69,16 @@ func (t Target) findObject(restorable []object) (found object, isFound bool) {
 		}
 		return restorable[index], true
 	}
-	for _, candidate := range slices.Backward(restorable) {
-		if t.Time.IsZero() || !candidate.time.After(t.Time) {
-			return candidate, true
+	if t.Time.IsZero() {
+		return restorable[len(restorable)-1], true
+	}
+	// The times are not in order if the writer's clock has gone back.
+	for _, candidate := range restorable {
+		if !candidate.time.After(t.Time) && !candidate.time.Before(found.time) {
+			found, isFound = candidate, true
 		}
 	}
-	return object{}, false
+	return found, isFound
 }
 
 // MakePlan finds target in store. It reads no object.
@@ -130,7 +134,13 @@ func (t Target) selectCandidate(candidates []object, restorable map[timeline][]o
 	if len(candidates) == 0 {
 		return object{}, errors.New("no backup has that state")
 	}
-	latest := slices.MaxFunc(candidates, func(a, b object) int { return a.time.Compare(b.time) })
+	latest := candidates[0]
+	for _, later := range candidates[1:] {
+		// A later timeline with a higher revision has the latest state, even if the writer's clock has gone back.
+		if later.time.After(latest.time) || t.Time.IsZero() && later.revision > latest.revision {
+			latest = later
+		}
+	}
 	if t.Time.Sub(latest.time) > maxPointAge {
 		return object{}, fmt.Errorf("no backup was taken in the %v before %s; the last one before is %v", maxPointAge, FormatTime(t.Time), latest.getPoint())
 	}

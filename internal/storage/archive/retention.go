@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// removeExpired removes the objects that no state from horizon on needs. It keeps the
+// removeExpired removes the objects that no state of the retention period before now needs. It keeps the
 // latest state of the last timeline that has a full backup, however old that is.
-func removeExpired(ctx context.Context, store Store, horizon time.Time) error {
+func removeExpired(ctx context.Context, store Store, now time.Time, retention time.Duration) error {
 	timelines, err := listTimelines(ctx, store)
 	if err != nil {
 		return err
@@ -20,7 +20,7 @@ func removeExpired(ctx context.Context, store Store, horizon time.Time) error {
 		if err != nil {
 			return err
 		}
-		expired, err := listed.listExpired(ctx, store, fulls, horizon, hasLaterFull)
+		expired, err := listed.listExpired(ctx, store, fulls, now, now.Add(-retention), hasLaterFull)
 		if err != nil {
 			return err
 		}
@@ -35,15 +35,18 @@ func removeExpired(ctx context.Context, store Store, horizon time.Time) error {
 }
 
 // listExpired returns the full backups first, so that an interrupted removal leaves none without its increments.
-func (t timeline) listExpired(ctx context.Context, store Store, fulls []object, horizon time.Time, hasLaterFull bool) ([]object, error) {
+func (t timeline) listExpired(ctx context.Context, store Store, fulls []object, now, horizon time.Time, hasLaterFull bool) ([]object, error) {
 	hours, err := t.listHours(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	baseIndex := -1
 	for index, full := range fulls {
+		// A later one with an earlier time was written under a wrong clock. So was one after now, which must not stop retention.
 		if !full.time.After(horizon) {
 			baseIndex = index
+		} else if !full.time.After(now) {
+			break
 		}
 	}
 	if baseIndex == len(fulls)-1 && (hasLaterFull || len(fulls) == 0) {

@@ -64,7 +64,7 @@ func (l *fullLoop) applyRetention(ctx context.Context) {
 	l.retentionTime = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, fullTimeout)
 	defer cancel()
-	err := removeExpired(ctx, l.config.Store, time.Now().Add(-l.config.Retention))
+	err := removeExpired(ctx, l.config.Store, time.Now(), l.config.Retention)
 	if err != nil && ctx.Err() == nil {
 		l.metrics.failures.WithLabelValues(kindRetention).Inc()
 		l.config.Logger.Warn("cannot remove expired backups", "error", err)
