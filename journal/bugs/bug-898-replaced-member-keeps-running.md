@@ -5,4 +5,4 @@
 - **Cause.** The transport reports a rejection once. If every peer counted as connected at that moment, the member skipped its survey and waited for another report.
   A dead peer counts as connected for 1 s after a datagram that was queued during the pause.
 - **Fix.** After the first report, the member surveys whenever a peer is unconnected.
-- **Test.** No committed test forces that order. With a transport that was patched to keep a closed session connected for 1 s, a quick replacement of a peer failed without the fix and passed with it.
+- **Test.** `backup.TestQuorumStopsAfterRejectionByPeerThatCountsAsConnected` forces that order with a patched executable, and fails without the fix.

@@ -127,6 +127,22 @@ func TestPausedQuorumStopsBesideSoleRestoredMember(t *testing.T) {
 	requireServing(t, cluster, survivor)
 }
 
+// The transport reports a rejection once, and the session with the replaced peer can still count as connected then.
+func TestQuorumStopsAfterRejectionByPeerThatCountsAsConnected(t *testing.T) {
+	t.Parallel()
+	// In this build every peer counts as connected, except in the first of each five seconds.
+	const condition = "n.transport.GetLinkStats(member.ID).Mode == transport.ModeDown"
+	binary := harness.BuildPatched(t, "steadykv-lingering-sessions", "../../internal/node/member/replacement.go", condition, condition+" && time.Now().Unix()%5 == 0")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, ConfigureMember: func(member *harness.Member) { member.Binary = binary }})
+	path, survivor, paused := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
+	resume := pauseMembers(t, paused...)
+	restoreAsCluster(t, path, survivor)
+	cluster.StartMembers(survivor)
+	harness.WaitUntil(t, "the peers count as connected", func() bool { return time.Now().Unix()%5 == 1 })
+	resume()
+	waitForExit(t, cluster, replacedText, paused...)
+}
+
 // The survivor was added, so it has another ID than a founder at its peer URL, and its machine has no record.
 func TestBackupOfEachReleaseIdentifiesTheReplacedCluster(t *testing.T) {
 	t.Parallel()
