@@ -275,3 +275,17 @@ func TestForcedMemberComparesLogsByTermBeforeIndex(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoredMajorityServesAfterRestartOfWaitingMember(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	putKey(t, cluster.NewClient(), "kept")
+	path, majority := saveSnapshot(t, cluster), cluster.Members[:2]
+	cluster.Kill()
+	restoreMembers(t, path, majority)
+	startMembers(t, majority[0])
+	waitForStatusError(t, cluster, majority[0], "every initial member")
+	majority[0].Kill()
+	cluster.StartMembers(majority...)
+	requireKeys(t, cluster.NewClient(majority...), "kept")
+}

@@ -10,6 +10,7 @@
 // A majority of restored members may form their cluster without the others, whose
 // nonces are then 0, and who join it later. These invariants make that safe:
 //
+//   - A restored member records its nonce only with its first tentative ID. Until then no cluster can form with it.
 //   - A directory belongs to at most one cluster, so two majorities cannot both serve.
 //   - A process never drops a founder from its tentative ID. Of two IDs that
 //     a common founder has reported, one therefore covers the other's founders,

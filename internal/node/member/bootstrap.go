@@ -117,7 +117,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	return n, nil
 }
 
-// recordIdentity makes stored durable, and only then identity, which has the same nonce, visible to peers.
+// recordIdentity makes stored durable, and only then identity visible to peers. They have the same nonce if identity has a cluster ID.
 func (m *Member) recordIdentity(store *storage.Storage, stored, identity formation.Identity) error {
 	if encoded := formation.AppendIdentity(nil, stored); !bytes.Equal(encoded, store.ReadIdentity()) {
 		if err := store.WriteIdentity(encoded); err != nil {

@@ -135,6 +135,11 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			stored = recorded
 		}
 		stored.Nonce, stored.StateDigest = f.identity.Nonce, recorded.StateDigest
+		// No cluster forms with a nonce before its member has reported a tentative ID. A nonce from an earlier
+		// process would make the disk unverified, and a restored majority with such a disk elects no leader.
+		if f.identity.StateDigest != 0 && f.identity.ClusterID == 0 {
+			stored.Nonce = recorded.Nonce
+		}
 		if err := m.recordIdentity(store, stored, f.identity); err != nil {
 			return recorded, err
 		}
