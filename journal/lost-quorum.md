@@ -30,6 +30,7 @@ With 2 million values of 4 KB, it took 112 s for a file of 2.0 GB, including the
 | **The set of founders only grows** | **Chosen.** `formation.go` has the invariants, and `TestMajoritiesOfRestoredMembersFormOneCluster` checks them with lost and delayed answers. |
 
 A member that starts later is no founder, so it is stale until it has caught up. The majority waits 3 s, so that members which start together are all founders.
+`model/` has no formation, and no rule of elections changed. Its first state did: the cases with `lateVoters` begin with those members stale, and with no generation named for them.
 If a founder dies in the few rounds of the agreement, the others wait for it until they are restarted.
 
 A founder that returns to its restored directory could form a second cluster with the absent members, and lose the first one's writes. Its host record has the first cluster's origin, so it then waits for that cluster's members.

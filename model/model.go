@@ -39,6 +39,8 @@ func (o operatorMode) canLoseWrites() bool { return o >= acceptOld }
 type parameters struct {
 	// learners start caught up. They include added voters that do not count yet, and can become voters with any disk.
 	voters, learners uint8
+	// lateVoters of the voters were absent when a majority of restored members formed the cluster, so they start stale.
+	lateVoters uint8
 	// elections counts the candidacies after the initial leader's.
 	elections uint8
 	// entries counts those of all leaders together.
@@ -94,6 +96,11 @@ func (m *model) getInitialState() (s state) {
 		b.disks[0], b.diskCount = disk{record: initial, durable: initial}, 1
 		if i < m.voters {
 			b.memberships[0] = voterFlag
+		}
+		// The first configuration names no generation for a late voter, so none of its disks is foreign to that.
+		if i < m.voters && i >= m.voters-m.lateVoters {
+			late := record{status: statusStale, generations: b.drawGeneration(initial.generations)}
+			b.disks[0] = disk{record: late, durable: late, hasDrawn: true}
 		}
 	}
 	if m.checksRecovery {
