@@ -18,17 +18,15 @@ const (
 // A backlog of jobs is long from backlogPerProcessor for each processor, and minLongBacklog, which take about maxSchedulingDelay.
 const backlogPerProcessor, minLongBacklog = 256, 512
 
-// longBacklogCount counts the calls of CheckBacklog that returned true.
+// longBacklogCount counts the calls of RecordBacklog with a long backlog.
 var longBacklogCount atomic.Uint64
 
-// CheckBacklog takes the number of jobs that wait for a processor outside the Go scheduler, and
-// reports whether that is long. The process is then congested, although its goroutines may not wait.
-func CheckBacklog(jobCount int) (isLong bool) {
-	if jobCount < minLongBacklog || jobCount < backlogPerProcessor*runtime.GOMAXPROCS(0) {
-		return false
+// RecordBacklog takes the number of jobs that wait for a processor outside the Go scheduler.
+// If that is long, the process is congested, although its goroutines may not wait.
+func RecordBacklog(jobCount int) {
+	if jobCount >= minLongBacklog && jobCount >= backlogPerProcessor*runtime.GOMAXPROCS(0) {
+		longBacklogCount.Add(1)
 	}
-	longBacklogCount.Add(1)
-	return true
 }
 
 const (

@@ -11,10 +11,6 @@ import (
 	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
-// maxBackloggedCalls is the number of calls that a connection may add to a long queue of the workers in one pass of that queue.
-// With 4, 2,000 flooding connections were slowed enough to escape refusal, and their calls timed out in the sockets.
-const maxBackloggedCalls = 64
-
 // parser is the state between two calls of Receive.
 type parser struct {
 	hasPreface, hasFailed bool
@@ -27,8 +23,6 @@ type parser struct {
 	// metadata is that of the last call.
 	metadata Metadata
 	flood    *floodState
-	// backloggedCount is the number of calls that the current input has added to a long queue of the workers.
-	backloggedCount int
 }
 
 // Receive handles the next bytes from the client, and does not retain data. It waits
@@ -52,7 +46,6 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 	if p.hasFailed {
 		return false
 	}
-	p.backloggedCount = 0
 	rest, isPaused, err := c.parseFrames(p.unparsed.JoinData(data))
 	p.hasFailed = err != nil
 	if p.hasFailed {
@@ -76,7 +69,7 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 	return isPaused
 }
 
-// parseFrames handles the complete frames of data, until the output is full or the workers fall behind.
+// parseFrames handles the complete frames of data, until the output is full.
 func (c *Connection) parseFrames(data []byte) (rest []byte, isPaused bool, err error) {
 	if !c.parser.hasPreface {
 		length := min(len(data), len(http2.ClientPreface))
@@ -97,10 +90,6 @@ func (c *Connection) parseFrames(data []byte) (rest []byte, isPaused bool, err e
 		case length == 0:
 			return data, false, nil
 		case c.pauseIfOutputIsFull():
-			return data, true, nil
-		case f.Kind == http2.FrameHeaders && c.parser.backloggedCount >= maxBackloggedCalls:
-			// The rest stays in the socket, so the calls of other connections wait for a short queue only.
-			c.server.RunAfterStartedCalls(c.resumeReading)
 			return data, true, nil
 		}
 		if err := c.handleFrame(f); err != nil {

@@ -267,9 +267,7 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		c.unaryCallCount++
 	}
 	c.server.tasks.Add(1)
-	if isBacklogged := c.server.workers.start(&s.call); isBacklogged {
-		c.parser.backloggedCount++
-	}
+	c.server.workers.start(&s.call)
 }
 
 func (c *Connection) refuseCall(f grpcwire.Frame, err error) {

@@ -33,13 +33,13 @@ type workerPool struct {
 	isStopped bool
 }
 
-// start does not block. It reports whether the queue is long.
-func (p *workerPool) start(next job) (isBacklogged bool) {
+// start does not block.
+func (p *workerPool) start(next job) {
 	p.mutex.Lock()
 	p.queue.Push(next)
 	jobCount := p.queue.Len()
 	p.unlockAndWake()
-	return processors.CheckBacklog(jobCount)
+	processors.RecordBacklog(jobCount)
 }
 
 // unlockAndWake restores the invariant after one change of queue or wakingCount.

@@ -2,13 +2,9 @@ package grpcserver
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
-
-	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/base/processors"
 )
@@ -39,33 +35,16 @@ func TestNoJobWaitsForABlockedOne(t *testing.T) {
 	})
 }
 
-func TestBurstOfOneConnectionLeavesTheQueueShortAndCountsAsCongestion(t *testing.T) {
-	const burstCount = 5000
+func TestLongQueueCountsAsCongestion(t *testing.T) {
 	// No worker runs before the test blocks or is preempted.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var startedCount, precedingCount atomic.Int64
-	var calls sync.WaitGroup
-	server := newTestServer(Config{}, func(grpc.ServerStream) error {
-		defer calls.Done()
-		startedCount.Add(1)
-		return nil
-	}, func(grpc.ServerStream) error {
-		defer calls.Done()
-		precedingCount.Store(startedCount.Load())
-		return nil
-	})
-	defer server.Stop()
-	var burst, single floodInput
-	burst.addCalls(burstCount, unaryPath, time.Minute)
-	single.addCalls(1, streamPath, time.Minute)
-	bursting, _ := openRecordedConnection(server)
-	other, _ := openRecordedConnection(server)
+	var workers workerPool
+	defer workers.stop()
 	meter := processors.NewMeter()
-	calls.Add(burstCount + 1)
-	bursting.Receive(burst.take())
-	other.Receive(single.take())
-	calls.Wait()
-	if isCongested := meter.TakeSample().IsCongested; precedingCount.Load() > burstCount/2 || !isCongested {
-		t.Errorf("%d of %d calls preceded that of another connection, isCongested=%t, expected under half and true", precedingCount.Load(), burstCount, isCongested)
+	for range 5000 {
+		workers.start(functionJob(func() {}))
+	}
+	if !meter.TakeSample().IsCongested {
+		t.Error("IsCongested=false with 5000 queued jobs, expected true")
 	}
 }
