@@ -90,9 +90,7 @@ taskset -c 20-31 steadykv-bench flood --member-cpus 0-3,4-7,8-11,12-15,16-19 --b
 
 ## Open
 
-- **Small calls.** A refusal on the poller costs about 5 µs, spread over HPACK, the stream's allocation and the trailers. At 2.5 times the capacity that is a third of a member's CPU, and the protected
-  client's socket waits its turn behind it. A proxy absorbs this. Next: refuse without decoding the header block again, and read a flooding socket less often.
-- **Lists.** With one CPU, half of the processors is all of them, and sending a response is outside the time slice. A list is never refused, so those of an open loop time out after they have used the CPU.
+- **Small calls and lists** continue in [floods.md](floods.md).
 - **Large puts on slow links.** One put holds the leader's link for 33 ms, and five members do not coordinate. In the model, a utilization of 0.85 has a p99 of 122 ms. The real links also moved to UDP. Only the leader could space them.
 - **A handoff at the start** of a flood of 128 KiB puts over links of 8 MiB/s: the queue appears before the committed rate shows a surge, and the puts are too small for the rule of large writes.
 - The benchmark has no auth, so only the model tests the division among users. No test fails without the proxy's gate alone.

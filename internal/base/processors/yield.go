@@ -16,7 +16,7 @@ func init() { yieldPipe.reader, yieldPipe.writer, _ = os.Pipe() }
 
 // YieldToNetwork returns once the Go runtime has polled the network. It does so only when a processor has no runnable
 // goroutine, or else every 10 ms. Bulk work that calls this between its time slices thus runs after all other work,
-// and delays no message by more than one slice. runtime.Gosched would leave the sockets unread. See journal/fairness.md.
+// and delays no message by more than one slice. runtime.Gosched would leave the sockets unread. See journal/floods.md.
 func YieldToNetwork() {
 	yieldPipe.mutex.Lock()
 	defer yieldPipe.mutex.Unlock()
