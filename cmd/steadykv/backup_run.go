@@ -58,6 +58,13 @@ func newBackupRunCommand() *cobra.Command {
 			return err
 		}
 		defer etcdClient.Close()
+		// clientv3 logs in before each stream. In the same round robin, the logins would keep the streams off every second member.
+		loginClient, err := client.newEtcdClient(etcdClient.Ctx())
+		if err != nil {
+			return err
+		}
+		defer loginClient.Close()
+		etcdClient.Auth = loginClient.Auth
 		if directory, isDirectory := settings.Store.(archive.Directory); isDirectory {
 			if err := os.MkdirAll(string(directory), 0o700); err != nil {
 				return err

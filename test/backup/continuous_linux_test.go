@@ -490,3 +490,22 @@ func TestRestoreKeysFailsBesideWriterOfItsPrefix(t *testing.T) {
 		}
 	}
 }
+
+// Only a member that has sent a segment holds the later changes through a compaction, and only its refusal is final.
+func TestWriterWithPasswordUsesEveryEndpoint(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{MemberCount: 2, Arguments: []string{"--bcrypt-cost=4"}}), newDirectoryLocation(t)
+	for _, command := range []string{"user add root:first", "user grant-role root root", "auth enable"} {
+		harness.RunCommand(t, source.NewEtcdctl(strings.Fields(command)...))
+	}
+	backups.startWriter(source, "--user=root:first").waitForOutput("wrote and verified a full backup")
+	const name, minCallCount = `grpc_server_started_total{grpc_method="Snapshot",grpc_service="etcdserverpb.Maintenance",grpc_type="server_stream"}`, 30
+	var counts [2]float64
+	harness.WaitUntil(t, "the members have sent increments", func() bool {
+		counts = [...]float64{source.ReadMetric(source.Members[0], name), source.ReadMetric(source.Members[1], name)}
+		return counts[0]+counts[1] >= minCallCount
+	})
+	if min(counts[0], counts[1]) < minCallCount/3 {
+		t.Errorf("the members received %v calls, expected about equal counts", counts)
+	}
+}
