@@ -20,6 +20,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The CPU time of a write, second round](write-cpu.md)
 - [The lease clock](lease-clock.md)
 - [Lease grace](lease-grace.md)
+- [Lease checkpoints](lease-checkpoints.md)
 - [Learners as the serving tier](replica-feed.md)
 - [State machine: deduplication, lease deadlines and hash checks](state-machine.md)
 

@@ -155,6 +155,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		FormationError:          settings.FormationError,
 		PeerLocalAddress:        settings.PeerLocalAddress,
 		MaxLearners:             settings.MaxLearners,
+		EnableLeaseCheckpoints:  settings.EnableLeaseCheckpoints,
 		MaxClusterVersion:       version.Cluster(settings.MaxClusterVersion),
 		HeartbeatInterval:       settings.HeartbeatInterval,
 		ElectionTimeout:         settings.ElectionTimeout,

@@ -60,6 +60,9 @@ type Config struct {
 	SegmentBytes                               int
 	MaxLearners                                int
 	MaxClusterVersion                          int
+	// EnableLeaseCheckpoints lets a lease expire although the leader changes more often than its TTL. It is off, as in etcd, because time under
+	// several leaders then adds up, and some renewals wait for a commit. Turn it on for Kubernetes' Events. See journal/lease-checkpoints.md.
+	EnableLeaseCheckpoints bool
 	// At most one of AutoCompactionPeriod and AutoCompactionRevisions is not zero.
 	AutoCompactionPeriod    time.Duration
 	AutoCompactionRevisions int64

@@ -18,6 +18,8 @@ type inertGroup struct {
 	isRefused bool
 }
 
+const persistedCheckpointReason = "lease checkpoints are always persisted once LeaseCheckpoint is enabled"
+
 var inertGroups = []inertGroup{
 	{
 		reason: "the log is the store; there is no separate WAL, bbolt file or Raft snapshot",
@@ -33,7 +35,7 @@ var inertGroups = []inertGroup{
 	},
 	{reason: "it is always enabled", booleanFlags: `pre-vote strict-reconfig-check socket-reuse-address`},
 	{reason: "writes are always synced", booleanFlags: `unsafe-no-fsync`},
-	{reason: "a new leader restarts every TTL in full", booleanFlags: `enable-lease-checkpoint enable-lease-checkpoint-persist`},
+	{reason: persistedCheckpointReason, booleanFlags: `enable-lease-checkpoint-persist`},
 	{
 		reason: "steadykv has no such setting",
 		valueFlags: `raft-read-timeout raft-write-timeout downgrade-check-time wait-cluster-ready-timeout
@@ -89,7 +91,7 @@ func (v *inertValue) Set(text string) (err error) {
 
 // defineInertFlags defines each flag with and without etcd's experimental- prefix.
 func (p *parser) defineInertFlags() {
-	p.defineLocalAddressFlags()
+	p.defineGateFlags()
 	for i := range inertGroups {
 		group := &inertGroups[i]
 		for _, prefix := range []string{"", "experimental-"} {

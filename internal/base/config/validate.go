@@ -27,6 +27,7 @@ func (p *parser) validate() error {
 	p.applyDefaults()
 	p.setDefaultDataDirectory()
 	clusterErr := p.validateCluster()
+	p.applyFeatureGates()
 	p.setPeerLocalAddress()
 	p.HostRecordDirectory = cmp.Or(p.HostRecordDirectory, selectHostRecordDirectory(FormatURLs(p.AdvertisePeerURLs), os.Geteuid(), os.Getenv))
 	return errors.Join(

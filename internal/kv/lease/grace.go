@@ -44,30 +44,36 @@ func (c *carrier) getUnhealthyTime(now time.Duration) time.Duration {
 	}
 }
 
-// getDeadlineAt returns the deadline of live with the grace that it has at now.
-func (k *Keeper) getDeadlineAt(now time.Duration, live *timer) time.Duration {
-	deadline := k.getDeadlineWithoutGrace(live)
+// getDeadlineAt returns the end of a period of seconds for live, with the grace that it has at now.
+func (k *Keeper) getDeadlineAt(now time.Duration, live *timer, seconds int64) time.Duration {
+	deadline := k.getDeadlineWithoutGrace(live, seconds)
 	if c := live.carrier; c != nil {
 		deadline += min(c.getUnhealthyTime(now)-max(live.unhealthyTimeAtRenewal, c.unhealthyTimeAtRestart), live.getMaxGrace())
 	}
 	return deadline
 }
 
-// getDeadline returns the deadline of live if the health of its carrier does not change.
+// getDeadline returns the time of the next checkpoint or the expiry of live.
 func (k *Keeper) getDeadline(live *timer) time.Duration {
+	seconds, _ := k.getPeriod(live)
+	return k.getPeriodEnd(live, seconds)
+}
+
+// getPeriodEnd returns the end of a period of seconds for live, if the health of its carrier does not change.
+func (k *Keeper) getPeriodEnd(live *timer, seconds int64) time.Duration {
 	c := live.carrier
 	if c == nil {
-		return k.getDeadlineWithoutGrace(live)
+		return k.getDeadlineWithoutGrace(live, seconds)
 	}
-	deadline := k.getDeadlineAt(c.changeTime, live)
+	deadline := k.getDeadlineAt(c.changeTime, live, seconds)
 	if c.isUnhealthy && deadline > c.changeTime {
-		return k.getDeadlineWithoutGrace(live) + live.getMaxGrace()
+		return k.getDeadlineWithoutGrace(live, seconds) + live.getMaxGrace()
 	}
 	return deadline
 }
 
-func (k *Keeper) getDeadlineWithoutGrace(live *timer) time.Duration {
-	return max(live.renewTime, k.restartTime) + time.Duration(live.lease.TTL)*time.Second
+func (k *Keeper) getDeadlineWithoutGrace(live *timer, seconds int64) time.Duration {
+	return max(live.renewTime, k.restartTime) + time.Duration(seconds)*time.Second
 }
 
 func (t *timer) getMaxGrace() time.Duration {

@@ -24,7 +24,7 @@ const (
 	// StatusLive means that the lease can be renewed.
 	StatusLive
 	// StatusExpiring means that TakeExpired returned the lease and its
-	// revocation is not applied yet. The expiry can still be lost with the
+	// revocation or checkpoint is not applied yet. That can still be lost with the
 	// term, so the caller must report neither a renewal nor "not found".
 	StatusExpiring
 )
@@ -33,7 +33,7 @@ const (
 // not safe for concurrent use. The now arguments must never decrease. The zero
 // value is empty.
 //
-// Leases with the same TTL and carrier expire in the order of their last renewal, so
+// Leases with the same TTL, checkpoint and carrier expire in the order of their last renewal, so
 // they share a queue, and a heap orders only the queues. A renewal takes constant
 // time for a fixed number of distinct TTLs.
 type Keeper struct {
@@ -47,12 +47,16 @@ type Keeper struct {
 	// due has live timers whose deadline has passed, by the bit length of their key count.
 	due [bits.UintSize]queue
 	// restartTime is the earliest time from which any TTL counts.
-	restartTime time.Duration
+	restartTime     time.Duration
+	usesCheckpoints bool
 }
 
 type timer struct {
-	lease     Lease
+	lease Lease
+	// renewTime is the time of the last renewal, plus elapsedSeconds.
 	renewTime time.Duration
+	// elapsedSeconds is the applied checkpoint, and pendingSeconds the one that an expiring timer waits for, or pendingExpiry.
+	elapsedSeconds, pendingSeconds int64
 	// carrier is nil before the first renewal. unhealthyTimeAtRenewal is its total at renewTime.
 	carrier                *carrier
 	unhealthyTimeAtRenewal time.Duration
@@ -64,13 +68,20 @@ type timer struct {
 // which leases were expiring, so it is only for the start of a term, after an
 // entry of that term was applied. Within a term, use Extend.
 func (k *Keeper) Restart(now time.Duration, leases []Lease) {
-	*k = Keeper{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, restartTime: now}
+	*k = Keeper{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, restartTime: now, usesCheckpoints: k.usesCheckpoints}
 	timers := make([]timer, len(leases))
 	for index, lease := range leases {
 		timers[index].lease = lease
 		k.timers[lease.ID] = &timers[index]
 		k.start(now, &timers[index])
 	}
+}
+
+// Load is Restart with the leases and the checkpoints of table.
+func (k *Keeper) Load(now time.Duration, table *Table) {
+	table = table.Clone()
+	k.Restart(now, table.List())
+	k.Apply(now, table.ListCheckpoints())
 }
 
 // StartTerm is Restart for a Keeper that received every Change while its member
@@ -109,12 +120,15 @@ func (k *Keeper) updateAllDeadlines() {
 	heap.Init(&k.heap)
 }
 
-// Apply calls Add or Remove for each of changes, in order.
+// Apply applies changes in order.
 func (k *Keeper) Apply(now time.Duration, changes []Change) {
 	for _, change := range changes {
-		if change.IsRevoked {
+		switch {
+		case change.IsRevoked:
 			k.Remove(change.ID)
-		} else {
+		case change.IsCheckpoint:
+			k.applyCheckpoint(now, change)
+		default:
 			k.Add(now, change.Lease)
 		}
 	}
@@ -143,12 +157,19 @@ func (k *Keeper) Remove(id int64) {
 }
 
 // Renew starts the TTL of a live lease again at now, and returns it in seconds.
-// carrierID is the member that received the renewal from the client.
+// carrierID is the member that received the renewal from the client. A lease
+// with a checkpoint is expiring until that is cleared, so the caller repeats the renewal.
 func (k *Keeper) Renew(now time.Duration, id int64, carrierID uint64) (ttl int64, status Status) {
 	renewed := k.timers[id]
 	status = k.getStatus(renewed)
 	if status != StatusLive {
 		return 0, status
+	}
+	if renewed.elapsedSeconds > 0 {
+		k.unlink(renewed)
+		renewed.pendingSeconds = 0
+		k.retries.push(renewed)
+		return 0, StatusExpiring
 	}
 	if queue := renewed.queue; queue.ttl == 0 || renewed.carrier == nil || renewed.carrier.id != carrierID {
 		k.unlink(renewed)
@@ -169,7 +190,8 @@ func (k *Keeper) GetRemaining(now time.Duration, id int64) (remaining time.Durat
 	found := k.timers[id]
 	switch status = k.getStatus(found); status {
 	case StatusLive:
-		return max(0, min(k.getDeadline(found), k.getDeadlineAt(now, found))-now), found.lease.TTL, status
+		seconds := k.getRemainingSeconds(found)
+		return max(0, min(k.getPeriodEnd(found, seconds), k.getDeadlineAt(now, found, seconds))-now), found.lease.TTL, status
 	case StatusExpiring:
 		return 0, found.lease.TTL, status
 	default:
@@ -193,15 +215,25 @@ func (k *Keeper) countClassified() (count int) {
 	return count
 }
 
-// TakeExpired marks leases whose deadline is at or before roundStart as expiring, and
+// TakeExpired marks leases whose deadline or next checkpoint is at or before roundStart as expiring, and
 // returns them. It takes small leases first, until their number plus that of their keys
 // reaches maxCost. The others stay live. roundStart is when a quorum round that has since
 // confirmed this leader began, and must never decrease.
 func (k *Keeper) TakeExpired(roundStart time.Duration, maxCost int, countKeys func(id int64) int) []Lease {
+	countDeletions := func(due *timer) int {
+		if due.pendingSeconds != pendingExpiry {
+			return 0
+		}
+		return countKeys(due.lease.ID)
+	}
 	for count := min(maxClassifiedLeases, maxDueLeases-k.countClassified()); count > 0 && k.hasUnclassified(roundStart); count-- {
 		due := k.heap[0].head
 		k.unlink(due)
-		k.due[bits.Len(uint(countKeys(due.lease.ID)))].push(due)
+		due.pendingSeconds = pendingExpiry
+		if seconds, isLast := k.getPeriod(due); !isLast {
+			due.pendingSeconds = due.elapsedSeconds + seconds
+		}
+		k.due[bits.Len(uint(countDeletions(due)))].push(due)
 	}
 	var expired []Lease
 	cost := 0
@@ -209,7 +241,7 @@ func (k *Keeper) TakeExpired(roundStart time.Duration, maxCost int, countKeys fu
 		for due := list.head; due != nil && cost < maxCost; due = list.head {
 			k.unlink(due)
 			k.expiring.push(due)
-			expired, cost = append(expired, due.lease), cost+1+countKeys(due.lease.ID)
+			expired, cost = append(expired, due.lease), cost+1+countDeletions(due)
 		}
 	}
 	takeFrom(&k.retries)
@@ -239,7 +271,7 @@ func (k *Keeper) Len() int { return len(k.timers) }
 func (k *Keeper) CountOverdue(now time.Duration) int {
 	count := 0
 	for _, queue := range k.heap {
-		for current := queue.head; current != nil && count < maxOverdueCount && current.renewTime+queue.getDuration() < now; current = current.next {
+		for current := queue.head; current != nil && count < maxOverdueCount && current.renewTime+time.Duration(k.getRemainingSeconds(current))*time.Second < now; current = current.next {
 			count++
 		}
 	}
@@ -261,10 +293,14 @@ func (t *timer) markRenewed(now time.Duration) {
 	t.renewTime, t.unhealthyTimeAtRenewal = now, t.carrier.getUnhealthyTime(now)
 }
 
-// start puts an unlinked timer at the end of the queue for its TTL and carrier.
 func (k *Keeper) start(now time.Duration, started *timer) {
 	started.markRenewed(now)
-	key := queueKey{started.lease.TTL, started.carrier}
+	k.enqueue(started)
+}
+
+// enqueue puts an unlinked timer at the end of the queue for its queueKey.
+func (k *Keeper) enqueue(started *timer) {
+	key := queueKey{started.lease.TTL, started.elapsedSeconds, started.carrier}
 	if existing := k.queues[key]; existing != nil {
 		existing.push(started)
 		return

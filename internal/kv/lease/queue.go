@@ -4,20 +4,18 @@ import "time"
 
 // queueKey is what the timers of a queue share. It is zero in the lists of due and expiring timers.
 type queueKey struct {
-	ttl     int64 // in seconds
-	carrier *carrier
+	ttl, elapsedSeconds int64
+	carrier             *carrier
 }
 
 // queue is a doubly linked list of timers in the order of their last renewal.
 type queue struct {
 	queueKey
 	head, tail *timer
-	deadline   time.Duration // of head
+	deadline   time.Duration // of the next checkpoint or the expiry of head
 	heapIndex  int
 	length     int
 }
-
-func (q *queue) getDuration() time.Duration { return time.Duration(q.ttl) * time.Second }
 
 func (q *queue) push(added *timer) {
 	added.queue, added.previous, added.next = q, q.tail, nil

@@ -40,10 +40,12 @@ func (l Lease) computeHash() uint64 {
 	return xxhash.Sum64(l.AppendTo(buffer[:0]))
 }
 
-// Change is a grant or a revocation that the state machine applied.
+// Change is a grant, a revocation or a checkpoint that the state machine applied.
 type Change struct {
 	Lease
-	IsRevoked bool
+	IsRevoked, IsCheckpoint bool
+	// ElapsedSeconds is that of a checkpoint, and less than TTL.
+	ElapsedSeconds int64
 }
 
 // Table is the set of granted leases. The zero value is empty, and all methods
@@ -52,6 +54,10 @@ type Table struct {
 	mutex  sync.RWMutex
 	leases btree.Map[int64, Lease]
 	hash   uint64 // the sum of the hashes of leases
+	// checkpoints has the elapsed seconds that are not 0, by lease ID.
+	checkpoints     btree.Map[int64, int64]
+	checkpointHash  uint64
+	checkpointOrder CheckpointOrder
 }
 
 // Get returns the lease with id.
@@ -74,7 +80,7 @@ func (t *Table) Len() int {
 	return t.leases.Len()
 }
 
-// Hash returns a hash of all leases in constant time.
+// Hash returns a hash of all leases, without their checkpoints, in constant time.
 func (t *Table) Hash() uint64 {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
@@ -102,6 +108,7 @@ func (t *Table) Remove(id int64) {
 	defer t.mutex.Unlock()
 	if lease, exists := t.leases.Delete(id); exists {
 		t.hash -= lease.computeHash()
+		t.removeCheckpoint(id)
 	}
 }
 
@@ -109,7 +116,7 @@ func (t *Table) Remove(id int64) {
 func (t *Table) Clone() *Table {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &Table{leases: *t.leases.Copy(), hash: t.hash}
+	return &Table{leases: *t.leases.Copy(), hash: t.hash, checkpoints: *t.checkpoints.Copy(), checkpointHash: t.checkpointHash, checkpointOrder: t.checkpointOrder}
 }
 
 // Replace sets the contents of t to those of source.
@@ -118,6 +125,7 @@ func (t *Table) Replace(source *Table) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.leases, t.hash = clone.leases, clone.hash
+	t.checkpoints, t.checkpointHash, t.checkpointOrder = clone.checkpoints, clone.checkpointHash, clone.checkpointOrder
 }
 
 // AppendLeases appends the encoding of leases. The enclosing format has the version.

@@ -27,7 +27,7 @@ type Outcome struct {
 	// for each command.
 	Sequence uint64
 	Results  []Result
-	// LeaseChanges lists grants and revocations in the order of their application.
+	// LeaseChanges lists grants, revocations and checkpoints in the order of their application.
 	LeaseChanges []lease.Change
 	// ExpiredLeaseCount is the number of those revocations that were expiries.
 	ExpiredLeaseCount int
@@ -210,6 +210,9 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		result.Err = m.revokeLease(current, int64(reader.Uint64()))
 	case kindLeaseExpiry:
 		result.Err = m.expireLeases(current, reader)
+	case kindLeaseCheckpoint:
+		result.Err = m.expireLeases(current, reader)
+		m.checkpointLeases(current, reader)
 	case kindAlarm:
 		isActive := reader.Bool()
 		result.Alarms = m.setAlarm(readAlarm(reader), isActive)

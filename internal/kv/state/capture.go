@@ -22,6 +22,8 @@ const (
 	captureVersionWithGaps = 3
 	// captureVersionWithLimits is written with a limit, a lease owner or a disk shortage.
 	captureVersionWithLimits = 4
+	// captureVersionWithLeaseCheckpoints is written from the first lease checkpoint on.
+	captureVersionWithLeaseCheckpoints = 5
 )
 
 // Metadata is the replicated state other than keys and membership.
@@ -116,10 +118,13 @@ func (m *Machine) installLocked(capture *Capture) {
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
 //	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
 //	from version 2: requestid.AppendTable | from version 3: pending jump byte | mvcc.AppendRevisionGaps |
-//	from version 4: limit.AppendTable | limit.AppendLeaseOwners | appendDiskShortage
+//	from version 4: limit.AppendTable | limit.AppendLeaseOwners | appendDiskShortage | from version 5: lease.AppendCheckpoints
 func AppendCapture(destination []byte, capture *Capture) []byte {
 	formatVersion := byte(captureVersion)
-	if capture.Limits != nil || capture.LeaseOwners != nil || capture.DiskShortage != (DiskShortage{}) {
+	checkpointOrder, _ := capture.Leases.GetCheckpointState()
+	if checkpointOrder != (lease.CheckpointOrder{}) {
+		formatVersion = captureVersionWithLeaseCheckpoints
+	} else if capture.Limits != nil || capture.LeaseOwners != nil || capture.DiskShortage != (DiskShortage{}) {
 		formatVersion = captureVersionWithLimits
 	} else if len(capture.RevisionGaps) > 0 || capture.PendingJump != JumpNone {
 		formatVersion = captureVersionWithGaps
@@ -145,13 +150,16 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 		destination = limit.AppendLeaseOwners(limit.AppendTable(destination, capture.Limits), capture.LeaseOwners)
 		destination = appendDiskShortage(destination, capture.DiskShortage)
 	}
+	if formatVersion >= captureVersionWithLeaseCheckpoints {
+		destination = lease.AppendCheckpoints(destination, checkpointOrder, capture.Leases.ListCheckpoints())
+	}
 	return destination
 }
 
 // DecodeCapture decodes the output of AppendCapture. The result does not alias data.
 func DecodeCapture(data []byte) (*Capture, error) {
 	reader := wire.NewReader(data)
-	formatVersion := reader.Version("format", captureVersionWithLimits)
+	formatVersion := reader.Version("format", captureVersionWithLeaseCheckpoints)
 	encodedPosition := reader.Bytes()
 	capture := &Capture{
 		Revision: reader.Varint(), CompactRevision: reader.Varint(),
@@ -172,6 +180,9 @@ func DecodeCapture(data []byte) (*Capture, error) {
 	}
 	if formatVersion >= captureVersionWithLimits {
 		capture.Limits, capture.LeaseOwners, capture.DiskShortage = limit.ReadTable(reader), limit.ReadLeaseOwners(reader), readDiskShortage(reader)
+	}
+	if formatVersion >= captureVersionWithLeaseCheckpoints {
+		capture.Leases.LoadCheckpoints(reader)
 	}
 	if capture.PendingJump > JumpCompactingHistory {
 		reader.Fail(fmt.Sprintf("unknown pending jump %d", capture.PendingJump))

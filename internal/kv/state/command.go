@@ -23,24 +23,25 @@ type Command []byte
 const KindBytes = 1
 
 const (
-	kindTxn          byte = iota + 1 // mvcc.AppendTxn
-	kindCompact                      // revision
-	kindLeaseGrant                   // ID | TTL
-	kindLeaseRevoke                  // ID
-	kindLeaseExpiry                  // term | lease.AppendLeases
-	kindAlarm                        // active byte | member ID | type
-	kindAuth                         // auth.AppendChange
-	kindHashCheck                    // nothing
-	kindHashReport                   // index | hash
-	kindGuarded                      // auth revision | user | count | lease IDs | a command of another kind
-	kindTokenKey                     // key
-	kindOpenSession                  // requestid.AppendOpenRequest
-	kindIdentified                   // requestid.AppendID | digest | a command of another kind
-	kindRetirement                   // nothing; only after kindIdentified
-	kindSkipped                      // nothing
-	kindFenced                       // requestid.AppendFence | a command of another kind
-	kindLimit                        // limit.AppendChange
-	kindDiskShortage                 // appendDiskShortage
+	kindTxn             byte = iota + 1 // mvcc.AppendTxn
+	kindCompact                         // revision
+	kindLeaseGrant                      // ID | TTL
+	kindLeaseRevoke                     // ID
+	kindLeaseExpiry                     // term | lease.AppendLeases
+	kindAlarm                           // active byte | member ID | type
+	kindAuth                            // auth.AppendChange
+	kindHashCheck                       // nothing
+	kindHashReport                      // index | hash
+	kindGuarded                         // auth revision | user | count | lease IDs | a command of another kind
+	kindTokenKey                        // key
+	kindOpenSession                     // requestid.AppendOpenRequest
+	kindIdentified                      // requestid.AppendID | digest | a command of another kind
+	kindRetirement                      // nothing; only after kindIdentified
+	kindSkipped                         // nothing
+	kindFenced                          // requestid.AppendFence | a command of another kind
+	kindLimit                           // limit.AppendChange
+	kindDiskShortage                    // appendDiskShortage
+	kindLeaseCheckpoint                 // as kindLeaseExpiry | lease.AppendCheckpoints
 )
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.
@@ -122,8 +123,10 @@ type Guard struct {
 	LeaseIDs []int64
 }
 
-// IsLeaseExpiry reports whether c is a result of NewLeaseExpiryCommand.
-func (c Command) IsLeaseExpiry() bool { return len(c) > 0 && c[0] == kindLeaseExpiry }
+// IsLeaseExpiry reports whether c is a result of NewLeaseExpiryCommand or NewLeaseCheckpointCommand.
+func (c Command) IsLeaseExpiry() bool {
+	return len(c) > 0 && (c[0] == kindLeaseExpiry || c[0] == kindLeaseCheckpoint)
+}
 
 // WithGuard returns a copy of c that is applied only if guard still holds.
 func (c Command) WithGuard(guard Guard) Command { return c.AppendGuarded(nil, guard) }

@@ -51,6 +51,9 @@ func (m *Machine) computeHash() uint64 {
 	if limits, ownerHash := m.limits.Load(), m.leaseOwners.Hash(); limits != nil || ownerHash != 0 {
 		encoded = binary.LittleEndian.AppendUint64(limit.AppendTable(encoded, limits), ownerHash)
 	}
+	if _, checkpointHash := m.leases.GetCheckpointState(); checkpointHash != 0 {
+		encoded = binary.LittleEndian.AppendUint64(encoded, checkpointHash)
+	}
 	return xxhash.Sum64(encoded)
 }
 

@@ -214,6 +214,7 @@ func FuzzApplyCommand(f *testing.F) {
 	for _, command := range append(listAuthSetupCommands(),
 		newPut("a", 1).WithGuard(Guard{User: "agent", LeaseIDs: []int64{1}}), NewCompactCommand(1), NewLeaseGrantCommand(2, 1), NewLeaseRevokeCommand(1),
 		NewLeaseExpiryCommand(0, []lease.Lease{{ID: 1, TTL: 1}}), NewAlarmCommand(Alarm{1, 1}, true), NewHashCheckCommand(), NewHashReportCommand(HashRecord{}),
+		NewLeaseCheckpointCommand(lease.CheckpointOrder{Sequence: 1}, nil, []lease.Change{{Lease: lease.Lease{ID: 1, TTL: 1, GrantIndex: 1}}}),
 	) {
 		f.Add([]byte(command))
 	}

@@ -59,8 +59,9 @@ type Config struct {
 	HasOutdatedInitialCluster bool
 	FormationError            error
 	PeerLocalAddress          netip.Addr
-	// MaxLearners is that of replica.Config.
-	MaxLearners int
+	// MaxLearners and EnableLeaseCheckpoints are those of replica.Config.
+	MaxLearners            int
+	EnableLeaseCheckpoints bool
 
 	// InitialCopyLimit applies to a cluster that this member forms, also from a restored directory.
 	InitialCopyLimit raft.CopyLimit

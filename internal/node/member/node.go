@@ -96,7 +96,8 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
-		MaxLearners: m.config.MaxLearners, TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep,
+		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints,
+		TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep,
 	}, restored, 0)
 	n.stepper = stepper{getTime: n.getTime, step: n.replica.Step, mayRunInline: n.mayStepInline, wakeLoop: n.replica.RequestStep}
 	n.startStatus = n.replica.GetRaftStatus()

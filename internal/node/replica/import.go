@@ -81,7 +81,7 @@ func (r *Replica) FinishImport() {
 	r.environment.ObserveHistory(r.config.Machine.Store())
 	r.applier.FinishImport()
 	r.absorbApplied()
-	r.leases.keeper.Restart(r.leases.clock.Now(), r.config.Machine.Leases().List())
+	r.leases.keeper.Load(r.leases.clock.Now(), r.config.Machine.Leases())
 	r.inbox.wake.notify()
 }
 

@@ -10,7 +10,7 @@ import (
 
 // The leader tells the voters which member carried each renewal, so that its successor can give grace to the leases of a
 // member that is already unhealthy, such as the leader itself. These notices may be lost or late: a new
-// leader restarts every TTL, so they decide only who gets grace. The payload of frameRenewals is a series of:
+// leader restarts every TTL from its checkpoint, so they decide only who gets grace. The payload of frameRenewals is a series of:
 //
 //	carrier uint64 | lease ID uint64
 const (

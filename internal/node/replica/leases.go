@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/lease"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -41,6 +42,8 @@ type leaseTerm struct {
 	unappliedLeases unappliedLeases
 	// expiry is the round that precedes the next expiry. It is nil between expiries.
 	expiry *expiryAttempt
+	// checkpointSequence numbers the commands with checkpoints.
+	checkpointSequence uint64
 }
 
 type leaseRequest struct {
@@ -87,8 +90,11 @@ func (d *leaseDeadlines) absorbChanges(changes []lease.Change) {
 	d.unappliedLeases.removeApplied(d.applied.Index)
 }
 
-// startTermIfApplied restarts every TTL once a leader has applied an entry of its term.
+// startTermIfApplied restarts every TTL, or what its checkpoint leaves of it, once a leader has applied an entry of its term.
 func (d *leaseDeadlines) startTermIfApplied() {
+	if d.config.EnableLeaseCheckpoints && d.config.Machine.ClusterVersion() >= version.Cluster4 {
+		d.keeper.EnableCheckpoints()
+	}
 	if !d.keepsLeases && d.applied.Term == d.status.Term {
 		d.keepsLeases = true
 		d.keeper.StartTerm(d.clock.Now())
@@ -148,6 +154,15 @@ func (d *leaseDeadlines) startExpiry() {
 	d.expiry = &expiryAttempt{round: d.core.RequestConfirmation(), roundStart: d.clock.GetExpiryTime()}
 }
 
+func (d *leaseDeadlines) newExpiryCommand(taken []lease.Lease) state.Command {
+	expired, checkpoints := d.keeper.SplitCheckpoints(taken)
+	if len(checkpoints) == 0 {
+		return state.NewLeaseExpiryCommand(d.status.Term, expired)
+	}
+	d.checkpointSequence++
+	return state.NewLeaseCheckpointCommand(lease.CheckpointOrder{Term: d.status.Term, Sequence: d.checkpointSequence}, expired, checkpoints)
+}
+
 // advanceExpiry expires the leases that were due when a now confirmed round
 // began. Renewals that arrived before that round have been applied to the keeper.
 func (d *leaseDeadlines) advanceExpiry(confirmedRound, confirmedIndex uint64) {
@@ -175,7 +190,7 @@ func (d *leaseDeadlines) advanceExpiry(confirmedRound, confirmedIndex uint64) {
 		return
 	}
 	attempt.result = make(chan error, 1)
-	d.inbox.submitProposal(proposal{command: state.NewLeaseExpiryCommand(d.status.Term, attempt.leases), done: func(result state.Result, err error) {
+	d.inbox.submitProposal(proposal{command: d.newExpiryCommand(attempt.leases), done: func(result state.Result, err error) {
 		attempt.result <- errors.Join(err, result.Err)
 		d.inbox.wake.notify()
 	}})

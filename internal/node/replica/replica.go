@@ -89,6 +89,8 @@ type Config struct {
 	ScheduleStep func(deadline time.Duration)
 	// MaxExpiryCost is the number of leases and their keys from which an expiry takes no more leases.
 	MaxExpiryCost int
+	// EnableLeaseCheckpoints is etcd's LeaseCheckpoint gate. It takes effect at cluster version 4.
+	EnableLeaseCheckpoints bool
 	// MaxLearners, unless 0, limits the permanent learners that this member adds as leader.
 	MaxLearners int
 	Forwarding  ForwardingConfig
@@ -172,7 +174,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.core = raft.New(config.Raft, restored, now)
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	r.initializeParts()
-	r.leases.keeper.Restart(0, config.Machine.Leases().List())
+	r.leases.keeper.Load(0, config.Machine.Leases())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
 	r.refreshStatus()

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"steadykv.example/steadykv/internal/kv/auth"
@@ -104,17 +106,35 @@ func (s *simulation) commitExpiry(entry *appendedEntry, id int64) {
 	}
 }
 
-// checkExpiry checks that one leader ran for a whole TTL between the last
-// acknowledged renewal and the append of the expiry, if there is one.
+// checkExpiry checks that one leader ran for a whole TTL between the last acknowledged renewal
+// and the append of the expiry, if there is one. With the checkpoint gate, earlier leaders count too.
 func (s *simulation) checkExpiry(client *leaseClient) {
 	if client.expiry == nil {
 		return
 	}
-	term := s.oracle.leaders[client.expiry.term]
-	start, end := max(client.renewedAt, term.electedAt), client.expiry.appendedAt
+	last := s.oracle.leaders[client.expiry.term]
+	runningTime := last.measureRunningTime(client.renewedAt, client.expiry.appendedAt)
+	if last.leader.hasCheckpointGate {
+		end := last.electedAt
+		for _, term := range slices.Backward(slices.Sorted(maps.Keys(s.oracle.leaders))) {
+			if earlier := s.oracle.leaders[term]; term < client.expiry.term && earlier.leader.hasCheckpointGate {
+				runningTime += earlier.measureRunningTime(client.renewedAt, end)
+				end = min(end, earlier.electedAt)
+			}
+		}
+	}
+	if runningTime < client.ttl {
+		s.fail("full TTL", "lease %d with a TTL of %v was renewed at %v, and member %d, elected at %v, expired it at %v after a running time of %v",
+			client.id, client.ttl, client.renewedAt, last.leader.id, last.electedAt, client.expiry.appendedAt, runningTime)
+	}
+}
+
+// measureRunningTime returns the time from start to end, after the election, in which the leader ran.
+func (l leadership) measureRunningTime(start, end time.Duration) time.Duration {
+	start = max(start, l.electedAt)
 	runningTime := end - start
 	var longestUndetected time.Duration
-	for _, gap := range term.leader.clockGaps {
+	for _, gap := range l.leader.clockGaps {
 		switch overlap := min(gap.end, end) - max(gap.start, start); {
 		case overlap < 0:
 		case gap.start == gap.end:
@@ -125,9 +145,5 @@ func (s *simulation) checkExpiry(client *leaseClient) {
 			longestUndetected = max(longestUndetected, overlap)
 		}
 	}
-	runningTime -= longestUndetected
-	if runningTime < client.ttl {
-		s.fail("full TTL", "lease %d with a TTL of %v was renewed at %v, and member %d, elected at %v, expired it at %v after running for %v",
-			client.id, client.ttl, client.renewedAt, term.leader.id, term.electedAt, end, runningTime)
-	}
+	return max(0, runningTime-longestUndetected)
 }

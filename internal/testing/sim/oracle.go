@@ -187,6 +187,9 @@ func (p *process) commitCommand(entry *appendedEntry, incarnation uint64, comman
 		p.oracle.model.compact(revision)
 	case state.NewLeaseExpiryCommand(0, nil)[0]:
 		p.commitExpiries(entry, reader)
+	case state.NewLeaseCheckpointCommand(lease.CheckpointOrder{}, nil, nil)[0]:
+		p.count("lease checkpoint")
+		p.commitExpiries(entry, reader)
 	}
 }
 

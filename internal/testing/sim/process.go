@@ -61,6 +61,7 @@ type process struct {
 	pendingRequestCount int
 	// pendingChangeCount counts the membership changes among them.
 	pendingChangeCount int
+	hasCheckpointGate  bool
 	// clockGaps lists the pauses and clock jumps, for the check of lease expiry.
 	clockGaps          []clockGap
 	stats              storage.Stats
@@ -93,10 +94,12 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	if h.drawBool(h.parameters.holdProbability) {
 		raftConfig.MaxVersion = version.MinCluster
 	}
+	p.hasCheckpointGate = float64(p.incarnation>>32)/(1<<32) < h.parameters.checkpointProbability
 	p.replica = replica.New(replica.Config{
 		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing, Forwarding: h.parameters.forwarding,
 		MaxBatchDelay: h.parameters.maxBatchDelay, ScheduleStep: p.scheduleStep, MaxExpiryCost: h.parameters.maxExpiryCost,
-		Name: fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
+		EnableLeaseCheckpoints: p.hasCheckpointGate,
+		Name:                   fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.status = p.replica.GetRaftStatus()
 	p.machine.Store().SetPeers(valuePeers{p})

@@ -114,6 +114,7 @@ func runScenario(seed uint64, options Options, scenario func(*simulation)) (resu
 	}()
 	s.parameters = s.drawParameters()
 	s.parameters.sharesClientInterface = seed%2 == 0
+	s.parameters.checkpointProbability = [...]float64{0, 0, 0, 0.7, 1}[seed%5]
 	s.logger.Info("starting", "parameters", fmt.Sprintf("%+v", s.parameters))
 	scenario(s)
 	return result

@@ -91,7 +91,7 @@ func listRequiredCounters() []string {
 		"proxied write acknowledged", "proxied write with unknown outcome", "write repeated in a new session", "proxy trial",
 		"copy answered from its slot", "copy answered from compacted history", "watch stream moved", "watch fragment", "renewal relayed",
 		"copy refused: steadykv: unknown session", "copy refused: steadykv: the slot of this request ID holds another write",
-		"renewal acknowledged", "renewal of an ended lease", "lease expired",
+		"renewal acknowledged", "renewal of an ended lease", "lease expired", "lease checkpoint",
 		"elected after election_timeout", "elected after handoff", "elected after quorum_lost", "synced entries overwritten",
 		"start with a disk that is verified", "start with a disk that is unverified", "start with a disk that is stale",
 		"start with a token", "token verified a disk", "replaced disk became stale", "two disks rolled back", "copy limit changed", "operator accepted old disks",
