@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"steadykv.example/steadykv/internal/app/server"
 	"steadykv.example/steadykv/internal/base/config"
 )
 
@@ -45,7 +46,7 @@ func run(ctx context.Context, arguments []string) error {
 		printVersion(os.Stdout)
 		return nil
 	}
-	return runServer(ctx, settings)
+	return runServer(ctx, settings, server.Run)
 }
 
 func newRootCommand() *cobra.Command {
@@ -60,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newDevCommand(),
 		newProxyCommand(),
 		newReplicaCommand(),
+		newPodCommand(),
 		newStatusCommand(),
 		newMemberCommand(),
 		newLimitCommand(),

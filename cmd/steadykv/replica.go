@@ -17,11 +17,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/app/server"
 	"steadykv.example/steadykv/internal/base/config"
-	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
-	"steadykv.example/steadykv/internal/consensus/formation"
-	"steadykv.example/steadykv/internal/storage"
 )
 
 const (
@@ -57,29 +55,18 @@ without --initial-cluster. To take a replica out for good, run "etcdctl member r
 				return nil
 			}
 			settings.JoinsExistingCluster = true
-			if needsJoin(settings.DataDirectory) {
+			if server.NeedsJoin(settings.DataDirectory) {
 				if err := joinAsReplica(command.Context(), &flags, settings); err != nil {
 					return fmt.Errorf("join the cluster at %s: %w", strings.Join(flags.endpoints, ","), err)
 				}
 			}
-			return runServer(command.Context(), settings)
+			return runServer(command.Context(), settings, server.Run)
 		},
 	}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return fmt.Errorf("%w; put member flags after --", err) })
 	flags.register(command)
 	flags.registerCredentials(command)
 	return command
-}
-
-// needsJoin reports whether dataDirectory is empty, or has only what an interrupted join leaves.
-// The server reports an identity that cannot be read.
-func needsJoin(dataDirectory string) bool {
-	encoded, err := storage.PeekIdentity(vfs.OS{}, dataDirectory)
-	if encoded == nil {
-		return err == nil
-	}
-	identity, err := formation.DecodeIdentity(encoded)
-	return err == nil && !identity.IsFormed && identity.StateDigest == 0
 }
 
 // joinAsReplica makes the cluster list this member, and sets settings.InitialCluster.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/coreos/go-systemd/v22/daemon"
 
-	"steadykv.example/steadykv/internal/app/server"
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/processors"
@@ -19,14 +18,14 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
-// runServer runs one member in this process until ctx ends.
-func runServer(ctx context.Context, settings *config.Config) error {
+// runServer runs one member in this process until ctx ends. runMember is server.Run, or a function that calls it.
+func runServer(ctx context.Context, settings *config.Config, runMember func(context.Context, *config.Config, *slog.Logger, func(state string)) error) error {
 	limits := admission.ReadLimits()
 	defer runtime.KeepAlive(tuneRuntime(ctx, limits, computeHeapHeadroom(uint64(limits.TotalBytes)), processors.MemberMinCount))
 	return runService(ctx, settings, func(logger *slog.Logger, notify func(state string)) error {
 		logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
 			"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
-		err := server.Run(ctx, settings, logger, notify)
+		err := runMember(ctx, settings, logger, notify)
 		if errors.Is(err, member.ErrRemoved) {
 			// The exit status is 0, as in etcd, so that a supervisor does not restart the member.
 			logger.Error("exiting", "reason", err)

@@ -24,7 +24,7 @@ const (
 	logTailBytes     = 8 << 10
 )
 
-// apiServer is a kube-apiserver process on loopback.
+// apiServer is a kube-apiserver process.
 type apiServer struct {
 	t          *testing.T
 	url, token string
@@ -61,9 +61,14 @@ func startComponent(t *testing.T, name string, arguments ...string) context.Cont
 
 // startAPIServer starts an API server on the given etcd endpoints and waits until it is ready.
 func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []string) *apiServer {
-	port, identity := reserveLoopbackPort(t), authority.Issue(t, "kube-apiserver", "127.0.0.1")
+	return startAPIServerAt(t, "127.0.0.1", authority, endpoints)
+}
+
+// startAPIServerAt is startAPIServer on a local IPv4 address.
+func startAPIServerAt(t *testing.T, address string, authority *testcert.Certificate, endpoints []string) *apiServer {
+	port, identity := reserveLoopbackPort(t), authority.Issue(t, "kube-apiserver", "127.0.0.1", address)
 	s := &apiServer{
-		t: t, url: fmt.Sprint("https://127.0.0.1:", port), token: rand.Text(), directory: t.TempDir(), authority: authority,
+		t: t, url: fmt.Sprintf("https://%s:%d", address, port), token: rand.Text(), directory: t.TempDir(), authority: authority,
 		client: &http.Client{Transport: &http.Transport{TLSClientConfig: authority.NewClientConfig(nil), ForceAttemptHTTP2: true}},
 	}
 	tokenPath := filepath.Join(s.directory, "tokens.csv")
@@ -73,7 +78,7 @@ func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []s
 		"--etcd-cafile="+authority.CertFile, "--etcd-certfile="+identity.CertFile, "--etcd-keyfile="+identity.KeyFile,
 		"--etcd-compaction-interval=5s",
 		"--watch-cache-sizes=secrets#0", // Lists and watches of Secrets go to the store.
-		"--bind-address=127.0.0.1", "--advertise-address=127.0.0.1", fmt.Sprint("--secure-port=", port), "--endpoint-reconciler-type=none",
+		"--bind-address="+address, "--advertise-address="+address, fmt.Sprint("--secure-port=", port), "--endpoint-reconciler-type=none",
 		"--tls-cert-file="+identity.CertFile, "--tls-private-key-file="+identity.KeyFile,
 		"--token-auth-file="+tokenPath, "--authorization-mode=RBAC", "--service-cluster-ip-range=10.96.0.0/24",
 		"--service-account-issuer="+s.url, "--service-account-key-file="+identity.CertFile, "--service-account-signing-key-file="+identity.KeyFile)

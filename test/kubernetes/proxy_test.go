@@ -46,11 +46,15 @@ func (s *apiServer) readLeaderLock(component string) (lock leaderLock) {
 	return lock
 }
 
+func (s *apiServer) writeKubeconfig() (path string) {
+	path = filepath.Join(s.t.TempDir(), "kubeconfig")
+	harness.RequireNoError(s.t, os.WriteFile(path, fmt.Appendf(nil, kubeconfigFormat, s.url, s.authority.CertFile, s.token), 0o600))
+	return path
+}
+
 // startElectedComponent returns a function that waits for the next renewal of the component's first lock.
 func (s *apiServer) startElectedComponent(component string, arguments ...string) (requireRenewal func()) {
-	path := filepath.Join(s.directory, component+".kubeconfig")
-	harness.RequireNoError(s.t, os.WriteFile(path, fmt.Appendf(nil, kubeconfigFormat, s.url, s.authority.CertFile, s.token), 0o600))
-	running := startComponent(s.t, component, append(arguments, "--kubeconfig="+path, "--secure-port=0")...)
+	running := startComponent(s.t, component, append(arguments, "--kubeconfig="+s.writeKubeconfig(), "--secure-port=0")...)
 	waitForRenewal := func(previous leaderLock) (current leaderLock) {
 		harness.WaitUntil(s.t, component+" renews its lock", func() bool {
 			harness.RequireNoError(s.t, context.Cause(running)) // It exits when it loses the lock.

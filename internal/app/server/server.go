@@ -116,6 +116,17 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	}
 }
 
+// NeedsJoin reports whether dataDirectory is empty, or has only what an interrupted join leaves.
+// The server reports an identity that cannot be read.
+func NeedsJoin(dataDirectory string) bool {
+	encoded, err := storage.PeekIdentity(vfs.OS{}, dataDirectory)
+	if encoded == nil {
+		return err == nil
+	}
+	identity, err := formation.DecodeIdentity(encoded)
+	return err == nil && !identity.IsFormed && identity.StateDigest == 0
+}
+
 // applyForceFlag carries out --force-new-cluster, which can take minutes. A stop meanwhile is no error.
 func applyForceFlag(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(state string)) error {
 	progressCtx, stopProgress := context.WithCancel(ctx)

@@ -1,0 +1,23 @@
+# The members read the replica count, so that scaling restarts none of them.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  {{- include "steadykv.metadata" . | nindent 2 }}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata:
+  {{- include "steadykv.metadata" . | nindent 2 }}
+rules:
+  - apiGroups: [apps]
+    resources: [statefulsets/scale]
+    resourceNames: [{{ include "steadykv.name" . }}]
+    verbs: [get]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata:
+  {{- include "steadykv.metadata" . | nindent 2 }}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ include "steadykv.name" . }}}
+subjects:
+  - {kind: ServiceAccount, name: {{ include "steadykv.name" . }}, namespace: {{ .Release.Namespace | quote }}}

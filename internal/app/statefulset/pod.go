@@ -1,0 +1,203 @@
+// Package statefulset runs a member in a pod of a Kubernetes StatefulSet, and makes the membership follow its replica count.
+// The invariants are:
+//
+//   - An empty pod lists every pod as a founder, so it forms no cluster while another has data or does not answer.
+//   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
+//   - A pod deletes its state only after its removal, and while the cluster has a quorum without it.
+//   - A pod with data starts without the Kubernetes API.
+package statefulset
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv.example/steadykv/internal/app/server"
+	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+const (
+	// scaleInterval is the period at which a pod reads the replica count, and retryInterval the delay after a failure.
+	scaleInterval = 5 * time.Second
+	retryInterval = 500 * time.Millisecond
+	// removalTimeout bounds how long a terminating pod beyond the replica count votes for its own removal.
+	removalTimeout = 30 * time.Second
+	// warningInterval is the least time between two log lines about failed attempts.
+	warningInterval = 10 * time.Second
+	// removedDirectoryName has the state of a removed member while it is deleted.
+	removedDirectoryName = "removed"
+)
+
+var errRescaled = errors.New("the replica count changed before this member had a cluster")
+
+// Options configures Run.
+type Options struct {
+	Settings *config.Config
+	Logger   *slog.Logger
+	Notify   func(state string)
+	// NewClient returns a client of one endpoint, with the right to change the membership.
+	NewClient func(ctx context.Context, endpoint string) (*clientv3.Client, error)
+}
+
+type pod struct {
+	Options
+	names
+	scale    *scaleReader
+	warnTime time.Time
+}
+
+// Run is server.Run for a pod. It replaces the initial cluster of options.Settings.
+func Run(ctx context.Context, options Options) error {
+	podNames, err := parseNames(options.Settings)
+	if err != nil {
+		return err
+	}
+	scale, err := newScaleReader(podNames.setName)
+	if err != nil {
+		return err
+	}
+	p := &pod{Options: options, names: podNames, scale: scale, warnTime: time.Now()}
+	for ctx.Err() == nil {
+		if err := os.RemoveAll(filepath.Join(p.Settings.DataDirectory, removedDirectoryName)); err != nil {
+			return err
+		}
+		switch err := p.runMember(ctx); {
+		case errors.Is(err, member.ErrRemoved):
+			p.Logger.Info("this member was removed; it rejoins without its data if the replica count includes it")
+			if err := p.discardRemovedState(ctx); err != nil {
+				return err
+			}
+		case errors.Is(err, formation.ErrNotAdded), errors.Is(err, errRescaled):
+			p.Logger.Warn("restarting the member", "reason", err)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pod) needsJoin() bool { return server.NeedsJoin(p.Settings.DataDirectory) }
+
+// retryUntilSuccess returns false if ctx ends before attempt returns nil.
+func (p *pod) retryUntilSuccess(ctx context.Context, attempt func() error) bool {
+	for err := attempt(); err != nil; err = attempt() {
+		if wait.Sleep(ctx, retryInterval) != nil {
+			return false
+		}
+		if time.Since(p.warnTime) > warningInterval {
+			p.warnTime = time.Now()
+			p.Logger.Warn("cannot match the membership to the StatefulSet yet", "error", err)
+		}
+	}
+	return true
+}
+
+// runMember runs the server once, and reconciles the membership meanwhile.
+func (p *pod) runMember(ctx context.Context) error {
+	replicaCount := 0
+	isStarting := p.retryUntilSuccess(ctx, func() (err error) {
+		replicaCount, err = p.scale.readReplicaCount(ctx)
+		if !p.needsJoin() {
+			return nil
+		}
+		return err
+	})
+	if !isStarting {
+		return nil
+	}
+	settings := *p.Settings
+	settings.InitialCluster, settings.HasOutdatedInitialCluster, settings.FormationError = p.listPeers(replicaCount), false, nil
+
+	serverCtx, stopServer := context.WithCancelCause(context.WithoutCancel(ctx))
+	var reconciler sync.WaitGroup
+	reconciler.Go(func() {
+		followCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		context.AfterFunc(serverCtx, cancel)
+		err := p.followScale(followCtx, replicaCount)
+		if err == nil {
+			p.leaveIfSurplus(serverCtx)
+		}
+		stopServer(err)
+	})
+	err := server.Run(serverCtx, &settings, p.Logger, p.Notify)
+	stopServer(nil)
+	reconciler.Wait()
+	if cause := context.Cause(serverCtx); errors.Is(cause, errRescaled) {
+		return cause
+	}
+	return err
+}
+
+// followScale returns nil when ctx ends, or errRescaled. The server was started with initialCount founders.
+func (p *pod) followScale(ctx context.Context, initialCount int) error {
+	reconciledCount, isRescaled := -1, false
+	attempt := func() error {
+		replicaCount, err := p.scale.readReplicaCount(ctx)
+		isRescaled = err == nil && replicaCount != initialCount && p.needsJoin()
+		if err != nil || isRescaled || replicaCount == reconciledCount {
+			return err
+		}
+		replicaCount, err = p.reconcileMembers(ctx, replicaCount)
+		if err == nil {
+			reconciledCount = replicaCount
+		}
+		return err
+	}
+	for p.retryUntilSuccess(ctx, attempt) {
+		if isRescaled {
+			return errRescaled
+		}
+		if wait.Sleep(ctx, scaleInterval) != nil {
+			break
+		}
+	}
+	return nil
+}
+
+// leaveIfSurplus delays the stop of a pod beyond the replica count, because its removal may need its vote.
+func (p *pod) leaveIfSurplus(ctx context.Context) {
+	replicaCount, err := p.scale.readReplicaCount(ctx)
+	if err != nil || replicaCount == 0 || p.ordinal < replicaCount {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
+	defer cancel()
+	p.retryUntilSuccess(ctx, func() error {
+		_, err := p.reconcileMembers(ctx, replicaCount)
+		return err
+	})
+}
+
+// discardRemovedState waits until the replica count includes this pod again, or ctx ends.
+func (p *pod) discardRemovedState(ctx context.Context) error {
+	isConfirmed := ctx.Err() == nil && p.retryUntilSuccess(ctx, func() error {
+		replicaCount, err := p.scale.readReplicaCount(ctx)
+		if err != nil {
+			return err
+		}
+		return p.callCluster(ctx, replicaCount, func(_ context.Context, _ *clientv3.Client, members []*pb.Member) error {
+			index := slices.IndexFunc(members, p.isOwnMember)
+			if p.ordinal >= replicaCount || index >= 0 && members[index].Name != "" {
+				return errors.New("this removed member is beyond the replica count, or the cluster still lists it")
+			}
+			return nil
+		})
+	})
+	if !isConfirmed {
+		return nil
+	}
+	return os.Rename(filepath.Join(p.Settings.DataDirectory, storage.MemberDirectoryName), filepath.Join(p.Settings.DataDirectory, removedDirectoryName))
+}
