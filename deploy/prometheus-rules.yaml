@@ -44,7 +44,7 @@ groups:
           summary: "No running member has started; steadykv status names the cause."
           runbook: docs/operations.md#no-leader
       - alert: SteadykvMemberNotStarted
-        expr: up{job=~".*(etcd|steadykv).*"} == 1 unless on (job, instance) etcd_server_has_leader
+        expr: steadykv_disk_failing unless on (job, instance) etcd_server_has_leader
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -124,6 +124,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has damaged values that no peer supplies; run steadykv status."
           runbook: docs/operations.md#a-lost-value
+      - alert: SteadykvCertificateExpiring
+        expr: steadykv_expiring_certificates > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires soon, or has expired; its log names the file."
+          runbook: docs/security.md
       - alert: SteadykvFileDescriptorsLow
         expr: process_open_fds{job=~".*(etcd|steadykv).*"} / process_max_fds > 0.8
         for: 5m

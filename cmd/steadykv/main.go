@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(
 		newDevCommand(),
+		newCheckConfigCommand(),
 		newProxyCommand(),
 		newReplicaCommand(),
 		newPodCommand(),

@@ -58,5 +58,9 @@ func runService(ctx context.Context, settings *config.Config, serve func(logger 
 	notifyStopping := sync.OnceFunc(func() { notifySystemd(daemon.SdNotifyStopping) })
 	context.AfterFunc(ctx, notifyStopping)
 	defer notifyStopping()
-	return serve(logger, notifySystemd)
+	err = serve(logger, notifySystemd)
+	if err != nil {
+		logger.Log(ctx, config.LevelFatal, "exiting after a failure", "error", err)
+	}
+	return err
 }

@@ -88,6 +88,9 @@ func isTerminal(output io.Writer) bool {
 
 func printStatus(output io.Writer, answers []endpointStatus, isJSON, shouldClear bool) error {
 	if isJSON {
+		for _, answer := range answers {
+			addHexadecimalIDs(answer.Status)
+		}
 		return json.NewEncoder(output).Encode(answers)
 	}
 	var text strings.Builder
@@ -101,6 +104,17 @@ func printStatus(output io.Writer, answers []endpointStatus, isJSON, shouldClear
 	writeNotes(&text, answers)
 	_, err := io.WriteString(output, text.String())
 	return err
+}
+
+// addHexadecimalIDs adds the IDs in etcdctl's form, because many JSON parsers round 64-bit numbers. status may be nil.
+func addHexadecimalIDs(status *member.Status) {
+	if status == nil {
+		return
+	}
+	status.IDHex, status.ClusterIDHex, status.LeaderHex = fmt.Sprintf("%x", status.ID), fmt.Sprintf("%x", status.ClusterID), fmt.Sprintf("%x", status.Leader)
+	for i := range status.Members {
+		status.Members[i].IDHex = fmt.Sprintf("%x", status.Members[i].ID)
+	}
 }
 
 // selectView returns the status of the endpoint with the most current view of the cluster, or nil.

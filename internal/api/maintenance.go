@@ -31,7 +31,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		RaftTerm:         current.Term,
 		RaftIndex:        current.CommitIndex,
 		RaftAppliedIndex: current.AppliedIndex,
-		DbSize:           current.DiskBytes,
+		DbSize:           current.DiskBytes - current.FreeFileBytes,
 		DbSizeInUse:      current.InUseBytes,
 		DbSizeQuota:      current.QuotaBytes,
 		IsLearner:        current.IsLearner,

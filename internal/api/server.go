@@ -165,7 +165,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.frontend = frontend.New(frontend.Config{
 		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion, Batcher: s.member.GetBatcher(),
 		ListEndpoints: s.listEndpoints, Started: loading.Done(), PriorityGate: s.member.GetPriorityGate(),
-		GRPCServer: s.clientServer, NewContext: s.newConnectionContext,
+		GRPCServer: s.clientServer, ReusesPorts: settings.ReusesPorts, NewContext: s.newConnectionContext,
 	})
 	if err := options.Registry.Register(newCollector(s)); err != nil {
 		return nil, err

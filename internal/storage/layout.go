@@ -117,6 +117,15 @@ func (d dataDirectory) findLayout() (layout, error) {
 	return layoutEmpty, nil
 }
 
+// CheckFormat returns the error with which Open would refuse a directory of etcd or of a later release. It changes nothing.
+func CheckFormat(fileSystem vfs.FS, path string) error {
+	_, err := fileSystem.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return dataDirectory{directory{fileSystem: fileSystem, root: path}}.checkForeignFormat()
+}
+
 // checkForeignFormat refuses a directory of etcd or of a later release, in which no lock file may be created.
 func (d dataDirectory) checkForeignFormat() error {
 	if _, err := d.findLayout(); errors.Is(err, ErrEtcdDirectory) {

@@ -102,7 +102,7 @@ func TestReplacedMachineThatKeepsRunningCannotSplitCluster(t *testing.T) {
 			cluster.StartMembers(replacement)
 
 			oldSide, newSide := append([]*harness.Member{oldMachine}, oldPeers...), append([]*harness.Member{replacement}, newPeers...)
-			sessionCount := cluster.CountInLog(oldMachine, "established a session")
+			sessionCount := cluster.CountInLog(oldMachine, "established TCP streaming connection")
 			for _, member := range newSide {
 				blockPeers(cluster, member, oldPeers...)
 			}
@@ -110,7 +110,7 @@ func TestReplacedMachineThatKeepsRunningCannotSplitCluster(t *testing.T) {
 				blockPeers(cluster, member, newPeers...)
 			}
 			harness.WaitUntil(t, "the old machine reaches its side", func() bool {
-				return cluster.CountInLog(oldMachine, "established a session") >= sessionCount+len(oldPeers)
+				return cluster.CountInLog(oldMachine, "established TCP streaming connection") >= sessionCount+len(oldPeers)
 			})
 			cluster.WaitForLeader(newSide...)
 			putKey(t, cluster, "second", newSide...)

@@ -50,6 +50,7 @@ type runner struct {
 	memberConfig member.Config
 	apiOptions   api.Options
 	notify       func(state string)
+	certificates *certificateMonitor
 	running      atomic.Pointer[member.Member]
 }
 
@@ -95,6 +96,8 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 	}
 	watchdogCtx, stopWatchdog := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatchdog()
+	r.certificates = startCertificateMonitor(watchdogCtx, settings, logger)
+	r.memberConfig.DescribeExpiredCertificates = r.certificates.describeExpired
 	go serving.RunWatchdog(watchdogCtx, logger, r.checkAlive, notify)
 	for {
 		err := r.runMember(ctx)
@@ -167,6 +170,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		PeerLocalAddress:        settings.PeerLocalAddress,
 		MaxLearners:             settings.MaxLearners,
 		EnableLeaseCheckpoints:  settings.EnableLeaseCheckpoints,
+		ReusesPorts:             settings.ReusesPorts,
 		MaxClusterVersion:       version.Cluster(settings.MaxClusterVersion),
 		HeartbeatInterval:       settings.HeartbeatInterval,
 		ElectionTimeout:         settings.ElectionTimeout,
@@ -192,7 +196,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 // runMember starts the member and its API, and stops both when ctx ends or the member fails.
 func (r *runner) runMember(ctx context.Context) error {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), r.certificates)
 	r.memberConfig.Registerer, r.apiOptions.Registry = registry, registry
 	running, err := member.Start(r.memberConfig)
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"gopkg.in/natefinch/lumberjack.v2"
 )
 
 // Config has the validated settings of one member.
@@ -86,6 +88,7 @@ type Config struct {
 
 	EnableGateway           bool
 	LocksMemory             bool
+	ReusesPorts             bool
 	EnablePprof             bool
 	EnableLatencyHistograms bool
 	EnableFaultInjection    bool
@@ -94,6 +97,8 @@ type Config struct {
 	LogLevel   slog.Level
 	LogFormat  string
 	LogOutputs []string
+	// logRotation is nil without --enable-log-rotation.
+	logRotation *lumberjack.Logger
 
 	// ShowVersion is set by --version. The other fields are then not validated.
 	ShowVersion bool
@@ -117,21 +122,23 @@ type parser struct {
 	Config
 	flags *flag.FlagSet
 
-	configFile          string
-	initialCluster      string
-	initialClusterState string
-	compactionMode      string
-	compactionRetention string
-	metricsLevel        string
-	logLevel            string
-	heartbeatMillis     uint
-	electionMillis      uint
-	tokenTTLSeconds     uint
-	cipherSuites        []string
-	minTLSVersion       string
-	maxTLSVersion       string
-	featureGates        string
-	setsLocalAddress    bool
+	configFile            string
+	initialCluster        string
+	initialClusterState   string
+	compactionMode        string
+	compactionRetention   string
+	metricsLevel          string
+	logLevel              string
+	heartbeatMillis       uint
+	electionMillis        uint
+	tokenTTLSeconds       uint
+	cipherSuites          []string
+	minTLSVersion         string
+	maxTLSVersion         string
+	featureGates          string
+	logRotationJSON       string
+	rotatesLog, logsDebug bool
+	setsLocalAddress      bool
 }
 
 // Load parses arguments and environment, a list of NAME=VALUE. As in etcd,

@@ -89,7 +89,8 @@ func TestConfigFile(t *testing.T) {
 
 func TestRejectedFilesNameTheKey(t *testing.T) {
 	for content, expected := range map[string]string{
-		"unknown-key: a":   `"unknown-key"`,
+		"data_dir: a": `"data-dir"`,
+		"peer-transport-securty:\n  client-cert-auth: true": `"peer-transport-security"`,
 		"name: a\nname: b": `"name"`,
 		"client-transport-security:\n  client-cert-auht: true": "client-transport-security.client-cert-auht",
 		"client-transport-security: true":                      "expected a mapping",
@@ -106,6 +107,9 @@ func TestRejectedFilesNameTheKey(t *testing.T) {
 func TestRejectedFlagsAreNamed(t *testing.T) {
 	const clientTLS = "--listen-client-urls=https://127.0.0.1:1 --cert-file=c --key-file=k "
 	for arguments, expected := range map[string]string{
+		"--enable-log-rotation": "--log-outputs",
+		"--enable-log-rotation --log-outputs=a --log-rotation-config-json={": "--log-rotation-config-json",
+		"--socket-reuse-port --listen-metrics-urls=http://127.0.0.1:2379":    "127.0.0.1:2379",
 		"--no-such-flag=1":                                  "--no-such-flag",
 		"--enable-pprof false":                              "--flag=false",
 		"--discovery-srv=example.invalid":                   "--discovery-srv",
@@ -128,7 +132,7 @@ func TestRejectedFlagsAreNamed(t *testing.T) {
 		"--max-cluster-version=2":                           "stop all members",
 		"--max-cluster-version=5":                           "--max-cluster-version",
 		"--heartbeat-interval=100 --election-timeout=200":   "--election-timeout",
-		"--max-request-bytes=1000000000":                    "--max-request-bytes",
+		"--max-request-bytes=-1":                            "--max-request-bytes",
 		"--auto-compaction-retention=-5m":                   "--auto-compaction-retention",
 		"--log-level=verbose":                               "--log-level",
 	} {

@@ -29,6 +29,10 @@ func (p *parser) applyDefaults() {
 			_ = target.Value.Set(target.DefValue) // A default is valid.
 		}
 	}
+	if p.MaxRequestBytes > requestBytesLimit {
+		p.addNotice("--max-request-bytes", fmt.Sprintf("the limit, %d, replaces the value %d; larger requests fail", requestBytesLimit, p.MaxRequestBytes))
+		p.MaxRequestBytes = requestBytesLimit
+	}
 	// As in etcd, 0 selects the default.
 	p.WarningApplyDuration = cmp.Or(p.WarningApplyDuration, defaultWarningApplyDuration)
 	p.WarningUnaryDuration = cmp.Or(p.WarningUnaryDuration, defaultWarningUnaryDuration)

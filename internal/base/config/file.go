@@ -93,7 +93,7 @@ func (p *parser) parseFileContent(content []byte) error {
 func (p *parser) setFromFile(key, flagName string, value fileValue) error {
 	target := p.flags.Lookup(flagName)
 	if target == nil || flagName == "config-file" || flagName == "version" {
-		return fmt.Errorf("unknown key %q", key)
+		return p.acceptUnknownKey(key)
 	}
 	if value.section != nil {
 		return fmt.Errorf("key %q is a mapping, expected a value", key)

@@ -76,7 +76,7 @@ func (p *parser) defineClientFlags() {
 	f.Var((*urlsValue)(&p.ListenClientURLs), "listen-client-urls", "URLs to listen on for gRPC and HTTP clients (default "+defaultClientURL+").")
 	f.Var((*urlsValue)(&p.ListenClientHTTPURLs), "listen-client-http-urls", "URLs to listen on for HTTP only. --listen-client-urls then serves gRPC only.")
 	f.Var((*urlsValue)(&p.AdvertiseClientURLs), "advertise-client-urls", "Client URLs reported by MemberList (default: --listen-client-urls).")
-	f.IntVar(&p.MaxRequestBytes, "max-request-bytes", 1536<<10, "Maximum size of a request.")
+	f.IntVar(&p.MaxRequestBytes, "max-request-bytes", 1536<<10, "Maximum size of a request. More than 32 MiB means 32 MiB.")
 	f.IntVar(&p.MaxTxnOperations, "max-txn-ops", 128, "Maximum number of operations in a transaction.")
 	f.UintVar(&p.MaxConcurrentStreams, "max-concurrent-streams", 0, "Maximum number of concurrent calls on one connection (default: no limit).")
 	f.IntVar(&p.MaxInflightRequests, "max-inflight-requests", 20000, "Concurrent requests above which calls fail with `too many requests`.")
@@ -85,6 +85,7 @@ func (p *parser) defineClientFlags() {
 	f.DurationVar(&p.KeepaliveMinTime, "grpc-keepalive-min-time", 5*time.Second, "Minimum interval between a client's pings.")
 	f.DurationVar(&p.KeepaliveInterval, "grpc-keepalive-interval", 2*time.Hour, "Idle time after which the server pings a client. 0 disables pings.")
 	f.DurationVar(&p.KeepaliveTimeout, "grpc-keepalive-timeout", 20*time.Second, "Time after an unanswered ping at which the connection is closed. 0 disables pings.")
+	f.BoolVar(&p.ReusesPorts, "socket-reuse-port", false, "Set SO_REUSEPORT on the TCP listeners, so that their addresses may overlap with others.")
 	f.BoolVar(&p.EnableGateway, "enable-grpc-gateway", true, "Serve the JSON gateway under /v3/.")
 }
 
@@ -129,6 +130,9 @@ func (p *parser) defineDiagnosticFlags() {
 	f.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn, error, panic or fatal.")
 	f.StringVar(&p.LogFormat, "log-format", "json", "json or console.")
 	f.Var((*listValue)(&p.LogOutputs), "log-outputs", "stderr, stdout or file paths (default stderr).")
+	f.BoolVar(&p.rotatesLog, "enable-log-rotation", false, "Rotate the one file in --log-outputs.")
+	f.StringVar(&p.logRotationJSON, "log-rotation-config-json", `{"maxsize": 100, "maxage": 0, "maxbackups": 0, "localtime": false, "compress": false}`, "Megabytes of a file, days and count of old files, and their form. 0 keeps all.")
+	f.BoolVar(&p.logsDebug, "debug", false, "")
 	f.BoolVar(&p.EnableFaultInjection, "unsafe-fault-injection", false, "For tests: let any client inject disk and link faults with PUT /debug/faults.")
 	f.BoolVar(&p.DropUnsyncedWrites, "unsafe-drop-unsynced-writes", false, "For tests: hold unsynced writes in memory, so that SIGKILL acts as a power loss.")
 }

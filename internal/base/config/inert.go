@@ -40,13 +40,12 @@ var inertGroups = []inertGroup{
 		reason: "steadykv has no such setting",
 		valueFlags: `raft-read-timeout raft-write-timeout downgrade-check-time wait-cluster-ready-timeout
 			self-signed-cert-validity`,
-		booleanFlags: `initial-election-tick-advance socket-reuse-port`,
+		booleanFlags: `initial-election-tick-advance`,
 	},
 	{reason: "the JSON gateway calls the member in process, without a certificate", valueFlags: `client-cert-file client-key-file`},
 	{
-		reason:       "logging is configured by --log-level, --log-format and --log-outputs",
-		valueFlags:   `logger log-package-levels log-rotation-config-json`,
-		booleanFlags: `debug enable-log-rotation`,
+		reason:     "logging is configured by --log-level, --log-format and --log-outputs",
+		valueFlags: `logger log-package-levels`,
 	},
 	{
 		reason: "the v2 API is not supported",

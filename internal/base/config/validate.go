@@ -37,7 +37,7 @@ func (p *parser) validate() error {
 		clusterErr,
 		p.validateLimits(),
 		p.validateCompaction(),
-		p.validateDiagnostics(),
+		p.validateDiagnostics(), p.validateLogRotation(), p.validateReusedPorts(),
 		p.validateTLS(),
 	)
 }
@@ -62,6 +62,18 @@ func (p *parser) validateClientURLs() error {
 	p.AdvertiseClientURLs = p.ListenClientURLs
 	if slices.ContainsFunc(p.ListenClientURLs, isWildcard) {
 		return errors.New("--advertise-client-urls is required when --listen-client-urls has a wildcard address")
+	}
+	return nil
+}
+
+// validateReusedPorts refuses what the kernel otherwise does: it would divide the connections among listeners of different kinds.
+func (p *parser) validateReusedPorts() error {
+	urls := slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs, p.ListenMetricsURLs, p.ListenPeerURLs)
+	for i, u := range urls {
+		isRepeated := slices.ContainsFunc(urls[:i], func(other url.URL) bool { return other.Host == u.Host })
+		if p.ReusesPorts && isRepeated && u.Port() != "" && u.Port() != "0" {
+			return fmt.Errorf("two listen URLs have the address %s; give each its own port", u.Host)
+		}
 	}
 	return nil
 }
@@ -232,6 +244,9 @@ func (p *parser) validateDiagnostics() error {
 		"error": slog.LevelError, "dpanic": slog.LevelError, "panic": slog.LevelError, "fatal": slog.LevelError,
 	}[strings.ToLower(p.logLevel)]
 	p.LogLevel = level
+	if p.logsDebug {
+		p.LogLevel = slog.LevelDebug
+	}
 	if !isKnown {
 		problems = append(problems, fmt.Errorf("--log-level is %q, expected debug, info, warn, error, panic or fatal", p.logLevel))
 	}

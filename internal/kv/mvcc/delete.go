@@ -93,6 +93,7 @@ func (x *session) deleteKey(keyID uint32) error {
 	record := x.makeChange()
 	version := x.supersedeLatest(keyID, &record)
 	x.logExistence(version)
+	x.stats.DeleteCount++
 	x.recordChange(version, x.getVerifiedKey(keyID), nil)
 	return x.yieldIfDue()
 }

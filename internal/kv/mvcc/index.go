@@ -348,6 +348,7 @@ func (x *index) freeVersion(id uint32) {
 		x.setCondition(version, conditionIntact)
 	}
 	x.stats.Versions--
+	x.stats.RemovedVersionCount++
 	x.stats.RetainedBytes -= x.getVersionBytes(version)
 	x.timeline.remove(id)
 	x.versions.free(&x.memory, id)

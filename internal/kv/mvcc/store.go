@@ -86,6 +86,8 @@ type Stats struct {
 	ResidentBytes int64 // memory held by values
 	// AppliedBytes sums the transactions applied since the store was created.
 	AppliedBytes int64
+	// PutCount, DeleteCount and RemovedVersionCount count from then too.
+	PutCount, DeleteCount, RemovedVersionCount int64
 	// TrimmedRevision is the compact revision of the last complete trim.
 	TrimmedRevision int64
 	// IndexBytes is the memory that all keys and versions need, and CurrentIndexBytes that of the live ones.

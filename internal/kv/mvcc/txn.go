@@ -411,6 +411,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 	version := t.pushVersion(keyID, key, &record)
 	t.setResidentValue(version, stored)
 	t.logExistence(version)
+	t.stats.PutCount++
 	t.recordChange(version, key, stored)
 	return previousItems, t.yieldIfDue()
 }

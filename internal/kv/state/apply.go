@@ -298,6 +298,7 @@ func (m *Machine) grantLease(current *batch, granted lease.Lease) error {
 	case !m.leases.Add(granted):
 		return rpctypes.ErrGRPCLeaseExist
 	}
+	m.LeaseCounts.Granted.Add(1)
 	owner := m.recordLeaseOwner(granted.ID, current.command)
 	m.logMetadataChange(current, MetadataChange{Lease: lease.Change{Lease: granted}, LeaseOwner: owner})
 	current.outcome.LeaseChanges = append(current.outcome.LeaseChanges, lease.Change{Lease: granted})
@@ -313,6 +314,7 @@ func (m *Machine) revokeLease(current *batch, id int64) error {
 	m.store.DeleteLeaseKeys(id)
 	m.leases.Remove(id)
 	m.leaseOwners.Remove(id)
+	m.LeaseCounts.Revoked.Add(1)
 	m.logMetadataChange(current, MetadataChange{Lease: lease.Change{Lease: revoked, IsRevoked: true}})
 	current.outcome.LeaseChanges = append(current.outcome.LeaseChanges, lease.Change{Lease: revoked, IsRevoked: true})
 	return nil

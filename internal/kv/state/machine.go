@@ -30,6 +30,9 @@ type Config struct {
 // Machine is the state machine of one member. One goroutine at a time calls
 // Apply or ApplyTransfer. The other methods are safe from any goroutine.
 type Machine struct {
+	// LeaseCounts counts the changes that this process has applied.
+	LeaseCounts struct{ Granted, Revoked atomic.Uint64 }
+
 	maxSessions, maxSessionSlots int
 	store                        *mvcc.Store
 	leases                       lease.Table

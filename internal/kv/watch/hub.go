@@ -105,6 +105,8 @@ type Stats struct {
 	Unloads int64
 	// Evictions counts the demotions of watchers that delayed the dispatcher.
 	Evictions int64
+	// Revision is the last one that was matched against the live watchers.
+	Revision int64
 }
 
 // match pairs a watcher with an event of the current step.
@@ -194,7 +196,7 @@ func (h *Hub) Stats() Stats {
 		Streams: h.streamCount.Load(), Watchers: h.watcherCount.Load(), LaggingWatchers: h.laggingCount.Load(),
 		QueuedBytes: h.queuedBytes.Load(),
 		Events:      h.eventCount.Load(), Demotions: h.demotionCount.Load(), Unloads: h.unloadCount.Load(),
-		Evictions: h.evicted.totalCount.Load(),
+		Evictions: h.evicted.totalCount.Load(), Revision: h.revision.Load(),
 	}
 }
 

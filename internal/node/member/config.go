@@ -59,6 +59,10 @@ type Config struct {
 	HasOutdatedInitialCluster bool
 	FormationError            error
 	PeerLocalAddress          netip.Addr
+	// DescribeExpiredCertificates, unless nil, returns errors for Status without blocking.
+	DescribeExpiredCertificates func() []string
+	// ReusesPorts is that of transport.Config.
+	ReusesPorts bool
 	// MaxLearners and EnableLeaseCheckpoints are those of replica.Config.
 	MaxLearners            int
 	EnableLeaseCheckpoints bool

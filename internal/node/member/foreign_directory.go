@@ -50,7 +50,7 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 			return err
 		}
 		mayBeForeign := !n.config.HasOutdatedInitialCluster && (directory.MayBeForeign(answers) || n.config.JoinsExistingCluster && directory.MayBeOfOtherMember(n.config.Name, answers))
-		mayBeOutdated := mayHaveGrown && (directory.MayBeOutdated(answers, recordedURLs) || isUnverified && directory.HasSilentLearner(answers))
+		mayBeOutdated := mayHaveGrown && (directory.MayBeOutdated(answers, recordedURLs) && !directory.HasMajorityOfNewPeers(n.isAdditionRequested) || isUnverified && directory.HasSilentLearner(answers))
 		if !mayBeForeign && !mayBeOutdated {
 			return nil
 		}

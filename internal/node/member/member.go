@@ -21,7 +21,7 @@ import (
 
 var (
 	// ErrRemoved is returned by Err once the cluster has removed this member.
-	ErrRemoved = errors.New("this member was permanently removed from the cluster; delete its data directory before adding it again")
+	ErrRemoved = errors.New("the member has been permanently removed from the cluster; delete its data directory before adding it again")
 )
 
 // Member is one running member. Its methods are safe for concurrent use.
@@ -71,7 +71,7 @@ func Start(config Config) (*Member, error) {
 	m.transport, err = transport.New(transport.Config{
 		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS, GetAuthorities: config.GetPeerAuthorities,
 		Describe: m.describeIdentity, DescribeToJoiner: m.describeToJoiner,
-		RejectsUnlisted: m.rejectsUnknownMembers, IgnoresDial: m.isRemovedPredecessor, LocalAddress: config.PeerLocalAddress,
+		RejectsUnlisted: m.rejectsUnknownMembers, IgnoresDial: m.isRemovedPredecessor, LocalAddress: config.PeerLocalAddress, ReusesPorts: config.ReusesPorts,
 		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer, WaitForTurn: m.priorityGate.WaitUntilOpen, MayBeClient: config.MayBeClient,
 	})
 	if err != nil {

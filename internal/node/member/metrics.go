@@ -63,7 +63,8 @@ func listMetrics() []metric {
 		newGauge("etcd_server_proposals_committed_total", "Commit index. An entry is a batch of writes.", func(s *sample) float64 { return float64(s.replica.Raft.CommitIndex) }),
 		newGauge("etcd_server_proposals_applied_total", "Applied index. An entry is a batch of writes.", func(s *sample) float64 { return float64(s.replica.AppliedIndex) }),
 		newGauge("etcd_server_quota_backend_bytes", "Quota of the retained keys and history.", func(s *sample) float64 { return float64(s.quota.getReportedBytes()) }),
-		newGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the data directory.", func(s *sample) float64 { return float64(s.disk.TotalBytes) }),
+		newGauge("etcd_mvcc_db_total_size_in_bytes", "Size of the data directory, without its free files.", func(s *sample) float64 { return float64(s.disk.TotalBytes - s.disk.FreeBytes) }),
+		newGauge("steadykv_free_file_bytes", "Files in the data directory that await reuse by the log.", func(s *sample) float64 { return float64(s.disk.FreeBytes) }),
 		newGauge("etcd_mvcc_db_total_size_in_use_in_bytes", "Part of the data directory that retained data needs.", func(s *sample) float64 { return float64(s.disk.InUseBytes) }),
 		newGauge("etcd_debugging_mvcc_keys_total", "Live keys.", func(s *sample) float64 { return float64(s.store.Keys) }),
 		newGauge("etcd_debugging_mvcc_current_revision", "Current revision.", func(s *sample) float64 { return float64(s.node.machine.Store().Revision()) }),
@@ -130,7 +131,7 @@ type collector struct {
 
 func newCollector(m *Member) *collector {
 	return &collector{
-		member: m, metrics: listMetrics(),
+		member: m, metrics: append(listMetrics(), listTemplateMetrics()...),
 		observations: observations{
 			syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 				Name: "etcd_disk_wal_fsync_duration_seconds", Help: "Duration of a log write and its sync.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),

@@ -19,6 +19,10 @@ type Status struct {
 	ID        uint64 `json:"id"`
 	ClusterID uint64 `json:"cluster_id"`
 	Release   string `json:"release"`
+	// Only `steadykv status` sets the hexadecimal IDs.
+	IDHex        string `json:"id_hex,omitempty"`
+	ClusterIDHex string `json:"cluster_id_hex,omitempty"`
+	LeaderHex    string `json:"leader_hex,omitempty"`
 	// Phase is "loading", "out of memory", "forming" or "running". The fields below are set only in the last.
 	Phase      string `json:"phase"`
 	Mode       string `json:"mode"`
@@ -49,6 +53,8 @@ type Status struct {
 	DiskBytes     int64         `json:"disk_bytes"`
 	InUseBytes    int64         `json:"in_use_bytes"`
 	QuotaBytes    int64         `json:"quota_bytes"`
+	// FreeFileBytes is the part of DiskBytes that awaits reuse by the log.
+	FreeFileBytes int64 `json:"free_file_bytes,omitempty"`
 	// CatchUp describes a state transfer to this member, if there is one.
 	CatchUp string `json:"catch_up,omitempty"`
 	// Alarms has the type of each active alarm of the cluster.
@@ -73,8 +79,9 @@ type Handoff struct {
 
 // MemberStatus is what one member knows about another, mostly from its probes.
 type MemberStatus struct {
-	ID   uint64 `json:"id"`
-	Name string `json:"name"`
+	ID    uint64 `json:"id"`
+	IDHex string `json:"id_hex,omitempty"`
+	Name  string `json:"name"`
 	raft.Placement
 	// ClientURLs is set only while the reporting member has no leader or needs the operator.
 	ClientURLs []string `json:"client_urls,omitempty"`
@@ -94,6 +101,15 @@ type MemberStatus struct {
 
 // Status returns the current state. It does not wait for the disk or for peers.
 func (m *Member) Status() Status {
+	status := m.describeState()
+	if m.config.DescribeExpiredCertificates != nil {
+		// They come first, because they can be the cause of the other errors.
+		status.Errors = append(m.config.DescribeExpiredCertificates(), status.Errors...)
+	}
+	return status
+}
+
+func (m *Member) describeState() Status {
 	status := Status{Name: m.config.Name, Release: version.Release, Phase: "loading", Mode: routing.ModeUnavailable.String(), IsLearner: true, QuotaBytes: max(m.config.QuotaBytes, 0)}
 	n := m.node.Load()
 	if n == nil {
@@ -122,6 +138,7 @@ func (m *Member) Status() Status {
 	status.DiskCopies = core.CommittedConfiguration.GetCopyLimit().String()
 	disk := n.storage.Stats()
 	status.DiskBytes, status.InUseBytes = disk.TotalBytes, disk.InUseBytes
+	status.FreeFileBytes = disk.FreeBytes
 	quota := n.quota.takeSample()
 	status.QuotaBytes, status.Errors = quota.getReportedBytes(), quota.describeExcess()
 	status.Errors = append(status.Errors, n.quota.survey.describeLargestPrefixes()...)

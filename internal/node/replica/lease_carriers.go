@@ -22,7 +22,11 @@ const (
 // renewLease restarts the TTL of the lease with id, whose client sent the renewal to the member carrierID.
 func (d *leaseDeadlines) renewLease(id int64, carrierID uint64) (ttl int64, status lease.Status) {
 	ttl, status = d.keeper.Renew(d.clock.Now(), id, carrierID)
-	if status == lease.StatusLive && len(d.renewalNotices) < maxRenewalNotices*renewalNoticeBytes {
+	if status != lease.StatusLive {
+		return ttl, status
+	}
+	d.renewalCount++
+	if len(d.renewalNotices) < maxRenewalNotices*renewalNoticeBytes {
 		d.renewalNotices = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(d.renewalNotices, carrierID), uint64(id))
 	}
 	return ttl, status

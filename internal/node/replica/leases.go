@@ -32,6 +32,7 @@ type leaseDeadlines struct {
 	clock  lease.Clock
 	// renewalNotices is the payload of the next frameRenewals.
 	renewalNotices []byte
+	renewalCount   uint64
 	leaseTerm
 }
 

@@ -26,9 +26,9 @@ type Environment struct {
 
 // Counters count events since the start of the process.
 type Counters struct {
-	LeaderChanges, Handoffs, ExpiredLeases uint64
-	Forwarding                             ForwardingCounters
-	lastLeaderTerm                         uint64
+	LeaderChanges, Handoffs, ExpiredLeases, RenewedLeases uint64
+	Forwarding                                            ForwardingCounters
+	lastLeaderTerm                                        uint64
 }
 
 // HandoffRecord describes a handoff that this member started.
@@ -81,7 +81,7 @@ func (r *Replica) GetStatus() Status {
 		Lag: r.serving.signals.Lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
 		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters, Versions: r.core.ListMemberVersions(),
 	}
-	status.ExpiredLeases = r.applier.CountExpiredLeases()
+	status.ExpiredLeases, status.RenewedLeases = r.applier.CountExpiredLeases(), r.leases.renewalCount
 	if r.isLeader() {
 		status.OverdueLeases = r.leases.keeper.CountOverdue(r.leases.clock.Now())
 	}

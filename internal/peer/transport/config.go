@@ -91,6 +91,8 @@ func (r Rejection) Error() string {
 
 // Config holds the parameters of New.
 type Config struct {
+	// ReusesPorts sets SO_REUSEPORT on the TCP listeners.
+	ReusesPorts bool
 	// WaitForTurn, if not nil, precedes each read from a peer except ReceivePending's. It must return once done is closed.
 	WaitForTurn func(done <-chan struct{})
 	// ID and ClusterID may both be 0 until SetIdentity. Until then the transport

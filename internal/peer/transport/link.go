@@ -219,7 +219,8 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 		previous.cancel(nil)
 		l.replacements.recordReplacement(time.Now())
 	}
-	l.logger.Info("established a session with a peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil)
+	// Entry points of etcd's images wait for this text.
+	l.logger.Info("established TCP streaming connection with remote peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil)
 	l.handler.HandleReset(l.peer)
 	t.tasks.Go(func() {
 		s.run()

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"steadykv.example/steadykv/internal/base/reuseport"
 	"steadykv.example/steadykv/internal/base/wait"
 )
 
@@ -88,7 +89,7 @@ func New(config Config) (*Transport, error) {
 	t.tasks.Go(t.runTunnel)
 	serverTLS := slices.Repeat([]*tls.Config{config.ServerTLS}, len(t.listeners))
 	for _, listenURL := range config.ListenURLs {
-		listener, listenerTLS, err := listenTCP(listenURL, config.ServerTLS)
+		listener, listenerTLS, err := listenTCP(listenURL, config.ServerTLS, config.ReusesPorts)
 		if err != nil {
 			return nil, errors.Join(err, t.Close())
 		}
@@ -121,7 +122,7 @@ func New(config Config) (*Transport, error) {
 }
 
 // listenTCP binds listenURL, and returns serverTLS if its scheme is https.
-func listenTCP(listenURL string, serverTLS *tls.Config) (net.Listener, *tls.Config, error) {
+func listenTCP(listenURL string, serverTLS *tls.Config, reusesPort bool) (net.Listener, *tls.Config, error) {
 	parsed, err := parsePeerURL(listenURL)
 	if err != nil {
 		return nil, nil, err
@@ -132,6 +133,9 @@ func listenTCP(listenURL string, serverTLS *tls.Config) (net.Listener, *tls.Conf
 		return nil, nil, fmt.Errorf("peer listen URL %q uses https, but no peer certificate is configured", listenURL)
 	}
 	var config net.ListenConfig
+	if reusesPort {
+		config.Control = reuseport.Enable
+	}
 	// The transport reads and sets TCP options, of which an MPTCP socket supports only some.
 	config.SetMultipathTCP(false)
 	listener, err := config.Listen(context.Background(), "tcp", parsed.Host)

@@ -56,6 +56,8 @@ const (
 
 // Config holds the parameters of New.
 type Config struct {
+	// ReusesPorts sets SO_REUSEPORT on the listeners.
+	ReusesPorts bool
 	Logger      *slog.Logger
 	Descriptors admission.Descriptors
 	// IsCongested reports whether the CPU has no headroom.

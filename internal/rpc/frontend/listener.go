@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/reuseport"
 	"steadykv.example/steadykv/internal/base/wait"
 )
 
@@ -100,6 +101,11 @@ func (l *listener) configureSocket(network, address string, raw syscall.RawConn)
 	if mode := l.getFileMode(); mode != 0 {
 		// Linux creates the file with the socket's mode, so nobody else can connect before Chmod.
 		_ = raw.Control(func(descriptor uintptr) { _ = syscall.Fchmod(int(descriptor), uint32(mode)) })
+	}
+	if l.frontend.config.ReusesPorts {
+		if err := reuseport.Enable(network, address, raw); err != nil {
+			return err
+		}
 	}
 	return configureListener(network, address, raw)
 }
