@@ -120,6 +120,8 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Faults of a whole machine](fault-injection.md)
 - [Compatibility testing](compatibility-testing.md)
 - [Older clients, servers and snapshots](older-etcd-releases.md)
+- [etcd's habits](etcd-habits.md)
+- [The Helm chart](helm-chart.md)
 - [Checking the proxy](proxy-checks.md)
 - [Running routing, admission, quotas and the proxy together](integration-check.md)
 - [The long check](final-check.md)

@@ -200,15 +200,40 @@ func TestChartGrowsWhileItsOnlyPodIsReplaced(t *testing.T) {
 	})
 }
 
+func TestChartContinuesFromTheFirstVolume(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=3")
+		r.requireCluster(3)
+		r.changeUnderLoad("an idle period", 3, func() { time.Sleep(time.Second) })
+		r.scaleWithKubectl(0)
+		r.waitForPods(0)
+		for _, ordinal := range []int{1, 2} {
+			harness.RequireNoError(t, os.RemoveAll(r.getClaimDirectory(fmt.Sprintf("data-%s-%d", releaseName, ordinal))))
+		}
+		r.upgradeChart("--force-conflicts", "--set=replicas=1", "--set=extraArgs={--force-new-cluster}")
+		r.requireCluster(1)
+		r.upgradeChart("--set-json=extraArgs=[]")
+		r.requireCluster(1)
+		r.changeUnderLoad("growth", 3, func() { r.upgradeChart("--set=replicas=3") })
+	})
+}
+
 func TestChartRollsOutAndEvictsWithTLSAndAuth(t *testing.T) {
 	runWithControlPlane(t, func(r *release) {
-		identity := r.authority.Issue(t, "member", "*."+memberDomain)
-		r.runKubectl("created", "create", "secret", "generic", "tls",
-			"--from-file=tls.crt="+identity.CertFile, "--from-file=tls.key="+identity.KeyFile, "--from-file=ca.crt="+r.authority.CertFile)
+		// Only the test's client, which has no DNS, needs the addresses.
+		var addresses []string
+		for hostNumber := range 20 {
+			addresses = append(addresses, fmt.Sprint("10.77.0.", hostNumber))
+		}
+		for name, hosts := range map[string][]string{"client": addresses, "peer": nil} {
+			identity := r.authority.Issue(t, name, append(hosts, "*."+memberDomain)...)
+			r.runKubectl("created", "create", "secret", "generic", name,
+				"--from-file=tls.crt="+identity.CertFile, "--from-file=tls.key="+identity.KeyFile, "--from-file=ca.crt="+r.authority.CertFile)
+		}
 		r.runKubectl("created", "create", "secret", "generic", "root", "--from-literal=password=secret")
 		r.clientConfig.TLS = r.authority.NewClientConfig(r.authority.Issue(t, "root"))
-		r.clientConfig.TLS.ServerName = "any." + memberDomain
-		r.upgradeChart("--set=replicas=3,tls.clientSecret=tls,tls.peerSecret=tls,rootPasswordSecret=root")
+		r.clientConfig.TLS.ServerName = ""
+		r.upgradeChart("--set=replicas=3,tls.clientSecret=client,tls.peerSecret=peer,rootPasswordSecret=root")
 		r.requireCluster(3)
 		r.enableAuth()
 
