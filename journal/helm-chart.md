@@ -34,3 +34,5 @@ One run on a busy machine, with a put every 20 ms to the ready pods and a few th
 | 3 to 5 | 11 s | 17 ms |
 | 5 to 3, and 3 to 1 | 1 s or less | 7 ms |
 | 1 to 5, on the volumes of removed members | 9 s | 60 ms |
+| A rollout of three with TLS and auth | 32 s | 40 ms |
+| An eviction that loses its volume | 10 s | 26 ms |

@@ -90,8 +90,9 @@ func TestConfigFile(t *testing.T) {
 func TestRejectedFilesNameTheKey(t *testing.T) {
 	for content, expected := range map[string]string{
 		"data_dir: a": `"data-dir"`,
-		"peer-transport-securty:\n  client-cert-auth: true": `"peer-transport-security"`,
-		"name: a\nname: b": `"name"`,
+		"peer-transport-securty:\n  client-cert-auth: true":    `"peer-transport-securty"`,
+		"etcd:\n  data-dir: a":                                 `"etcd"`,
+		"name: a\nname: b":                                     `"name"`,
 		"client-transport-security:\n  client-cert-auht: true": "client-transport-security.client-cert-auht",
 		"client-transport-security: true":                      "expected a mapping",
 		"name:\n  first: a":                                    "expected a value",
@@ -102,6 +103,15 @@ func TestRejectedFilesNameTheKey(t *testing.T) {
 			t.Errorf("error for %q is %v, expected it to contain %q", content, err, expected)
 		}
 	}
+}
+
+func TestFileKeysIgnoreCaseAndUnknownOnesAreNoticed(t *testing.T) {
+	p := newParser()
+	if err := p.parseFileContent([]byte("Name: a\nunknown-key: b")); err != nil {
+		t.Fatal(err)
+	}
+	assertEqual(t, "name", p.Name, "a")
+	assertEqual(t, "notices", listNotices(&p.Config), []string{"unknown-key"})
 }
 
 func TestRejectedFlagsAreNamed(t *testing.T) {

@@ -75,16 +75,16 @@ func (p *parser) parseFileContent(content []byte) error {
 	var problems []error
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		value := values[key]
-		flagNames, isSection := sectionFlags[key]
+		flagNames, isSection := sectionFlags[strings.ToLower(key)] // etcd ignores the case of keys.
 		if !isSection {
-			problems = append(problems, p.setFromFile(key, key, value))
+			problems = append(problems, p.setFromFile(key, strings.ToLower(key), value))
 			continue
 		}
 		if value.text != "" {
 			problems = append(problems, fmt.Errorf("key %q has the value %q, expected a mapping", key, value.text))
 		}
 		for _, innerKey := range slices.Sorted(maps.Keys(value.section)) {
-			problems = append(problems, p.setFromFile(key+"."+innerKey, flagNames[innerKey], value.section[innerKey]))
+			problems = append(problems, p.setFromFile(key+"."+innerKey, flagNames[strings.ToLower(innerKey)], value.section[innerKey]))
 		}
 	}
 	return errors.Join(problems...)
@@ -93,7 +93,7 @@ func (p *parser) parseFileContent(content []byte) error {
 func (p *parser) setFromFile(key, flagName string, value fileValue) error {
 	target := p.flags.Lookup(flagName)
 	if target == nil || flagName == "config-file" || flagName == "version" {
-		return p.acceptUnknownKey(key)
+		return p.acceptUnknownKey(key, value)
 	}
 	if value.section != nil {
 		return fmt.Errorf("key %q is a mapping, expected a value", key)

@@ -10,9 +10,9 @@ import (
 const maxMisspellingDistance = 2
 
 // acceptUnknownKey ignores a key of the file, as etcd does, because operators generate keys of other
-// releases and forks. It refuses one that would silently lose a setting: a misspelled key, or one in a TLS section.
-func (p *parser) acceptUnknownKey(key string) error {
-	if strings.Contains(key, "-transport-security.") {
+// releases and forks. It refuses one that would silently lose a setting: a misspelled key, one in a TLS section, or one above a known key.
+func (p *parser) acceptUnknownKey(key string, value fileValue) error {
+	if strings.Contains(strings.ToLower(key), "-transport-security.") {
 		return fmt.Errorf("unknown key %q", key)
 	}
 	var knownKeys []string
@@ -24,6 +24,9 @@ func (p *parser) acceptUnknownKey(key string) error {
 	knownKeys = append(knownKeys, "client-transport-security", "peer-transport-security")
 	spelling := strings.NewReplacer("_", "-", " ", "-").Replace(strings.TrimPrefix(strings.TrimLeft(strings.ToLower(key), "-"), "etcd_"))
 	for _, known := range knownKeys {
+		if _, isNested := value.section[known]; isNested {
+			return fmt.Errorf("unknown key %q has the setting %q below it", key, known)
+		}
 		if known != key && computeEditDistance(spelling, known) <= maxMisspellingDistance {
 			return fmt.Errorf("unknown key %q; correct it to %q, or remove it", key, known)
 		}
