@@ -17,6 +17,8 @@ const (
 	minSecondStallAge = 150 * time.Millisecond
 	// lateCountDecay applies at each tick. It halves in about 70 ms.
 	lateCountDecay = 0.9
+	// minDeliveryProgress exceeds the difference between the clocks of a Step and of the network.
+	minDeliveryProgress = time.Millisecond
 	// exclusionPeriod follows late copies, or the end of a stall or a verdict. The follower catches up meanwhile.
 	exclusionPeriod = 500 * time.Millisecond
 )
@@ -39,8 +41,9 @@ type plannedFollower struct {
 	windowBytes int
 
 	// These are as of the last tick. queueAge is the age of the oldest unacknowledged message, beyond two round trips.
-	queueAge                                         time.Duration
-	isHeard, isRelayed, hasLinkFault, isCPUCongested bool
+	// isDelivering says that the link has acknowledged some of that message since the tick before.
+	oldestSentAt, queueAge                                         time.Duration
+	isHeard, isRelayed, hasLinkFault, isCPUCongested, isDelivering bool
 }
 
 // followerSet has the other voters of a leader, and decides which of them may forward.
@@ -114,7 +117,9 @@ func (s *followerSet) refresh() {
 		follower := &s.members[index]
 		hop := s.links.getNextHop(follower.id)
 		peer, _ := monitor.GetPeer(s.now, follower.id)
-		follower.queueAge = s.links.getUnacknowledgedAge(follower.id) - 2*monitor.GetRecentMinRoundTrip(hop)
+		age := s.links.getUnacknowledgedAge(follower.id)
+		follower.isDelivering = s.now-age > follower.oldestSentAt+minDeliveryProgress || s.config.Network.HasPartialProgress(hop)
+		follower.oldestSentAt, follower.queueAge = s.now-age, age-2*monitor.GetRecentMinRoundTrip(hop)
 		follower.isHeard, follower.isRelayed, follower.isCPUCongested = peer.IsHeard, hop != follower.id, peer.Report.IsCPUCongested
 		follower.hasLinkFault = slices.Contains(linkFaultCodes, peer.Verdict.Code)
 		follower.lateCount *= lateCountDecay

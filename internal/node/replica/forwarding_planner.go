@@ -67,7 +67,8 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 		if !wasActive && (isCPUCongested || follower.isCPUCongested) {
 			maxAge += congestedCPUEgressDelay
 		}
-		return follower.isHeard && follower.queueAge > maxAge
+		// A full interface keeps delivering. A stalled link or a paused process does not.
+		return follower.isHeard && follower.queueAge > maxAge && (follower.isDelivering || wasActive)
 	})
 	heardCount := followers.count(func(follower *plannedFollower) bool { return follower.isHeard })
 	p.egress.update(p.now, heardCount > 1 && 2*queueCount > heardCount, p.config.Forwarding.MinBytesPerSecond)
