@@ -18,29 +18,35 @@ const (
 
 // egressMonitor decides which share of a leader's entries is delegated. It is 0 until the leader's links show a queue under load.
 type egressMonitor struct {
+	// minBytesPerSecond is that of ForwardingConfig.
+	minBytesPerSecond int
 	// demandBytes is what the recent entries would cost without forwarding. It decays over egressDecayTicks.
 	demandBytes int
 	// queueTickCount counts the consecutive ticks with a queue.
 	queueTickCount int
 	// The ramp starts at holdDeadline, which is 0 before the first queue.
 	holdDeadline, holdPeriod time.Duration
-	// delegatedShare is that of the last tick. creditBytes accumulates it.
+	// delegatedShare is between 0 and 1. creditBytes accumulates it.
 	delegatedShare, creditBytes float64
 }
 
 // update runs at each tick. hasQueue refers to the links to most followers.
-func (m *egressMonitor) update(now time.Duration, hasQueue bool, minBytesPerSecond int) {
-	hasLoad := m.getDemandRate() >= minBytesPerSecond
-	m.demandBytes -= m.demandBytes / egressDecayTicks
+func (m *egressMonitor) update(now time.Duration, hasQueue bool) {
 	m.queueTickCount++
-	if !hasQueue || !hasLoad {
+	if !hasQueue || m.getDemandRate() < m.minBytesPerSecond {
 		m.queueTickCount = 0
 	}
 	if m.queueTickCount >= congestedTickCount {
 		m.startHold(now)
 	}
+	m.addDemand(now, -m.demandBytes/egressDecayTicks)
+}
+
+// addDemand updates delegatedShare at once, because a burst after a pause would fill the interface before the next tick.
+func (m *egressMonitor) addDemand(now time.Duration, byteCount int) {
+	m.demandBytes += byteCount
 	m.delegatedShare = 0
-	if hasLoad && m.isActive(now) {
+	if m.isActive(now) && m.getDemandRate() >= m.minBytesPerSecond {
 		m.delegatedShare = min(1, 1-float64(now-m.holdDeadline)/float64(rampPeriod))
 	}
 }
@@ -48,12 +54,6 @@ func (m *egressMonitor) update(now time.Duration, hasQueue bool, minBytesPerSeco
 // getDemandRate returns demandBytes in bytes per second.
 func (m *egressMonitor) getDemandRate() int {
 	return m.demandBytes * int(time.Second/TickInterval) / egressDecayTicks
-}
-
-// inherit starts a hold period, and assumes enough load until that is measured.
-func (m *egressMonitor) inherit(now time.Duration, minBytesPerSecond int) {
-	m.demandBytes = minBytesPerSecond
-	m.startHold(now)
 }
 
 // isActive is true during a hold period and its ramp.

@@ -47,10 +47,10 @@ type suppliedCopy struct{ receiver, index uint64 }
 
 // startTerm discards the state of the previous term. With isInherited, its leader needed forwarding, and so will this one.
 func (p *forwardingPlanner) startTerm(isInherited bool) {
-	p.followers.members, p.egress, p.leaderLoadBytes = nil, egressMonitor{}, 0
+	p.followers.members, p.egress, p.leaderLoadBytes = nil, egressMonitor{minBytesPerSecond: p.config.Forwarding.MinBytesPerSecond}, 0
 	clear(p.suppliedAt)
 	if isInherited && p.isLeader() {
-		p.egress.inherit(p.now, p.config.Forwarding.MinBytesPerSecond)
+		p.egress.startHold(p.now)
 		p.update(false)
 	}
 }
@@ -71,7 +71,7 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 		return follower.isHeard && follower.queueAge > maxAge && (follower.isDelivering || wasActive)
 	})
 	heardCount := followers.count(func(follower *plannedFollower) bool { return follower.isHeard })
-	p.egress.update(p.now, heardCount > 1 && 2*queueCount > heardCount, p.config.Forwarding.MinBytesPerSecond)
+	p.egress.update(p.now, heardCount > 1 && 2*queueCount > heardCount)
 	if !wasActive && p.egress.isActive(p.now) {
 		p.logger.Info("the links to the followers have a queue; followers now forward entries")
 	}
@@ -85,10 +85,26 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 
 // getWindowLimit implements raft.Config.GetWindowLimit.
 func (p *forwardingPlanner) getWindowLimit(id uint64) int {
-	if p.egress.delegatedShare == 0 {
+	if p.egress.delegatedShare == 0 || p.status.IsHandingOff {
 		return math.MaxInt
 	}
 	return p.followers.getWindowLimit(id)
+}
+
+// preferForwarders returns successors with those last that may lag because they do not forward.
+func (p *forwardingPlanner) preferForwarders(successors []uint64) []uint64 {
+	if p.egress.delegatedShare == 0 {
+		return successors
+	}
+	var preferred, others []uint64
+	for _, id := range successors {
+		if follower := p.followers.find(id); follower != nil && p.followers.mayForward(follower) {
+			preferred = append(preferred, id)
+		} else {
+			others = append(others, id)
+		}
+	}
+	return append(preferred, others...)
 }
 
 // delegateEntries sends orders for the entries in the appends of output, and replaces them by references.
@@ -98,7 +114,7 @@ func (p *forwardingPlanner) delegateEntries(output *raft.Output) {
 		return
 	}
 	for _, entry := range output.Entries {
-		p.egress.demandBytes += len(entry.Data) * len(p.followers.members)
+		p.egress.addDemand(p.now, len(entry.Data)*len(p.followers.members))
 	}
 	if p.egress.delegatedShare > 0 {
 		p.collectTransfers(output.Messages)

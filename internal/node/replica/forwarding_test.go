@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -181,7 +182,7 @@ func TestProposerForwardsOnlyItsPendingBatch(t *testing.T) {
 // newTestPlanner returns a leader that delegates every entry to the followers 2 to 5.
 func newTestPlanner(t *testing.T, network Network) *forwardingPlanner {
 	p := &newFollower(t, network).planner
-	p.status.Term, p.egress.delegatedShare = testTerm, 1
+	p.status.Term, p.egress = testTerm, egressMonitor{holdDeadline: time.Hour}
 	for id := uint64(2); id <= 5; id++ {
 		p.followers.members = append(p.followers.members, plannedFollower{id: id, isHeard: true})
 	}
@@ -238,14 +239,14 @@ func TestNoMemberSendsMuchMoreThanOneCopyOfTheLog(t *testing.T) {
 }
 
 func TestEntriesAreDelegatedOnlyAfterAQueueUnderLoad(t *testing.T) {
-	var m egressMonitor
+	m := egressMonitor{minBytesPerSecond: defaultMinForwardingRate}
 	var now time.Duration
 	checkShare := func(duration time.Duration, hasQueue bool, bytesPerSecond int, expected float64) {
 		t.Helper()
 		for end := now + duration; now < end; {
 			now += TickInterval
-			m.demandBytes += bytesPerSecond / int(time.Second/TickInterval)
-			m.update(now, hasQueue, defaultMinForwardingRate)
+			m.addDemand(now, bytesPerSecond/int(time.Second/TickInterval))
+			m.update(now, hasQueue)
 		}
 		if m.delegatedShare != expected {
 			t.Fatalf("at %v the share is %v, expected %v", now, m.delegatedShare, expected)
@@ -261,4 +262,47 @@ func TestEntriesAreDelegatedOnlyAfterAQueueUnderLoad(t *testing.T) {
 	checkShare(2*minHoldPeriod-time.Second, false, highRate, 1)
 	checkShare(time.Second, false, lowRate, 0)
 	checkShare(rampPeriod, false, highRate, 0)
+}
+
+func TestOnlyAnOutlierIsExcludedForLateCopies(t *testing.T) {
+	for name, test := range map[string]struct {
+		lateForwarders        []uint64
+		expectedExcludedCount int
+	}{"one": {[]uint64{2}, 1}, "two": {[]uint64{2, 3}, 1}, "all": {[]uint64{2, 3, 4, 5}, 0}} {
+		followers := &newTestPlanner(t, discardNetwork{}).followers
+		for range 100 {
+			for _, id := range test.lateForwarders {
+				followers.recordLateCopy(followers.find(id))
+			}
+		}
+		if count := len(followers.members) - followers.count(followers.mayForward); count != test.expectedExcludedCount {
+			t.Errorf("%s late: %d followers are excluded, expected %d", name, count, test.expectedExcludedCount)
+		}
+	}
+}
+
+func TestWindowOfAnExcludedFollowerYieldsUnlessCommitsNeedIt(t *testing.T) {
+	p := newTestPlanner(t, discardNetwork{})
+	followers := &p.followers
+	followers.exclude(followers.find(2))
+	for _, phase := range []struct {
+		queueAge      time.Duration
+		expectedBytes int
+	}{{2 * maxForwarderQueueAge, minWindowBytes}, {0, minWindowLimitBytes}} {
+		followers.find(3).queueAge = phase.queueAge
+		for range 100 {
+			followers.adjustWindows(1 << 20)
+		}
+		if limit, otherLimit := followers.getWindowLimit(2), followers.getWindowLimit(3); limit != phase.expectedBytes || otherLimit != math.MaxInt {
+			t.Errorf("queueAge=%v: the limits are %d and %d, expected %d and none", phase.queueAge, limit, otherLimit, phase.expectedBytes)
+		}
+	}
+	p.egress.addDemand(0, 1)
+	if successors := p.preferForwarders([]uint64{2, 3}); !slices.Equal(successors, []uint64{3, 2}) {
+		t.Errorf("successors=%v, expected the excluded follower last", successors)
+	}
+	followers.find(4).isHeard, followers.find(5).isHeard = false, false
+	if limit := followers.getWindowLimit(2); limit != math.MaxInt {
+		t.Errorf("the limit is %d although the quorum needs the follower, expected none", limit)
+	}
 }

@@ -119,6 +119,7 @@ func (r *Replica) BeginStop() {
 }
 
 func (r *Replica) startHandoff(successors []uint64, reason string) bool {
+	successors = r.planner.preferForwarders(successors)
 	if !r.core.StartHandoff(r.now, successors) {
 		return false
 	}
