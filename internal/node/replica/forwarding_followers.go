@@ -9,7 +9,7 @@ import (
 )
 
 // A delay that several forwarders share comes from the load, and would grow if fewer of them carried the entries.
-// So a follower is excluded only if it is an outlier, and a second one only for a verdict or a long stall.
+// So a follower is excluded only if it is an outlier, and a second one only for a verdict, a long stall or a lost copy.
 const (
 	// An outlier's measure exceeds the others' by outlierFactor, and one of these minimums.
 	outlierFactor     = 4
@@ -21,6 +21,8 @@ const (
 	minDeliveryProgress = time.Millisecond
 	// exclusionPeriod follows late copies, or the end of a stall or a verdict. The follower catches up meanwhile.
 	exclusionPeriod = 500 * time.Millisecond
+	// secondExclusionPeriod is longer, because each trial of that forwarder blocks the commits until a copy counts as lost.
+	secondExclusionPeriod = 5 * time.Second
 )
 
 // linkFaultCodes are the verdicts that load does not cause.
@@ -136,26 +138,31 @@ func (s *followerSet) excludeFaulty() {
 		}
 		isStalled := follower.queueAge > minAge && s.isOutlier(follower, func(other *plannedFollower) float64 { return float64(other.queueAge) })
 		if isStalled || follower.hasLinkFault {
-			s.exclude(follower)
+			s.exclude(follower, exclusionPeriod)
 		}
 	}
 }
 
 // exclude leaves half of the followers as forwarders.
-func (s *followerSet) exclude(follower *plannedFollower) {
+func (s *followerSet) exclude(follower *plannedFollower, period time.Duration) {
 	if !s.mayForward(follower) || 2*(s.count(s.mayForward)-1) >= len(s.members) {
-		follower.excludedUntil = s.now + exclusionPeriod
+		follower.excludedUntil = max(follower.excludedUntil, s.now+period)
 	}
 }
 
 // recordLateCopy says that a commit may be waiting for forwarder.
-func (s *followerSet) recordLateCopy(forwarder *plannedFollower) {
-	if !s.mayForward(forwarder) || !s.mayOthersForward(forwarder) {
+func (s *followerSet) recordLateCopy(forwarder *plannedFollower, cause copyCause) {
+	period := exclusionPeriod
+	if !s.mayOthersForward(forwarder) {
+		period = secondExclusionPeriod
+	}
+	if !s.mayForward(forwarder) || period == secondExclusionPeriod && cause != copyLost {
 		return
 	}
 	forwarder.lateCount++
-	if forwarder.lateCount > minLateCount && s.isOutlier(forwarder, func(other *plannedFollower) float64 { return other.lateCount }) {
-		s.exclude(forwarder)
+	hasEvidence := forwarder.lateCount > minLateCount || period == secondExclusionPeriod
+	if hasEvidence && s.isOutlier(forwarder, func(other *plannedFollower) float64 { return other.lateCount }) {
+		s.exclude(forwarder, period)
 	}
 }
 

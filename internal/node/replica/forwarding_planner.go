@@ -251,9 +251,9 @@ func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) erro
 		return err
 	}
 	// A copy that its forwarder returns delays nothing.
-	delaysCommit := from == receiver.id && request.key.index > p.status.CommitIndex
+	delaysCommit := from == receiver.id && p.followers.mayForward(receiver) && request.key.index > p.status.CommitIndex
 	if forwarder != nil && delaysCommit {
-		p.followers.recordLateCopy(forwarder)
+		p.followers.recordLateCopy(forwarder, request.cause)
 	}
 	isForwarderLate := forwarder == nil || !p.followers.mayForward(forwarder) && p.followers.mayForward(receiver)
 	// While the leader's links have a queue, the order is probably still in it.

@@ -272,7 +272,7 @@ func TestOnlyAnOutlierIsExcludedForLateCopies(t *testing.T) {
 		followers := &newTestPlanner(t, discardNetwork{}).followers
 		for range 100 {
 			for _, id := range test.lateForwarders {
-				followers.recordLateCopy(followers.find(id))
+				followers.recordLateCopy(followers.find(id), copyLate)
 			}
 		}
 		if count := len(followers.members) - followers.count(followers.mayForward); count != test.expectedExcludedCount {
@@ -284,7 +284,7 @@ func TestOnlyAnOutlierIsExcludedForLateCopies(t *testing.T) {
 func TestWindowOfAnExcludedFollowerYieldsUnlessCommitsNeedIt(t *testing.T) {
 	p := newTestPlanner(t, discardNetwork{})
 	followers := &p.followers
-	followers.exclude(followers.find(2))
+	followers.exclude(followers.find(2), exclusionPeriod)
 	for _, phase := range []struct {
 		queueAge      time.Duration
 		expectedBytes int

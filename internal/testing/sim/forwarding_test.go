@@ -65,6 +65,22 @@ func TestFaultyForwarderDelaysNoWrite(t *testing.T) {
 	}
 }
 
+func TestUselessForwarderIsExcludedBesideADeadMember(t *testing.T) {
+	runConfigured(t, 5, forwardEveryEntry, func(s *simulation) {
+		leader := s.findLeader().host
+		followers := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == leader })
+		followers[0].pausedUntil = s.now + 5*time.Second
+		s.runFor(time.Second)
+		for _, other := range followers[2:] {
+			followers[1].getLink(other.id).channelStalledUntil = s.now + 4*time.Second
+		}
+		s.runFor(time.Second)
+		for end := s.now + 2*time.Second; s.now < end; {
+			followers[1].measureCommit(100 * time.Millisecond)
+		}
+	})
+}
+
 func TestNoEntryIsForwardedBelowClusterVersion4(t *testing.T) {
 	holdVersion := func(p *parameters) {
 		forwardEveryEntry(p)
