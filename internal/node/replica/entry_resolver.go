@@ -154,7 +154,14 @@ func (r *entryResolver) hasLastingReferences() bool {
 func (r *entryResolver) receiveCopy(from uint64, payload []byte) error {
 	reader := wire.NewReader(payload)
 	key, data := readEntryKey(reader), reader.Raw(reader.Remaining())
-	if reader.Err() == nil && !r.isBatchDamaged(from, data) {
+	switch {
+	case reader.Err() != nil:
+	case len(data) == 0:
+		// The core's rejection of the next append then leads to the log on disk, or to an import.
+		if r.findData(key) == nil && key.index > r.status.CommitIndex {
+			r.dropHeld()
+		}
+	case !r.isBatchDamaged(from, data):
 		r.addCopy(from, key, data)
 	}
 	return reader.Err()

@@ -260,13 +260,16 @@ func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) erro
 	isOverdue := request.cause == copyBlocking && p.egress.queueTickCount == 0 && receiver.queueAge < minStallAge
 	supplied := suppliedCopy{receiver.id, request.key.index}
 	_, isSupplied := p.suppliedAt[supplied]
-	entry := p.core.FindEntry(request.key.index, request.key.term)
-	if isSupplied || entry == nil || request.cause != copyLost && !isOverdue && !isForwarderLate {
+	if isSupplied || request.cause != copyLost && !isOverdue && !isForwarderLate {
 		return nil
 	}
-	p.outbox.addWithData(receiver.id, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), request.key), entry.Data)
+	var data []byte
+	if entry := p.core.FindEntry(request.key.index, request.key.term); entry != nil {
+		data = entry.Data
+	}
+	p.outbox.addWithData(receiver.id, appendEntryKey(p.outbox.newFrame(frameEntryCopy, maxEntryKeyBytes), request.key), data)
 	p.suppliedAt[supplied] = p.now
-	p.leaderLoadBytes += len(entry.Data)
+	p.leaderLoadBytes += len(data)
 	p.counters.Supplied++
 	return nil
 }

@@ -135,6 +135,14 @@ func TestLateCopyIsRequestedAndThenAbandoned(t *testing.T) {
 	checkLastIndex(t, r, 1)
 }
 
+func TestCopyThatTheLeaderHasTrimmedEndsTheWait(t *testing.T) {
+	r := newFollower(t, discardNetwork{})
+	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))))
+	deliverFrame(r, testLeader, newCopyFrame(newTestKey(1), nil))
+	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newTestBatch(1)))
+	checkLastIndex(t, r, 1)
+}
+
 func TestAppendOfANewLeaderDoesNotWaitForACopy(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))))

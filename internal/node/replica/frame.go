@@ -37,7 +37,7 @@ const (
 	frameRelayedAnswer // source's term uvarint | appendQueryResponse
 	// The frames of forwarding.go require cluster version 4.
 	frameForwardOrder // forwardOrder
-	frameEntryCopy    // entryKey | state.AppendBatch
+	frameEntryCopy    // entryKey | state.AppendBatch, or nothing if the leader has trimmed the entry
 	frameCopyRequest  // copyRequest
 )
 
