@@ -125,6 +125,10 @@ func (c *channel) observeTCPDelay(now, delay time.Duration) {
 func (c *channel) compareProgress(now time.Duration) {
 	f, roundTrip := &c.fallback, &c.detector.roundTrip
 	c.observeTCPDelay(now, now-c.tcpPingSentAt)
+	if f.isUDPInferior && !c.path.isDegraded && c.queue.getSize() > 0 {
+		// A full socket takes no ping, as when the path drops full segments.
+		c.observeTCPDelay(now, now-c.lastProgress)
+	}
 	if udpDelay := min(roundTrip.latest, roundTrip.smoothed); roundTrip.isLongQueue(udpDelay) {
 		c.isTCPPingDue = true
 		if c.tcpPingSentAt == never && now-c.tcpPongAt < 2*keepaliveInterval && udpDelay > 2*c.tcpRoundTrip+c.getDeliveryLimit() {

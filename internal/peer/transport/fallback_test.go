@@ -87,3 +87,16 @@ func TestResolverUsesThePreviousAddressDuringSlowLookups(t *testing.T) {
 		}
 	})
 }
+
+// A path that drops full segments fills the socket, so that no ping is sent.
+func TestChannelLeavesTCPThatStallsWithoutAPing(t *testing.T) {
+	c := newChannel(0, DefaultMaxQueuedBytes)
+	c.fallback.isUDPInferior, c.fallback.lastUDPDelay = true, 0
+	c.enqueue(0, [][]byte{make([]byte, 100<<10)})
+	for count, expected := range []bool{true, true, false} {
+		c.compareProgress(time.Duration(count) * keepaliveInterval)
+		if c.fallback.isUDPInferior != expected {
+			t.Fatalf("after %d intervals isUDPInferior=%t, expected %t", count, c.fallback.isUDPInferior, expected)
+		}
+	}
+}
