@@ -14,10 +14,10 @@ import (
 const (
 	// minCopyWait, plus the round trip to the leader, is how long a reference waits before its copy is late. Queues cause shorter waits.
 	minCopyWait = 25 * time.Millisecond
-	// It is lost if its forwarder has sent no copy or probe for as long, or once the first held append has waited for
-	// lostBlockedDuration. It is blocking from minBlockedDuration. The round trip is added to both.
-	minBlockedDuration  = 60 * time.Millisecond
-	lostBlockedDuration = 300 * time.Millisecond
+	// It is lost if its forwarder has sent no copy or probe for as long.
+	// These are waits of the first held append, to which the round trip is added too. See copyCause.
+	minBlockedDuration   = 60 * time.Millisecond
+	stuckBlockedDuration = 300 * time.Millisecond
 	// requestInterval is the time between the requests for a late copy.
 	requestInterval = 5 * time.Millisecond
 	// maxHeldAppends bounds the appends that wait.
@@ -175,13 +175,22 @@ func (r *entryResolver) addCopy(from uint64, key entryKey, data []byte) {
 	} else if r.peers.IsVoter(from) {
 		r.lastCopyAt[from] = r.runningTime
 	}
-	if r.copies[key] != nil || r.copyBytes >= maxBytes {
+	if r.copies[key] != nil || r.copyBytes >= maxBytes && !r.isAwaitedFirst(key) {
 		return
 	}
 	r.copies[key] = pool.Clone(data)
 	r.copyBytes += len(data) + copyOverheadBytes
 	r.arrivals.Push(copyArrival{key, r.runningTime})
 	r.deliverCompleted()
+}
+
+// isAwaitedFirst reports whether the first held append has the entry with key. Later copies must not keep that one out.
+func (r *entryResolver) isAwaitedFirst(key entryKey) bool {
+	if r.held.Len() == 0 {
+		return false
+	}
+	first := &r.held.Items()[0].message
+	return slices.ContainsFunc(first.Entries, func(entry *raft.Entry) bool { return getEntryKey(first, entry) == key })
 }
 
 func (r *entryResolver) deliverCompleted() {
@@ -240,9 +249,12 @@ func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Durat
 		forwarder := decodeReference(entry).forwarder
 		peer, _ := r.monitor.GetPeer(r.now, forwarder)
 		request := copyRequest{getEntryKey(&held.message, entry), r.id, forwarder, copyLate}
-		if min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip || blockedDuration >= lostBlockedDuration {
+		switch {
+		case blockedDuration >= stuckBlockedDuration:
+			request.cause = copyStuck
+		case min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip:
 			request.cause = copyLost
-		} else if blockedDuration >= minBlockedDuration {
+		case blockedDuration >= minBlockedDuration:
 			request.cause = copyBlocking
 		}
 		r.outbox.add(held.message.From, r.outbox.newCopyRequestFrame(request))

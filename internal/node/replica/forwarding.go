@@ -26,7 +26,7 @@ import (
 //   - A reference is replaced only by the data of its entry. Index and term identify that, as they do for Raft.
 //     A proposer supplies the data only for a batch without skipped commands, of which there is one encoding.
 //     The proposer's checksum detects damage at each hop, and identifies nothing.
-//   - Progress needs no forwarder. The leader supplies every copy that blocks a follower for lostBlockedDuration,
+//   - Progress needs no forwarder. The leader supplies every copy that blocks a follower for stuckBlockedDuration,
 //     and it sends by reference only what it has in memory.
 //   - Copies and held appends are bounded in size and age, and nothing of this is stored.
 //   - A leader begins only after cluster version 4 is committed.
@@ -161,8 +161,10 @@ const (
 	copyLate copyCause = iota
 	// copyBlocking is late, and its receiver has completed no append for minBlockedDuration.
 	copyBlocking
-	// copyLost has a forwarder that is silent or cannot send it, or has blocked its receiver for lostBlockedDuration.
+	// copyLost has a forwarder that is silent or cannot send it.
 	copyLost
+	// copyStuck is copyBlocking for stuckBlockedDuration.
+	copyStuck
 )
 
 const maxCopyRequestBytes = maxEntryKeyBytes + 2*8 + 1

@@ -9,7 +9,7 @@ import (
 )
 
 // A delay that several forwarders share comes from the load, and would grow if fewer of them carried the entries.
-// So a follower is excluded only if it is an outlier, and a second one only for a verdict, a long stall or a lost copy.
+// So a follower is excluded only if it is an outlier, and a second one only for a verdict, a long stall or a stuck copy.
 const (
 	// An outlier's measure exceeds the others' by outlierFactor, and one of these minimums.
 	outlierFactor     = 4
@@ -21,7 +21,7 @@ const (
 	minDeliveryProgress = time.Millisecond
 	// exclusionPeriod follows late copies, or the end of a stall or a verdict. The follower catches up meanwhile.
 	exclusionPeriod = 500 * time.Millisecond
-	// secondExclusionPeriod is longer, because each trial of that forwarder blocks the commits until a copy counts as lost.
+	// secondExclusionPeriod is longer, because each trial of that forwarder blocks the commits for stuckBlockedDuration.
 	secondExclusionPeriod = 5 * time.Second
 )
 
@@ -156,7 +156,7 @@ func (s *followerSet) recordLateCopy(forwarder *plannedFollower, cause copyCause
 	if !s.mayOthersForward(forwarder) {
 		period = secondExclusionPeriod
 	}
-	if !s.mayForward(forwarder) || period == secondExclusionPeriod && cause != copyLost {
+	if !s.mayForward(forwarder) || period == secondExclusionPeriod && cause != copyStuck {
 		return
 	}
 	forwarder.lateCount++
@@ -205,6 +205,11 @@ func (s *followerSet) adjustWindows(logBytesPerSecond int) {
 func (s *followerSet) getWindowLimit(id uint64) int {
 	follower := s.find(id)
 	if follower == nil || s.mayForward(follower) || 2*(1+s.count(s.mayForward)) <= 1+len(s.members) {
+		return math.MaxInt
+	}
+	// With two followers out, the forwarders' queue lasts until one is back, so a healthy one must not wait for its end.
+	isOut := func(other *plannedFollower) bool { return other.isHeard && !s.mayForward(other) }
+	if !follower.hasLinkFault && s.count(isOut) > 1 {
 		return math.MaxInt
 	}
 	return follower.windowBytes

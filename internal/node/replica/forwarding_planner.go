@@ -260,7 +260,7 @@ func (p *forwardingPlanner) receiveCopyRequest(from uint64, payload []byte) erro
 	isOverdue := request.cause == copyBlocking && p.egress.queueTickCount == 0 && receiver.queueAge < minStallAge
 	supplied := suppliedCopy{receiver.id, request.key.index}
 	_, isSupplied := p.suppliedAt[supplied]
-	if isSupplied || request.cause != copyLost && !isOverdue && !isForwarderLate {
+	if isSupplied || request.cause < copyLost && !isOverdue && !isForwarderLate {
 		return nil
 	}
 	var data []byte

@@ -154,12 +154,13 @@ func TestCopiesAreBoundedInSizeAndAge(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.config.Raft.MaxInflightBytes = 2 << 10
 	for index := range uint64(1000) {
-		deliverFrame(r, testForwarder, newCopyFrame(newTestKey(index+1), newTestBatch(index+1)))
+		deliverFrame(r, testForwarder, newCopyFrame(newTestKey(index+2), newTestBatch(index+2)))
 	}
 	if maxBytes := r.resolver.getMaxBytes() + len(newTestBatch(1)) + copyOverheadBytes; r.resolver.copyBytes > maxBytes {
 		t.Errorf("copyBytes=%d, expected at most %d", r.resolver.copyBytes, maxBytes)
 	}
 	deliverFrame(r, testLeader, newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))))
+	deliverFrame(r, testForwarder, newCopyFrame(newTestKey(1), newTestBatch(1)))
 	checkLastIndex(t, r, 1)
 	stepFor(r, 2*copyTimeout)
 	if r.resolver.copyBytes != 0 || len(r.resolver.copies) != 0 {
