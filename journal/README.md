@@ -50,6 +50,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Page faults on a slow disk](page-locking.md)
 - [Buffers for entries](entry-buffers.md)
 - [Transferring state in logical chunks](catch-up-transfer.md)
+- [Followers that forward the leader's entries](entry-forwarding.md)
 - [Serving a lagging member from the log on disk](disk-log.md)
 - [Bounding an import that never overtakes the writes](catch-up-rewind.md)
 - [Readiness includes the history](readiness-and-history.md)

@@ -16,7 +16,7 @@ ended in an import, whose rounds each scan the whole index.
 - A probe at the base index has `FlagLogStart`, which starts an import at once. The leader now sets it only after a rejection has shown that the disk cannot help.
 - The references hold back no segment, so the full-disk rules are unchanged. A freed or damaged entry ends in an import.
 - An import skips overwritten versions and has zstd. So the log is used only from 100,000 versions on, for 1 KiB per version, and while the lag
-  shrinks in each 5 s. Those three numbers are estimates, and were not varied.
+  shrinks fast enough to end before an import would, at 3 µs per version. Those three numbers are estimates, and were not varied.
 - A learner that one source gives up tries another, whose first message resets its count of trimmed sources. On a link that is slower than the writes, it
   therefore imports only once it is beyond the bound on bytes.
 - A source that has just restarted has references only for `RestoredLogBytes`.
@@ -54,13 +54,15 @@ A model that had not written the code compared dc8e6000 with a7f07a2b. Three mem
 | The leader's disk hangs as the follower returns, load average 45 to 65 | 30,000, tmpfs | 5,154 failed | 705 ms |
 | The same, load average 75 to 120 | 30,000, tmpfs | 20,193, 19,742 and 32,502 failed | 47,104, 93,012 and 87,709 failed |
 
-A restart alone failed no call in these runs. The run at 75,000 writes/s was not repeated, so its failures remain unexplained.
+A restart alone failed no call in these runs. The run at 75,000 writes/s was repeated once at 382914e6, on 24 CPUs without steal, with the follower down for 3 s.
+It was ready 1.7 s after its open, from the disk, and only the 5,344 writes on its connections at the kill failed. So steal is the likely cause of the first run's failures, which is not proved.
 With the hung disk, the quorum needs the returning member, and commits wait for its whole backlog. In the first such pair it was promoted after 1.5 s from the disk,
 and after 0.85 s by an import, which skips overwritten versions.
 
 A member that was killed four more times caught up, as did one of 0.4.0, with equal hashes. A damaged entry on the leader's disk ended in an import within 0.2 s.
 On a link of 13 MB/s at 4,000 writes/s, the leader sent from its disk for 11.6 s before it asked for an import. The member was current after 18.7 s, and at a7f07a2b after 11.0 s.
-The machine was overloaded in that pair, and both runs failed over 20,000 calls. **A slow link can thus cost one or more periods of 5 s before the import starts.**
+The machine was overloaded in that pair, and both runs failed over 20,000 calls. Any gain within 5 s had kept the stream from the disk. Since 54563d58 the gain is measured over a quarter of the
+import's estimated duration, between 1 and 5 s, and must end the lag within that duration. A store of that size now gives up after 1 s. A unit test checks the rule; that run was not repeated.
 
 ## Import
 
