@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"steadykv.example/steadykv/internal/testing/bench/latency"
@@ -96,13 +97,13 @@ func (c ReplicaCapacity) findCapacity(ctx context.Context, s *Session, workload 
 		search.MaxRate = min(search.MaxRate, maxCapacityWatches*eventsPerWatch)
 	}
 	passedRate, err := search.findRate(c.StartRate, func(rate float64, duration time.Duration) (bool, error) {
-		parts, err := c.runGenerators(ctx, s.Generator.GetLoadEndpoints(), buildCapacityFlags(workload, s.target.ReplicaCount, kind, rate, duration))
+		parts, err := c.runGenerators(ctx, c.buildGeneratorFlags(workload, s.Generator.GetConfig(), kind, rate), duration)
 		if err != nil {
 			return false, err
 		}
-		result = summarizeCapacity(kind, parts)
+		result = summarizeCapacity(kind, parts[:s.target.ReplicaCount])
 		s.Generator.Logf("%d replicas, %.0f %s/s: p99 %s ms, schedule lag p99 %s ms, cores %.2f+%.2f",
-			len(parts), result.Rate, kind, result.P99, result.ScheduleLagP99, result.ReplicaCores, result.GeneratorCores)
+			result.ReplicaCount, result.Rate, kind, result.P99, result.ScheduleLagP99, result.ReplicaCores, result.GeneratorCores)
 		return result.P99 < latency.FromDuration(search.LatencyLimit), nil
 	})
 	if passedRate == 0 {
@@ -112,36 +113,48 @@ func (c ReplicaCapacity) findCapacity(ctx context.Context, s *Session, workload 
 	return result, err
 }
 
-// buildCapacityFlags returns the flags of one replica's generator, which offers rate.
-func buildCapacityFlags(workload load.Config, replicaCount int, kind string, rate float64, duration time.Duration) []string {
-	readRate, watchCount, writeRate := rate, 0.0, workload.WriteRate/float64(replicaCount)
+// buildGeneratorFlags returns the flags of each replica's generator, which offers rate. Its keys and writes are the same for each
+// number of replicas, because the rate of a hot key decides how many events a response merges. If that leaves
+// writes of the workload, a last generator sends those to the voters.
+func (c ReplicaCapacity) buildGeneratorFlags(workload, cluster load.Config, kind string, rate float64) (flagLists [][]string) {
+	partCount := slices.Max(c.ReplicaCounts)
+	keyCount, writeRate := max(workload.KeyCount/partCount, 1), workload.WriteRate/float64(partCount)
+	addGenerator := func(endpoints []string, flags ...string) {
+		index := len(flagLists)
+		flagLists = append(flagLists, append(flags,
+			"--endpoints="+strings.Join(endpoints, ","), fmt.Sprintf("--prefix=/capacity-%d/", index), fmt.Sprint("--seed=", index+1),
+			"--lean-client", "--list-rate=0", "--watches=0", "--leases=0", "--agents=1", "--compaction-interval=0",
+			fmt.Sprint("--keys=", keyCount), fmt.Sprint("--value-size=", workload.Values.MeanBytes), fmt.Sprint("--clients=", workload.ClientCount)))
+	}
+	readRate, watchCount := rate, 0
 	if kind == CapacityDeliveries {
-		readRate, watchCount = 0, math.Ceil(rate/eventsPerWatch)
+		readRate, watchCount = 0, int(math.Ceil(rate/eventsPerWatch))
 	}
-	return []string{
-		"--lean-client", "--list-rate=0", "--watches=0", "--leases=0", "--agents=1", "--compaction-interval=0",
-		fmt.Sprint("--keys=", max(workload.KeyCount/replicaCount, 1)), fmt.Sprint("--value-size=", workload.Values.MeanBytes), fmt.Sprint("--clients=", workload.ClientCount),
-		fmt.Sprint("--write-rate=", writeRate), fmt.Sprint("--read-rate=", readRate), fmt.Sprint("--duration=", duration),
-		fmt.Sprint("--wide-watches=", int(watchCount)), fmt.Sprint("--wide-watch-share=", min(eventsPerWatch/writeRate, 1)),
+	for _, endpoint := range cluster.ReplicaEndpoints {
+		addGenerator([]string{endpoint}, fmt.Sprint("--write-rate=", writeRate), fmt.Sprint("--read-rate=", readRate),
+			fmt.Sprint("--wide-watches=", watchCount), fmt.Sprint("--wide-watch-share=", min(eventsPerWatch/writeRate, 1)))
 	}
+	if missingCount := partCount - len(cluster.ReplicaEndpoints); missingCount > 0 {
+		addGenerator(cluster.Endpoints, fmt.Sprint("--write-rate=", writeRate*float64(missingCount)), "--read-rate=0", "--wide-watches=0")
+	}
+	return flagLists
 }
 
-// runGenerators returns the result of each endpoint. A wrong answer is an error.
-func (c ReplicaCapacity) runGenerators(ctx context.Context, endpoints, flags []string) ([]*load.Result, error) {
+// runGenerators returns the result of each element of flagLists. A wrong answer is an error.
+func (c ReplicaCapacity) runGenerators(ctx context.Context, flagLists [][]string, duration time.Duration) ([]*load.Result, error) {
 	directory, err := os.MkdirTemp("", "steadykv-bench-")
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(directory)
-	results := make([]*load.Result, len(endpoints))
-	return results, load.RunParallel(ctx, len(endpoints), len(endpoints), func(ctx context.Context, i int) error {
+	results := make([]*load.Result, len(flagLists))
+	return results, load.RunParallel(ctx, len(flagLists), len(flagLists), func(ctx context.Context, i int) error {
 		path := filepath.Join(directory, fmt.Sprint(i))
-		command := exec.CommandContext(ctx, c.LoadCommand[0], slices.Concat(c.LoadCommand[1:], flags)...)
-		command.Args = append(command.Args, "--endpoints="+endpoints[i], fmt.Sprintf("--prefix=/capacity-%d/", i), fmt.Sprint("--seed=", i+1),
-			fmt.Sprint("--warmup=", c.Search.Warmup), fmt.Sprint("--cooldown=", capacityCooldown), "--json="+path)
+		command := exec.CommandContext(ctx, c.LoadCommand[0], slices.Concat(c.LoadCommand[1:], flagLists[i])...)
+		command.Args = append(command.Args, fmt.Sprint("--duration=", duration), fmt.Sprint("--warmup=", c.Search.Warmup), fmt.Sprint("--cooldown=", capacityCooldown), "--json="+path)
 		command.Env = append(os.Environ(), "GOMAXPROCS=2") // One lean loop.
 		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("the generator of %s: %w\n%s", endpoints[i], err, output)
+			return fmt.Errorf("generator %d: %w\n%s", i, err, output)
 		}
 		var report struct {
 			Results [1]struct{ Result *load.Result }
