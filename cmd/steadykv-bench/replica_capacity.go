@@ -44,6 +44,7 @@ writes over --keys. A watch has its own connection, and receives ten events a se
 	flags := command.Flags()
 	o.registerLocalCluster(flags)
 	o.registerReplicaCPUs(flags)
+	flags.StringSliceVar(&capacity.GeneratorCPUs, "generator-cpus", nil, "the CPUs of each generator, in the form of --member-cpus; one needs nearly as much CPU time as its replica")
 	flags.IntSliceVar(&capacity.ReplicaCounts, "replicas", []int{4, 16}, "numbers of replicas, each on a new cluster")
 	flags.StringSliceVar(&capacity.Kinds, "kinds", kinds, "loads to measure")
 	flags.Float64Var(&capacity.StartRate, "start-rate", 60_000, "first rate for each replica, per second")

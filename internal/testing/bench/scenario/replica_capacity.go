@@ -15,6 +15,7 @@ import (
 
 	"steadykv.example/steadykv/internal/testing/bench/latency"
 	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
 // The kinds of load of a ReplicaCapacity.
@@ -42,6 +43,8 @@ type ReplicaCapacity struct {
 	StartRate float64
 	// LoadCommand is a command line that runs the subcommand load.
 	LoadCommand []string
+	// GeneratorCPUs, if set, has the CPU lists of taskset that the generators use in rotation.
+	GeneratorCPUs []string
 }
 
 // CapacityResult is the confirmed step of one search. Rate is 0 if there is none.
@@ -150,7 +153,8 @@ func (c ReplicaCapacity) runGenerators(ctx context.Context, flagLists [][]string
 	results := make([]*load.Result, len(flagLists))
 	return results, load.RunParallel(ctx, len(flagLists), len(flagLists), func(ctx context.Context, i int) error {
 		path := filepath.Join(directory, fmt.Sprint(i))
-		command := exec.CommandContext(ctx, c.LoadCommand[0], slices.Concat(c.LoadCommand[1:], flagLists[i])...)
+		commandLine := slices.Concat(testbed.BuildAffinityPrefix(c.GeneratorCPUs, i), c.LoadCommand, flagLists[i])
+		command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
 		command.Args = append(command.Args, fmt.Sprint("--duration=", duration), fmt.Sprint("--warmup=", c.Search.Warmup), fmt.Sprint("--cooldown=", capacityCooldown), "--json="+path)
 		command.Env = append(os.Environ(), "GOMAXPROCS=2") // One lean loop.
 		if output, err := command.CombinedOutput(); err != nil {

@@ -160,12 +160,18 @@ func (t *Testbed) configureMembers() error {
 	return nil
 }
 
+// BuildAffinityPrefix returns the start of a command line that pins the process with index to one of cpuLists, in rotation. It is nil without any.
+func BuildAffinityPrefix(cpuLists []string, index int) []string {
+	if len(cpuLists) == 0 {
+		return nil
+	}
+	return []string{"taskset", "--cpu-list", cpuLists[index%len(cpuLists)]}
+}
+
 // configureProcess prepares a member or a replica, which uses the element of cpuLists at its index.
 func (t *Testbed) configureProcess(member *localcluster.Member, cpuLists []string) error {
 	server := t.config.Server
-	if len(cpuLists) > 0 {
-		member.CommandPrefix = append(member.CommandPrefix, "taskset", "--cpu-list", cpuLists[member.Index%len(cpuLists)])
-	}
+	member.CommandPrefix = append(member.CommandPrefix, BuildAffinityPrefix(cpuLists, member.Index)...)
 	if t.config.configureMember != nil {
 		if err := t.config.configureMember(member); err != nil {
 			return err
