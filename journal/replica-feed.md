@@ -53,7 +53,7 @@ All are single runs of 3 to 12 s on a machine that other work kept busy. A model
 | 16 join 100 MB, peer TLS, a CPU for each voter | | 6 by replay (13 s), 19 by import (11 s) |
 | 16 join an **empty** store, peer TLS, one CPU for all followers | | 211 |
 
-The last row shows that the remaining tail is the start, not the copy. Each joiner opens several TLS connections to each voter, which is the likely cause.
+The last row shows that the remaining tail was the start, not the copy. [Later runs](replica-capacity.md) found its cause, and separated the replicas' cost from that of shared CPUs.
 
 ## Open
 
@@ -61,4 +61,3 @@ The last row shows that the remaining tail is the start, not the copy. Each join
 - Reads of a lease's remaining time, membership changes and the check after an outage go to the leader directly.
 - Every learner links to every voter, and the voters that hold idle records poll each learner. Both are linear.
 - A member's idle cost is mostly wake-ups: about 0.1 cores for a learner on the test machine.
-- The growth of deliveries and reads from 4 to 16 replicas, and separate machines, are not measured.
