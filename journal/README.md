@@ -43,6 +43,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Cache misses in apply, trim, checkpoints and restart](index-cache-misses.md)
 - [Ranges over deleted keys](deleted-keys.md)
 - [Turns at maintenance, and less of it](maintenance-turns.md)
+- [What stalled the applier, and the spikes at compactions](applier-stalls.md)
 - [The state is in DATA_DIRECTORY/member](member-directory.md)
 - [Telling a torn tail from corruption, and an old disk from a current one](torn-tail-or-corruption.md)
 - [Error classes](error-classes.md)
