@@ -64,8 +64,8 @@ func startAPIServer(t *testing.T, authority *testcert.Certificate, endpoints []s
 	return startAPIServerAt(t, "127.0.0.1", authority, endpoints)
 }
 
-// startAPIServerAt is startAPIServer on a local IPv4 address.
-func startAPIServerAt(t *testing.T, address string, authority *testcert.Certificate, endpoints []string) *apiServer {
+// startAPIServerAt is startAPIServer on a local IPv4 address, with further arguments.
+func startAPIServerAt(t *testing.T, address string, authority *testcert.Certificate, endpoints []string, arguments ...string) *apiServer {
 	port, identity := reserveLoopbackPort(t), authority.Issue(t, "kube-apiserver", "127.0.0.1", address)
 	s := &apiServer{
 		t: t, url: fmt.Sprintf("https://%s:%d", address, port), token: rand.Text(), directory: t.TempDir(), authority: authority,
@@ -73,7 +73,7 @@ func startAPIServerAt(t *testing.T, address string, authority *testcert.Certific
 	}
 	tokenPath := filepath.Join(s.directory, "tokens.csv")
 	harness.RequireNoError(t, os.WriteFile(tokenPath, []byte(s.token+",admin,admin,system:masters\n"), 0o600))
-	running := startComponent(t, "kube-apiserver",
+	running := startComponent(t, "kube-apiserver", append(arguments,
 		"--etcd-servers="+strings.Join(endpoints, ","),
 		"--etcd-cafile="+authority.CertFile, "--etcd-certfile="+identity.CertFile, "--etcd-keyfile="+identity.KeyFile,
 		"--etcd-compaction-interval=5s",
@@ -81,7 +81,7 @@ func startAPIServerAt(t *testing.T, address string, authority *testcert.Certific
 		"--bind-address="+address, "--advertise-address="+address, fmt.Sprint("--secure-port=", port), "--endpoint-reconciler-type=none",
 		"--tls-cert-file="+identity.CertFile, "--tls-private-key-file="+identity.KeyFile,
 		"--token-auth-file="+tokenPath, "--authorization-mode=RBAC", "--service-cluster-ip-range=10.96.0.0/24",
-		"--service-account-issuer="+s.url, "--service-account-key-file="+identity.CertFile, "--service-account-signing-key-file="+identity.KeyFile)
+		"--service-account-issuer="+s.url, "--service-account-key-file="+identity.CertFile, "--service-account-signing-key-file="+identity.KeyFile)...)
 	harness.WaitUntil(t, "kube-apiserver is ready", func() bool {
 		harness.RequireNoError(t, context.Cause(running))
 		_, err := s.request(t.Context(), http.MethodGet, "/readyz", nil)

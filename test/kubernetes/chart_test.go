@@ -172,18 +172,18 @@ func TestChartScalesUpAndDown(t *testing.T) {
 
 func TestChartScalesAroundPendingPods(t *testing.T) {
 	runWithControlPlane(t, func(r *release) {
-		r.setPendingPod(releaseName + "-3")
+		r.setPendingPrefix(releaseName + "-3")
 		r.upgradeChart("--set=replicas=4")
 		r.runKubectl("", "wait", "--for=create", "pod/"+releaseName+"-3")
 		time.Sleep(3 * time.Second) // The other pods start to wait for it.
 		r.scaleWithKubectl(3)
 		r.requireCluster(3)
 
-		r.setPendingPod(releaseName + "-2")
+		r.setPendingPrefix(releaseName + "-2")
 		r.runKubectl("deleted", "delete", "pod", releaseName+"-2", "--force")
 		r.waitForReadyCount(2)
 		r.changeUnderLoad("the removal of a pending pod", 2, func() { r.scaleWithKubectl(2) })
-		r.setPendingPod("")
+		r.setPendingPrefix("")
 		r.changeUnderLoad("the return of that pod", 3, func() { r.scaleWithKubectl(3) })
 	})
 }
@@ -239,14 +239,14 @@ func TestChartRollsOutAndEvictsWithTLSAndAuth(t *testing.T) {
 
 		r.changeUnderLoad("a rollout", 3, func() { r.upgradeChart("--set=extraArgs={--feature-gates=LeaseCheckpoint=true}") })
 		r.changeUnderLoad("an eviction with a lost volume", 3, func() {
-			r.setPendingPod(releaseName + "-0")
+			r.setPendingPrefix(releaseName + "-0")
 			harness.WaitUntil(t, "the budget allows an eviction", func() bool { return r.evictPod(0) == nil })
 			if err := r.evictPod(1); err == nil || !strings.Contains(err.Error(), "disruption budget") {
 				t.Errorf("a second eviction has the error %v, expected a refusal by the disruption budget", err)
 			}
 			r.runKubectl("condition met", "wait", "--for=jsonpath={.status.phase}=Pending", "pod/"+releaseName+"-0")
 			harness.RequireNoError(t, os.RemoveAll(filepath.Join(r.getClaimDirectory("data-"+releaseName+"-0"), "member")))
-			r.setPendingPod("")
+			r.setPendingPrefix("")
 		})
 		r.changeUnderLoad("growth with auth", 4, func() { r.upgradeChart("--set=replicas=4") })
 	})

@@ -44,8 +44,8 @@ type processKubelet struct {
 	// pods has the last listing, and addresses the address of each running pod by host name.
 	pods      map[types.UID]corev1.Pod
 	addresses map[string]string
-	// pendingName is a pod that is not scheduled.
-	pendingName string
+	// pendingPrefix, unless empty, begins the names of the pods that are not started.
+	pendingPrefix string
 }
 
 func runShell(t *testing.T, script string) {
@@ -109,13 +109,15 @@ func (k *processKubelet) listPods() []corev1.Pod {
 	for _, pod := range list.Items {
 		k.pods[pod.UID] = pod
 	}
-	return slices.DeleteFunc(list.Items, func(pod corev1.Pod) bool { return pod.Name == k.pendingName })
+	return slices.DeleteFunc(list.Items, func(pod corev1.Pod) bool {
+		return k.pendingPrefix != "" && strings.HasPrefix(pod.Name, k.pendingPrefix)
+	})
 }
 
-func (k *processKubelet) setPendingPod(name string) {
+func (k *processKubelet) setPendingPrefix(prefix string) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	k.pendingName = name
+	k.pendingPrefix = prefix
 }
 
 // setAddress updates the pods' /etc/hosts. An empty address removes host.
