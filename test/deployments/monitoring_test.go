@@ -14,6 +14,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -118,4 +119,24 @@ func TestCertificateExpiryIsReportedUntilTheFileIsReplaced(t *testing.T) {
 	harness.WaitUntil(t, "the warning ends", func() bool {
 		return cluster.ReadMetric(member, "steadykv_expiring_certificates") == 0 && len(cluster.ReadStatus(member).Errors) == 0
 	})
+}
+
+func TestDegradedFollowerLogsItsVerdictAndRefusesLeadership(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	leader := cluster.WaitForLeader()
+	follower, client := cluster.ListOthers(leader)[0], cluster.NewClient(leader)
+	followerID := cluster.GetMemberID(follower)
+	waitForLogLine := func(text string) {
+		harness.WaitUntil(t, "the follower logs "+text, func() bool {
+			_, err := client.Put(harness.NewContext(t), "key", "value")
+			return err == nil && cluster.CountInLog(follower, text) > 0
+		})
+	}
+	cluster.SetFault(follower, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	waitForLogLine(`"member is degraded","verdict":"disk_`)
+	_, err := client.MoveLeader(harness.NewContext(t), followerID)
+	requireText(t, fmt.Sprint(err), "leader transfer refused")
+	cluster.SetFault(follower, harness.Fault{})
+	waitForLogLine("member is healthy again")
 }
