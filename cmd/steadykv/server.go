@@ -59,8 +59,12 @@ func runService(ctx context.Context, settings *config.Config, serve func(logger 
 	context.AfterFunc(ctx, notifyStopping)
 	defer notifyStopping()
 	err = serve(logger, notifySystemd)
-	if err != nil {
+	switch {
+	case err == nil:
+	case settings.HasLogFile():
 		logger.Log(ctx, config.LevelFatal, "exiting after a failure", "error", err)
+	default:
+		logger.Log(ctx, config.LevelFatal, "exiting after a failure; the cause follows on standard error")
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"gopkg.in/natefinch/lumberjack.v2"
@@ -43,6 +44,9 @@ func (c *Config) OpenLogger() (logger *slog.Logger, flush func(), err error) {
 	queue := startLogQueue(outputs, c.newLogger(outputs))
 	return c.newLogger(queue), queue.close, nil
 }
+
+// HasLogFile reports whether --log-outputs names a file.
+func (c *Config) HasLogFile() bool { return slices.ContainsFunc(c.LogOutputs, isLogFile) }
 
 func isLogFile(output string) bool {
 	return output != "default" && output != "stderr" && output != "stdout" && output != "systemd/journal"
