@@ -107,6 +107,6 @@ Cells are the worst second in ms, in single runs with a leader and a follower as
 
 **That collapsed a fleet.** With 5,000 agents in one process and two members at 5%, four runs of four saturated the generator for the whole window, and two failed over 12,000 calls.
 Two runs without the rule, alternating with three of those, failed none, with a worst second of 1.4 and 2.0 s. The handshakes probably delayed the pings of healthy connections, whose clients then dialed too.
-A limit for each process would not stop the same loop on the members. So only busy clients and small fleets dial at once, and **the quiet agents of a large fleet still miss 250 ms** beside two faulty members.
+A limit for each process would not stop the same loop on the members. So only busy clients and small fleets dial at once, and **the quiet agents of a large fleet still miss 250 ms** beside two faulty members. Two further runs of that fleet, without steal, failed no call; their worst second was 1.2 s, and their latest watch 2.9 and 3.6 s.
 
 A member may refuse a copy that was sent only for lateness. If the first copy had been redirected meanwhile, that refusal failed the call. Three writes of one run failed with that error.

@@ -38,3 +38,32 @@ In the first two quota runs after the change, an ordinary election came first. T
 
 - Below 128 KiB/s of commits, and during a hold-down, only the leader decides. A delay that keeps moving to the leader therefore costs as much as [before](zones.md#a-delay-that-moves).
 - The standby does not know the fault, so its record holds down handoffs for both pauses and slow links.
+
+## At the reference load
+
+Commit `b14aebb7` on an idle machine with 32 cores and at most 4% steal; `faults --keys 100000 --warmup 7s --duration 15s --fresh-clusters`, or `fleet --shape 15000x5` with TLS. One run each.
+A p99 of 15 s is mostly the first second, so it is stricter than that of a minute. No run lost a lease.
+
+| Clients | Fault | Victim | Write p99, ms | Worst second | Failed calls | Streams over 5 s late | New leader after, ms |
+|---|---|---|---|---|---|---|---|
+| Package | 10 Mbit/s | Leader | 20 | 99 | 0 | 0 | 134 |
+| Package | 5% quota | Leader | 24 | 94 | 0 | 0 | 149 |
+| Package | 100 Mbit/s | Leader | **195** | **365** | 0 | 0 | 309 |
+| Package, fleet | 100 Mbit/s | Leader | **252** | **414** | 0 | 0 | 321 |
+| Package | 30% loss | Both | 17 | 70 | 0 | 0 | 268 |
+| Package | 10 Mbit/s | Both | **483** | **860** | 0 | 0 | 123, and a second change |
+| Package | 5% quota | Both | **315** | **680** | 0 | 0 | 350 |
+| Stock | 30% loss | Follower | 33 | 1,311 | 1 | **1** | |
+| Stock | 200 ms | Both | **393** | 680 | 0 | 0 | 376, and a second change |
+| Stock | 100 Mbit/s | Leader | **557** | 1,884 | 1 | 0 | 278 |
+| Stock, fleet | 20% quota | Leader | **1,507** | 2,130 | **149** | **610** | 477 |
+
+At 100 Mbit/s the standby gained little or nothing, which is not explained. The second changes probably followed a successor that was the other victim.
+The stock cells with both victims under loss, a quota and a cap timed out on a host with 31% steal, and were not repeated.
+
+A leader with a 20% quota and stock clients, for 8 s, alternating with 0.4.0:
+
+| | Commit gap, ms | Failed calls | Write p99, ms |
+|---|---|---|---|
+| 0.4.0 | 293 (31% steal), 409, 86 | 4,932, 1,673, 0 | Failed, failed, 227 |
+| `b14aebb7` | 90, 86, 189 | 0, 0, 0 | 97, 123, 389 |
