@@ -48,11 +48,18 @@ Under faults, at 5,900 writes/s, which is three times ce72930's rate and two thi
 | A follower is cut from the other followers | 35, 46, 39 | 53, 83, 79 |
 | A follower is cut from the leader | 38, 20, 37 | 72, 42, 117 |
 | A follower is isolated, which fails the 42-44 writes that it had sent | 17, 16 | 45, 43 |
-| **The leader is isolated** | **532** | 1,294 |
-| **30% loss on the leader** | **3,113, 356, 154** | Failed, 2,261, 258 |
 
-A change of leader leaves a backlog of 0.2-0.4 s, which four members drain with a third of their links, beside the retransmissions to the fifth. Proposers also repeat the batches that the new leader has.
-Runs of 60 s, faster links and separate machines were not measured.
+Those runs preceded the last two rules of the next section. With the final code (87cf6b3b), a lossy follower gave 40 ms and an isolated one 19 ms, in one run each. Faults of the leader gave:
+
+| Fault | Writes/s, duration | Write p99, ms | Worst second, ms |
+|---|---|---|---|
+| The leader is isolated, which fails the 44 writes that it had sent | 5,900, 60 s | 40 | 291 |
+| **30% loss on the leader** | 5,900, 60 s | **541, 180**, 35 | 1,425, 606, 126 |
+| The same | 5,900, 8 s | 174, 68, 295, 274 | 319, 190, 418, 483 |
+| The same | 5,000, 8 s | 16, 166, 18 | 37, 463, 41 |
+
+**A lossy leader misses the promise at three times the rate.** No write fails, and from the fifth second on each second is under 72 ms. A change of leader leaves a backlog of 0.2-0.4 s, which four members drain with a third of their links, beside the retransmissions to the fifth. Proposers also repeat the batches that the new leader has.
+Not repeating them is the next thing to try. Faster links and separate machines were not measured.
 
 ## What failed
 
@@ -66,6 +73,8 @@ The healthy case worked at the first attempt. Each later step removed a reaction
 | 28de576e | Only an outlier is excluded, and no second one for lateness | Cuts between followers are masked. A lossy follower still gave 254 ms. |
 | 6c5f8606 | The leader sends no data to a faulty follower | Its backlog moved to the forwarders' interfaces: up to 2.7 s. |
 | 382914e6 | The window of that follower shrinks while the forwarders have a queue | 38-48 ms under loss, and 24 ms under a cut from the leader. |
+| 87cf6b3b | A second forwarder is excluded only for a copy that is stuck for 300 ms | Excluding it for a silence of 25 ms had given 154-3,113 ms with a lossy leader. |
+| 87cf6b3b | With two followers out, a healthy one has no window limit | It had waited for the end of a queue that its own absence caused. Measured only with the rule above. |
 
 The first trigger took any old unacknowledged message for a full interface. It fired when a path's MTU fell, so the links must now keep delivering.
 Those runs also showed a stall of 4 s that forwarding had not caused: TCP took over from UDP, and its full socket could send no ping. That stall is now 0.2 s.
