@@ -67,7 +67,7 @@ spec:
       securityContext:
         capabilities: {add: [IPC_LOCK]}
       resources:
-        # See "Sizing" in docs/operations.md.
+        # See "Sizing" in docs/installation.md.
         requests: {cpu: "1", memory: 2Gi}
       volumeMounts:
         - {name: etcd-data, mountPath: /var/lib/etcd}

@@ -9,18 +9,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The latest restorable state of {{ $labels.job }} is {{ $value | humanizeDuration }} old; read the backup's log."
-          runbook: docs/continuous-backup.md#when-it-fails
+          runbook: docs/runbooks.md#steadykvbackuplate
       - alert: SteadykvBackupNotRunning
         expr: absent(steadykv_backup_age_seconds)
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "No continuous backup reports metrics."
-          runbook: docs/continuous-backup.md#when-it-fails
+          runbook: docs/runbooks.md#steadykvbackupnotrunning
       - alert: SteadykvBackupMaintenanceFailing
         expr: increase(steadykv_backup_failures_total{kind!="increment"}[20m]) > 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps failing at {{ $labels.kind }}, so restores take longer or the destination fills."
-          runbook: docs/continuous-backup.md#when-it-fails
+          runbook: docs/runbooks.md#steadykvbackupmaintenancefailing

@@ -8,11 +8,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} reaches no member that serves."
-          runbook: docs/operations.md#no-leader
+          runbook: docs/runbooks.md#steadykvproxynotready
       - alert: SteadykvProxyWritesFailing
         expr: rate(steadykv_proxy_unknown_outcomes_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Writes through {{ $labels.instance }} keep ending with an unknown outcome."
-          runbook: docs/proxy.md
+          runbook: docs/runbooks.md#steadykvproxywritesfailing

@@ -134,6 +134,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 ## Measurements
 
 - [Benchmark method](benchmark.md)
+- Full tables of earlier commits: [reference load](figures/benchmarks.md), [faults](figures/faults.md), [beside etcd](figures/performance.md), [fleet](figures/fleet.md), [scale](figures/scale.md)
 - [The lean load generator](lean-generator.md)
 - [v0.1.0: the first working cluster](v0.1.0.md)
 - [Large operations](large-operations.md)

@@ -126,3 +126,34 @@ receives the 600 copies of each 40 MB revision, was itself 47 ms late. It was no
 | idle-connections | steadykv | 47.6 | 53.2 | 45.6 | 4.99 | 0 | 464.0 MB | 0 | 0 | false | 0/0 |
 | slow-watchers | steadykv | 77.8 | 79.9 | 87.0 | 27.1 | 0 | 676.2 MB | 0 | 0 | false | 7/0 |
 | large-deletes | steadykv | 122 | 118 | 122 | 47.1 | 0 | 788.8 MB | 0 | 0 | false | 6/0 |
+
+## Rules and limits at 0cbe9992
+
+### Client memory
+
+A member reserves memory before it receives a request or builds a response, and counts it until the socket has accepted the
+last byte. The budgets are parts of its memory limit, which is that of its cgroup or else the RAM.
+
+| Memory | Budget | When it is exhausted |
+|---|---|---|
+| Connections (8 KiB), watch and keepalive streams (2 KiB), calls (24 KiB; 40 KiB for locks and elections), unanswered renewals and small requests | 1/8, at most 4 GiB | Beyond half, a connection may hold a sixteenth of what is left of the third quarter, for each kind of call. The rest is for connections with few calls. Further calls fail with `too many requests` and streams with `Unavailable`; renewals wait. |
+| Requests above 64 KiB, and decoded requests | `--max-inflight-bytes` | They wait. On a connection that also serves JSON over HTTP/2, they fail. |
+| Responses above 8 KiB, forwarded watch responses above 64 KiB, sorts and backups | `--max-inflight-response-bytes` | They wait. JSON counts four times. One that needs more than both this and a quarter of the memory limit fails with `ResourceExhausted`. |
+
+Small, medium and large reservations have separate parts of a budget, as do backups and forwarded RangeStreams. So a page never waits for a whole list, nor that for a backup, and clients take turns.
+While a call waits, the member closes each connection that holds such memory and transfers less than 1 MiB in 2 s, and logs its address.
+The same applies to a connection above its share of calls, if those wait for it to send or read.
+A single gRPC response that holds such memory, and is not read for 4 s on an otherwise busy connection, fails alone.
+So does one that is read at under 0.5 MiB/s, if its connection holds over an eighth of the memory for large responses and another connection waits.
+A RangeStream whose client takes 0.5 s for a chunk yields its memory between chunks to the calls that wait.
+Slow backups and forwarded RangeStreams that stay within these limits can still delay each other.
+
+### Long scans
+
+Scans of over 512 keys, backups and the conversion of large messages share half of the processors, in slices of 2 ms that follow all other work. A canceled scan stops.
+
+All writes wait for the compares and ranges of a transaction that writes. One that would take longer than a compare of a million revisions
+fails with `InvalidArgument`: that is 350,000 returned keys, 150,000 sorted ones or 110,000 compared values. A member paces smaller ones to a tenth of the time.
+A transaction of only compares and ranges has no such limit.
+
+`steadykv-bench abuse` runs abusive clients against members with 2 GiB, and [measures](admission.md) a well-behaved one.

@@ -46,3 +46,16 @@ Without a bump, a watch that had seen a lost write received nothing after a rest
 The usual 10^9 lasts 83 minutes at 200,000 writes/s. A bump from the clock would also separate two restores of one backup, but members restore
 at different times. So it is the constant 10^12: 57 days at that rate, and 9,000 restores until a revision exceeds a JSON client's 2^53.
 The cleaner visited each revision since its start, which a cutover can now make 10^12, so it starts at the compact revision.
+
+## Cost of a backup at 0cbe9992
+
+One run at commit `0be5d97`, with three members and the generator on one virtual machine, limited to 8 of its AMD EPYC vCPUs.
+`steadykv-bench load --endpoints URLS --scale 0.2 --warmup 1s --cooldown 0s --duration 12s --runs 2` wrote 400,000 keys of 4 KB (1.6 GB), and then 3,000 writes/s.
+The backup started with the second measurement and outlasted it. The other two steps ran after the members had stopped.
+
+| Step | Time | Notes |
+|---|---|---|
+| `etcdctl snapshot save` | 15 s | 415 MB file with 447,000 versions |
+| Write p99 before and during it | 9 and 12 ms | No failed write |
+| `steadykv snapshot status` | 3.3 s | |
+| `steadykv snapshot restore` | 12 s | 142 MB peak resident memory; 0.9 GB directory |

@@ -146,7 +146,7 @@ change, and the generator itself lagged by 5 s.
 At 25,000 random 4 KB writes/s for 60 s, `e892035` failed four of five runs, once with 411,679 failed writes, and `bcc75f9` passed both of
 its two. That suggested a regression. **The guess was wrong: the virtual disk slows down under sustained writes to newly allocated blocks.**
 
-The runs below used [the write rate command](../docs/performance.md#write-rate) on three fresh 32-core machines, each with one ext4 disk mounted with `discard`.
+The runs below used [the write rate command](figures/performance.md#write-rate) on three fresh 32-core machines, each with one ext4 disk mounted with `discard`.
 The rows of one machine were interleaved. No run had a wrong answer or a leader change. † marks a run with 10-21% steal time in its worst 5 s.
 
 | Machine | Server | Writes/s | Variation | Write p99, ms | Failed writes |
@@ -190,7 +190,7 @@ profile was taken. These runs do not exclude a regression of about 4 ms.
 
 ## The tail at `0be5d97`
 
-The runs of [the performance page](../docs/performance.md#cpu-memory-and-disk) sampled `/proc/diskstats`, and had at most 1% steal time.
+The runs of [the performance page](figures/performance.md#cpu-memory-and-disk) sampled `/proc/diskstats`, and had at most 1% steal time.
 
 - **Random values.** The run with a p99 of 215 ms had 12 to 24 ms in each of its first 19 seconds, and 274 ms in the last. In that second the mean latency of a disk write
   rose from 0.2 to 4.4 ms. Three runs on tmpfs had 11.1 to 11.5 ms. So the slow tail is the disk's, as guessed above.

@@ -47,3 +47,26 @@ cannot be 1, because a member cannot tell the loss of the quorum from its own is
 
 Forwarding looked harmless for every method. But `etcdctl endpoint health` then passed on a member that was still copying its state, and
 `TestRollingReplacementKeepsHistory` failed. That command ends with `Alarm`, which an unavailable member therefore does not forward.
+
+## Rules and limits at 0cbe9992
+
+### Calls and streams
+
+| Caller | The member is slow | It cannot answer, but a peer can | It reaches no serving peer |
+|---|---|---|---|
+| clientv3 with another serving endpoint | Redirected | Redirected | Redirected |
+| clientv3 without one | Served | Forwarded | Waits; a call or keepalive stream is redirected every 500 ms, and a watch every 5 s |
+| Any other client; `RangeStream`, `Snapshot` | Served | Forwarded; a watch continues from the peer without ending | Waits until its deadline, or 10 s without one |
+
+- A call that requires a leader fails after 1 s without one. A gRPC keepalive stream ends after a wait of 7 s.
+- A client has no other serving endpoint if its redirected requests return, which takes up to five attempts. That holds for a second at first, and for up to a minute if it recurs.
+  A retry is recognized by its shorter timeout, so a client that repeats one request without a deadline per call may be served slowly.
+- A member that reaches no serving peer refuses clientv3's watch streams with `REFUSED_STREAM`, unless they return at once. It sends GOAWAY for a keepalive stream, and after 1 s to a clientv3
+  behind a balancer, up to 500 a second. The next connections from that address wait up to 0.8 s, or about 2 s after a keepalive stream with a token, so that the client uses its other endpoints. A peer that does not hear the member counts as unreached.
+- For clientv3s of a DNS name, that member also refuses connections for 0.8 s, at intervals that double from 2 s to a minute.
+  A new connection of such a client causes a refusal at once, on a second such schedule, so that its dialer passes two cut-off members.
+  `steadykv status` and the recovery command retry a refused connection for 1 s. A JSON call that connects at that moment fails,
+  so a listener with JSON clients refuses none in the first 5 s, unless a client of a name renews a lease with a TTL under 20 s.
+- Clients of a balancer or a name get no GOAWAY if the member hears enough leaderless voters to rule out a quorum.
+- A retry is answered once its redirects have taken as long as an answer.
+- A redirect uses one of clientv3's `MaxUnaryRetries`, so keep the default. Pauses alone rarely cause one; lag and link faults do.

@@ -56,7 +56,7 @@ may be requests in flight to the killed member, whose client traffic shares the 
 ## Full size
 
 The reference load on five members and one 32-vCPU machine, with a link of 50 MB/s, one run each. The commands are those of
-[benchmarks.md](../docs/benchmarks.md#catch-up) without `--scale` and `--link-rate`, and with `--write-rate 4000` for incompressible values.
+[the page on benchmarks](figures/benchmarks.md#catch-up) without `--scale` and `--link-rate`, and with `--write-rate 4000` for incompressible values.
 
 | Member | Commit | Voter after | Kills | Received | Link use | Peak disk use, relative to peers | Write p99 | Failed writes |
 |---|---|---|---|---|---|---|---|---|
@@ -98,7 +98,7 @@ bin/steadykv-bench catch-up $tenth --baseline-fsync --compaction-interval 30s --
 
 No run had a leader change, a wrong answer or a lost lease, and each ended with equal hashes. In the last row the member became a voter before
 the limit of 100 kills. Every failed write lost its connection at a kill. A member whose link is slower than the compressed write rate
-[cannot catch up](../docs/catch-up.md#progress), and its status says so.
+[cannot catch up](../docs/runbooks.md#steadykvmembernotserving), and its status says so.
 
 | Interruption, with an empty disk and 282 MB to fetch | Count | Repeated transfer, mean | Peak disk use | Hashes |
 |---|---|---|---|---|
@@ -110,3 +110,50 @@ idle="$tenth --empty-disk --control-run --read-rate 0 --list-rate 0 --watches 0 
 bin/steadykv-bench catch-up $idle --write-rate 0 --disruption-interval 1s
 bin/steadykv-bench catch-up $idle --write-rate 20 --disruption-interval 5s --disruptions kill-source,change-leader,compact
 ```
+
+## Rules and limits at 0cbe9992
+
+### Phases
+
+| Phase | What is sent | What the member serves |
+|---|---|---|
+| Current state | Each key's latest version, if newer than the member's. Rounds repeat until one has at most 16 MiB of changes, or has stopped shrinking below 128 MiB. | Nothing |
+| Final round | The same at one log index, then leases, auth, alarms, deduplication and membership. The cutover verifies the source's state hash and installs that index. | Nothing |
+| History | The retained versions that the rounds skipped, while the member follows the log. It pauses whenever the member lags, and ends early if a compaction passes the cutover. | Everything; reads and watches of older revisions go to a peer |
+
+### Interruptions and bounds
+
+Chunks are written to the member's log and applied to its store, so there are no snapshot files, and progress is
+recovered like any other state. A chunk is a key range at a revision, so any peer can send the next one.
+
+| Subject | Bound |
+|---|---|
+| Chunk | 1 MiB (history: 256 KiB) plus one value, with zstd if that saves a sixteenth |
+| Repeated after a kill or power loss | 10 chunks in flight plus 16 MiB of unsynced records |
+| Repeated after a change of source | 10 chunks in flight |
+| Repeated after a compaction | No values. Ranges last synced before the compact revision list their keys, so that deleted ones are dropped. |
+| Silent source | Replaced after 5 s; a source that failed is tried last for a minute |
+| Source below 2 MiB/s | Replaced after 10 s, if another is untried or was twice as fast. A slow or failed one counts as untried after 2 minutes. |
+| Link with 10% loss or more | The stream moves from TCP to the [sequenced channel](../docs/internals/routing.md#peer-transport) |
+| Source's resources | 8 streams over TCP and 8 over the channel. Only a final round pins history, and it ends after 30 s without progress. |
+| Member's disk | It adopts the source's compact revision with the first chunk and frees obsolete history during the transfer. On a [nearly full disk](../docs/runbooks.md#steadykvcommitsblocked) the transfer waits for that, and discards earlier keys. |
+| Values that the source may have freed since this round sent them | A quarter of the other data, or 16 MiB. Beyond that the next round starts early, and drops them. |
+
+If the hash differs at the cutover, the member's earlier data was not this cluster's. It [exits](../docs/runbooks.md#steadykvcorruptiondetected) and keeps its files.
+
+A [recovery](../docs/runbooks.md#steadykvdisksneedacceptance) may abandon writes, so an import that spans one discards its keys once the hash has matched, and starts again. Below cluster version 3, so does
+an import whose member last applied an entry before one. A source from before a recovery refuses a member with later state.
+Before the latter import, the member searches up to 16 MiB of the source's history for its last write, for about 10 s of transfer at most. If the source retains that revision without the write, the member stops and keeps its files.
+In cluster version 3, an import resumes across a recovery only once a leader has shown that it kept the entries that the member applied. If it did not, the member stops and keeps its files.
+
+### Progress
+
+`steadykv status`, `catch_up` in `GET /steadykv/status`, the `steadykv_catch_up_*` metrics and a log line every 10 s show the progress.
+
+```
+current state, round 1: 355.4 MB received at 45.8 MB/s, about 426 MB to go, about 13s left
+```
+
+If writes, after compression, outrun the link, the member could not follow the log. The line then ends with
+`cannot catch up: the link is 10.0 MB/s slower than the write rate of 60.0 MB/s`. The transfer goes on, and completes
+once the write rate drops. A member that follows the log and falls further behind says so in the same way.

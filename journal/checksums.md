@@ -61,3 +61,19 @@ Three runs each on a shared virtual machine (32 AMD EPYC vCPUs). Times are for e
 
 That is about 21 GB/s from the cache. By calculation, the leader of five makes at most seven passes over 60 MB/s, or 2% of one core, and a follower 1%.
 The reference load was not measured. Service streams copy each byte once more on each side; the session's channel does not.
+
+## Rules and limits at 0cbe9992
+
+### Checksums
+
+Every handshake, TCP frame and UDP packet has a CRC32C; under TLS, a packet's authentication tag replaces it. No damaged byte is delivered.
+
+| Damage to | Result |
+|---|---|
+| A UDP packet | It counts as lost. |
+| A handshake, or a frame of the session | A new connection repeats what was not acknowledged. |
+| A frame of a separate connection | The connection breaks: a catch-up resumes, and proxied calls in flight fail. |
+
+Release 0.2.0 has no checksums, and its connections are refused.
+A batch also carries its proposer's checksum, which covers memory as well. A member drops a damaged batch
+that it receives, and its sender repeats it. A leader that finds one in its log restarts from its disk, and a member stops rather than apply one.

@@ -22,7 +22,7 @@ The median CPU time is 4% higher, which is inside the earlier commit's range.
 ## Release 0.5.0
 
 This compares ce72930 with bd41254, which has the deadlines of commands, idle records, revision gaps and the auth stamps, and also the change ring and the faster checkpoints.
-The load is the full reference load, for 60 s from each fault's onset, with the command in [faults](../docs/faults.md#a-stalling-or-lossy-leader). Cells are stalling leader / lossy leader.
+The load is the full reference load, for 60 s from each fault's onset, with the command in [faults](figures/faults.md#a-stalling-or-lossy-leader). Cells are stalling leader / lossy leader.
 
 | Commit | Write p99, ms | Worst second, ms | Watch p99, ms | Members' CPU per write, ms | Generator's lag p99, ms | CPU steal |
 |---|---|---|---|---|---|---|

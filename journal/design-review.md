@@ -48,7 +48,7 @@ of the compaction is only a lower bound, because it records the highest requeste
 - **Dead code.** Ten fields that nothing read, two methods without a caller, and a marker that only a test used.
 - **Parsers.** Flags, environment variables, URLs and the catch-up framing had no fuzz test, and no seed reached the
   configuration frame. Runs of 3 to 10 s found nothing.
-- **Layers.** No import pointed up. A test now compares the imports with the table in `docs/architecture.md`, and
+- **Layers.** No import pointed up. A test now compares the imports with the table in `docs/internals/architecture.md`, and
   checks that the server links no etcd server code.
 - **Vocabulary.** About twenty names used an everyday word, such as `wantsDrain`, `keepHouse` and `cautiousUntil`.
 

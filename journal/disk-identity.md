@@ -15,7 +15,7 @@ kept replaced machines, it lost a write in 2 of 3,000 seeds. Both were held at c
 
 ## Options
 
-`docs/consensus.md` has the rules, and the model has counterexamples for weaker forms.
+`docs/internals/consensus.md` has the rules, and the model has counterexamples for weaker forms.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -94,3 +94,12 @@ System calls are 18% of its time, copies 14% and decompression 12%. So the dispa
 
 - One link between two followers that is slow but alive makes its receiver lag, because no commit waits for it.
 - Entries over 512 KiB, entries from the disk and the feeds of replicas still leave from one interface.
+
+## Rules and limits at 0cbe9992
+
+### A full interface
+
+A leader sends each entry to every follower. Once its links to most of them have a queue of 15 ms, it sends only references, and the entry's proposer or the least loaded
+follower sends the data to the other voters. No member then sends more than about one copy of the log. This needs cluster version 4, and adds one hop to a write.
+A follower asks the leader for a copy that is 25 ms late, and the leader avoids a forwarder that delays commits. The entries for such a follower yield to the others'. The leader tries to take the entries back
+after 10 s, and then at doubling intervals. Entries under 1 KiB or over 512 KiB are not forwarded.

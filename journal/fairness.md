@@ -95,3 +95,32 @@ taskset -c 20-31 steadykv-bench flood --member-cpus 0-3,4-7,8-11,12-15,16-19 --b
 - **A handoff at the start** of a flood of 128 KiB puts over links of 8 MiB/s: the queue appears before the committed rate shows a surge, and the puts are too small for the rule of large writes.
 - The benchmark has no auth, so only the model tests the division among users. No test fails without the proxy's gate alone.
 - The overload of the disks in [overload.md](overload.md#disks-as-the-bottleneck) has not been repeated with the gate.
+
+## Rules and limits at 0cbe9992
+
+### Fairness
+
+When writes queue anywhere in the cluster for over 20 to 45 ms, each member holds back new ones before it decodes them. A proxy does the same.
+
+- **Usual load always passes.** That is up to twice what a user, a key prefix or a connection sent in the seconds before the overload.
+- **The rest is shared equally** among users, then among each user's prefixes, down to three components such as `/registry/pods/default/`, and then among connections.
+  Shares are in cost: a request's bytes, 4 KiB for the call and 2 KiB for each further operation. New prefixes and connections take nothing from established ones.
+- **Lists** take turns for processors and memory in the same way. Short reads wait only while the CPU is the bottleneck. Watches, renewals and expiries never wait here.
+
+On slow disks and long links the tolerated delay is three quarters of a commit. A healthy voter that lags counts as a queue, so its watches stay current.
+
+### Calls
+
+The CPU is *congested* while over a tenth of the runnable goroutines wait more than 4 ms for a processor.
+Congestion is *sustained* once it fills 100 ms of the last 400 ms.
+
+| Condition | Calls that fail with `too many requests` |
+|---|---|
+| A call has been held back for 7 s and four commits, without an election; for 1.5 s once calls are refused, time out or arrive too fast for that | That call |
+| Such calls are refused, or 2,048 are held back while the CPU is congested | New ones on the connections of the busiest users and prefixes, unless those carry usual load too. If they are many, each is read only every 0.2 s at worst. |
+| A list has waited for four fifths of its timeout | That list, and then new ones of its prefix and connection while 64 wait |
+| Sustained congestion, with 512 calls in flight per processor, at least 1,024, and half a second of the usual load | New key and lease calls on the busiest connections |
+| An admitted write has waited 1 s for earlier ones to commit | New writes |
+| `--max-inflight-requests` or `--max-inflight-bytes` is reached | All but streams, calls such as `Status`, and connections with few calls |
+
+A refused call changes nothing. A member that is not in the mode [`serve`](../docs/internals/routing.md#serving-modes) may redirect clientv3 instead.

@@ -1,6 +1,6 @@
 # Fault runs of earlier commits
 
-[docs/faults.md](../docs/faults.md) has the figures of the current code. These runs add repetitions, smaller loads, etcd's figures
+[the page on faults](figures/faults.md) has the figures of the current code. These runs add repetitions, smaller loads, etcd's figures
 and separate machines. Except for [those of release 0.2.0](#release-020), they precede the changes to [watch replay](watch-delivery.md#seeks), to
 [overload](overload.md#twice-the-capacity) and to the [release of disk space](log-as-store.md#deleting-files-stalled-syncs).
 
@@ -10,7 +10,7 @@ Each run lasts 60 s from the onset of the fault, under open-loop load from stock
 defines the faults. Times are in milliseconds. A cell lists each run, or else shows the worst. A failed request counts
 as infinitely slow, so "fail" means that the quantile is a failed request; the timeout is 5 s.
 
-The reference load ran on [32 vCPUs](../docs/benchmarks.md#method). All other machines are virtual, with 8 AMD EPYC cores, 32 GiB and Linux 7.3.
+The reference load ran on [32 vCPUs](figures/benchmarks.md#method). All other machines are virtual, with 8 AMD EPYC cores, 32 GiB and Linux 7.3.
 Their speed varies by up to a factor of 2. The commit is `9213f0e` unless stated. etcd 3.7.4 has `GOGC=400` and a large quota. Its columns are one run on an
 8-core machine at a **twentieth of the reference load**, because more overloads it there.
 
@@ -246,7 +246,7 @@ The run with 295 ms also had one second with a median of 229 ms, 2 s after a com
 
 ## Release 0.2.0
 
-The runs are of commit `0be5d97`, under the [reference load on one machine](../docs/benchmarks.md#method), and start at the onset of the fault.
+The runs are of commit `0be5d97`, under the [reference load on one machine](figures/benchmarks.md#method), and start at the onset of the fault.
 `steadykv-bench faults --help` defines the faults. Times are in milliseconds. A failed request counts as infinitely slow, so "fail" means that
 the quantile is a failed request; the timeout is 5 s.
 
@@ -324,4 +324,4 @@ Faults of all members must cause no leader change; `all-disks-slow` adds 100 ms 
 - **A frozen member** cannot redirect its clients, which keep sending it a fifth of their calls. It redirects that backlog when it resumes.
   Calls whose timeout is shorter than the freeze fail.
 - **Under `cpu-saturation` a tenth to a half of the writes failed**, nearly all by timeout. The busy processes also starve the generator.
-- A leader that fails while its CPU is congested is [replaced 400 ms later](../docs/overload.md#peers).
+- A leader that fails while its CPU is congested is [replaced 400 ms later](overload.md#rules-and-limits-at-0cbe9992).

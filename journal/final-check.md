@@ -204,7 +204,7 @@ Seed 61012190 exceeded the simulator's fault budget. The simulator assumed that 
 request timeouts, and wiped one of three voters then. The leader was paused. It appended the addition of a fourth voter 1.0 s after
 the request, whose timeout was 0.3 s, and a queued message made the wiped voter look active. Two of four voters then had no
 data, so no leader was elected again. A wipe just after the append has the same result, so no rule in the server prevents it;
-[consensus.md](../docs/consensus.md#restarts) now names that limit. A pause now extends the open changes, and a second reader accepted that.
+[the page on consensus](../docs/internals/consensus.md#restarts) now names that limit. A pause now extends the open changes, and a second reader accepted that.
 It does not cover a pause that began before the request.
 
 ## Hold-down

@@ -61,3 +61,53 @@ Simulated time to the first verdict with five voters, in 20 trials each:
 | 200 ms delay, or an outbound partition | 136 ms | 139 ms |
 | Bandwidth cap at half the traffic | 344 ms | 348 ms |
 | Pauses of up to 200 ms after each tick | 548 ms | 659 ms |
+
+## Rules and limits at 0cbe9992
+
+### Conditions
+
+The codes are stable, and appear with their numbers in logs and status: `disk_stalled pending=1.2s threshold=500ms`.
+If several apply, the first in this table is shown.
+
+| Code | Condition |
+|---|---|
+| `silent` | No probe from that peer for 400 ms. This is the observer's view; one broken link degrades neither end. |
+| `isolated` | The member does not hear enough voters for a quorum. |
+| `send_blocked` | Most voters do not hear the member, although it hears them. |
+| `disk_full` | Writes fail for lack of space. |
+| `disk_hung` | A sync has run for 5 s. † |
+| `disk_stalled` | A sync has run for 500 ms. † |
+| `disk_slow` | Three syncs of 100 ms or more within 5 to 10 s. † |
+| `send_loss`, `receive_loss` | Probe loss, without the worst link, is significantly above both 1% and twice the loss among the peers, without the worst of three or more. With five voters that is 10.6% over 0.4 s or 2.8% over 5 s. |
+| `cpu_starved`, `link_delay`, `send_backlog` | The member's [slow time](../docs/internals/routing.md) is too high. The code names its largest part. |
+
+† It must also exceed 3 times the peers' longest recent sync and 20 times their mean sync. With three or more peers,
+the second-worst one is used. CPU congestion adds 400 ms to `disk_slow` and `disk_stalled`.
+
+A delay or 30% loss is detected in 0.2 s, a stall in 0.5 s, and 5% loss in 3 s. A disk or loss condition clears after 10 s without it.
+
+### Slow time
+
+A member sums the time in which it delays requests. The sum decays in 3 s, and is too high above 200 ms plus 3 times what a majority has.
+
+| Part | What counts |
+|---|---|
+| Timers | Lateness above 2 ms, as from pauses, a CPU quota or steal |
+| Round trips to the nearest quorum | From 10 ms above 1.5 times the best voter's. The lowest round trip since the start is distance, and does not count, except from 47.5 ms on a leader that no operator chose. |
+| Unacknowledged messages | From 100 ms plus 10 round trips on most links, in either direction |
+| Client connections | If the share that loses packets or stalls is 25 points above a majority's |
+
+Links do not count while they carry 4 MiB/s of entries more than they did without a queue, or for up to 7 s while a leader sends an entry above 512 KiB.
+Their tolerances are 10 times higher during CPU congestion, and on a leader for 5 s after a peer returns.
+
+### Handoff
+
+A leader with a condition hands off to a healthy voter, outside its zone if one is as near. Without one it stays.
+Only a [priority](../docs/operations.md#zones-and-maintenance) moves leadership back.
+
+- The next handoff for the same kind of fault waits 10 s, doubling up to 640 s, whichever member leads. A backlog that follows the leadership causes no second one.
+- A leader does not wait if its links drain it, if its disk has half filled the buffer of unsynced entries (`buffer_filling`), or if a sudden delay of 50 ms
+  begins after its first second. That last exception ends while a lease is a minute overdue, because each handoff restarts every TTL.
+- Under load, a leader that could hand off names a *standby*. That follower takes over by itself, in 0.15-0.3 s, once a quorum measures 25 ms of added delay or
+  repeated pauses of the leader and the rate of commits has fallen. A second one follows 40 ms later. The log shows `taking over from a slow leader`.
+- A failed handoff is repeated after 1 s, doubling up to 64 s.

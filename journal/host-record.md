@@ -39,3 +39,42 @@ Other rollbacks are left to the [restart rules](restart-rules.md). A disk that i
 
 A machine that was reinstalled, or returned to an image of all its disks, and that no peer reaches, has the files, flags and messages of a first start, or of a reboot at the time of the image.
 It must serve in those histories, so it serves in this one, and stops when its peers dial it. Likewise a founder that missed its removal, and then meets only members that missed it too, equals a wiped one.
+
+## Rules and limits at 0cbe9992
+
+### Replacing a member
+
+**With the same peer URL**, no membership change is needed. Stop the member, empty its data directory and start it. It
+keeps its ID, [copies the state](../docs/internals/storage.md#catch-up) and is promoted automatically. Wait for `/readyz` before replacing another.
+An empty member without the cluster's token joins only with `--initial-cluster-state=existing`, as does one that leaves a restored cluster for another that does not serve.
+
+Founders may list none of the later members, as kubeadm's first node does. Each member therefore keeps a *host record* of its peers in [`--host-record-dir`](../docs/configuration.md), outside the data volume.
+
+| Founders start with | They |
+|---|---|
+| Empty directories | Wait for the recorded peers, and rejoin them. To form an empty cluster instead, run the `rm` command in their status. |
+| Empty directories, and another name, token or peer authority, as after `kubeadm reset` and `init` | Form a new cluster. They also do so if every recorded peer is empty, or one reports their removal. |
+| A copy from before the cluster grew | Wait for a leader, and catch up. |
+| Empty directories and no record, as after a reinstallation | Serve an empty cluster, unless a peer dials them. They exit once half as many old members as they are have done so, until you rejoin them or delete the file `member/previous-cluster`. Another token or a change of the new cluster's members prevents that. |
+
+**With another URL**, remove the old member, then add the new one.
+
+### Changing the membership
+
+An added member counts in the quorum only once it has copied the state.
+
+```sh
+etcdctl member add m6 --peer-urls http://10.0.0.6:2380
+```
+
+Start it with the `ETCD_*` variables that this prints, its listen URLs and an empty data directory. If it was started after an addition that failed, empty it again, because it keeps that ID. It refuses another member's directory. Once it passes `/readyz`:
+
+```sh
+etcdctl member remove OLD_ID
+```
+
+`steadykv status` shows the IDs. A change that would leave no active quorum is refused. A removed member exits with status 0, and needs
+an empty data directory to be added again. Update `--initial-cluster` on all members afterwards, for the day that one
+starts empty, or on an old copy of its disk. After a reboot, a sole voter waits for each listed peer whose URL no member has had
+since its previous start, unless the flag listed a former member at that URL then too. It also waits for each listed learner, which may have become a voter.
+Without auth, the first wait ends once it and the listed peers for which `member add` is called are a majority.

@@ -47,3 +47,7 @@ Repeated pauses that leave no gap above 15 ms, and no silence above 25 ms, still
 delay a renewal by no more than that. A leader that never steps twice within 15 ms expires nothing.
 
 `raft.Core` and the serving modes keep their capped clocks. Their timeouts must still fire when every step is late.
+
+## Limits of the promise at 0cbe9992
+
+With the `LeaseCheckpoint` gate, the time under successive leaders adds up. Time in which the member that received its last renewal is silent, starved, lagging, drained or has faulty links does not count, up to one more TTL. Each leader change restarts every TTL, and pauses do not count, so an expiry can be late without bound. A pause of the leader of over 15 ms, or by `SIGSTOP` of over 0.5 ms, does not count, nor does a silence of the quorum of over 25 ms; shorter ones count as service. While every quorum has a member with a congested CPU, repeated ones count up to 90 and 150 ms. If nearly every answer of the quorum is that late, each counts as up to 4 ms. A holder cannot know that its lease is still valid: guard its writes with a revision.

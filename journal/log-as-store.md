@@ -149,7 +149,7 @@ beside a large pool (`storage.TestFullDiskOfTheWriterEmptiesThePool`).
 ## Thirty minutes, and a large restart, at `9213f0e`
 
 At the reference load with a compaction every 90 s, write p99 was 24 ms, and 3 of 1,800 seconds had over 100 ms. The data directory stayed between
-11.7 and 15.7 GB, a member wrote 0.85 bytes per user byte, and five members used 0.71 ms of CPU per write. That run precedes both fixes above. At `e892035` [no second had over 83 ms](../docs/benchmarks.md#thirty-minutes), but with smaller values and
+11.7 and 15.7 GB, a member wrote 0.85 bytes per user byte, and five members used 0.71 ms of CPU per write. That run precedes both fixes above. At `e892035` [no second had over 83 ms](figures/benchmarks.md#thirty-minutes), but with smaller values and
 fewer compactions, so the two runs do not isolate their gain.
 
 `BenchmarkScale` with 2 million keys of 1,600 B and 11 million versions, on 8 cores: the checkpoint had 241 MB. A restart just before the next
@@ -190,10 +190,48 @@ A full disk still needs an operator. A test that values load on a full disk fail
 
 ## The first trim delays the applier
 
-In both [30-minute runs](../docs/benchmarks.md#thirty-minutes) at `0be5d97`, the first compaction that removed history made members deflect calls for lag, 15 and 16 times
+In both [30-minute runs](figures/benchmarks.md#thirty-minutes) at `0be5d97`, the first compaction that removed history made members deflect calls for lag, 15 and 16 times
 within 11 s. The worst seconds had a write p99 of 406 and 106 ms in one run, and 108 ms in the other, with 1 to 5% steal time. The later compactions caused no deflection.
 
 A CPU profile of one member over those 12 s has 6.0 s of maintenance beside 2.1 s of the applier: 2.0 s of trimming, then 4.0 s of the checkpoint's scan.
 Both spend most of that time reading table entries, with the lock that the applier needs. All five members do this at the same moment, so deflection cannot help.
 Why only the first compaction does so is not known. The one run at `ed5f3b9`, with the same trimming code, had no second over 100 ms there.
 Starting each member's trim after a different delay was not tried.
+
+## Rules and limits at 0cbe9992
+
+### Writing
+
+One writer commits all that waits in one segment with one `fdatasync`, after writes of up to 4 MiB, through `O_DIRECT`
+where the file system has it. A disk with 300 ms syncs therefore takes at most about 100 MB/s.
+Appends, reads of unsynced values and statistics never wait for the disk. A lack of space, descriptors or memory delays writes and loses none.
+After a failed sync the member acknowledges nothing, restarts, and recovers what the device holds, not the page cache.
+
+### Checkpoints and cleaning
+
+| A checkpoint starts when | Threshold |
+|---|---|
+| The log has grown | 5 times the last checkpoint's size (at least 256 MiB), or one revision per 4 retained versions (1 to 3 million) |
+| A compaction or a catch-up left garbage | 8 MiB; within a minute of the last checkpoint, also 4 times its size and 1/16 of the segments |
+| The cleaner has copied values | Always |
+| The last checkpoint is damaged | It is read back every 10 minutes |
+
+From 250,000 versions on, members take turns at trims and checkpoints. One waits for up to 20 s, unless its disk or quota is nearly full or its log is a quarter too long.
+Below 60% of the disk, a checkpoint that only frees space follows the last after ten times that one's duration.
+
+A checkpoint is published only once the log is durable up to it. Its scan counts the live bytes of every segment:
+
+- A segment with none is freed. The pool keeps as many such files as the log will fill in 10 minutes at its current rate,
+  so a busy member's disk use stays at its highest level so far. After 10 idle seconds it keeps one, plus one per 16 segments. It
+  also holds a few empty files, so that a new segment needs no directory sync.
+- A segment under 50% live (80% during a catch-up or on a nearly full disk) has its values copied to cold segments, and the next checkpoint
+  frees it. One cycle copies at most a tenth of the store's size, sparsest segments first. While compactions are periodic, a large store leaves segments with much history to the next.
+
+Checkpoints and the cleaner write about 1 MiB at a time and then leave the disk idle for as long as the write took, up to 20 ms.
+Deleting a file can stall syncs, so files are deleted one at a time and a replaced checkpoint is truncated 4 MiB at a time.
+Each such step is followed by a pause of 20 times its duration. A full disk releases everything at once.
+If the next checkpoint is due as soon as one ends, trimming and cleaning first get as much time as that one took.
+A failing step is repeated every 5 s and appears in status; trimming continues. A start plans a cycle at once if most bytes before the replay are garbage.
+If the last two runs completed no checkpoint, and garbage exceeds both 128 MiB and the retained data, the start cleans and checkpoints before the member takes part.
+After a restart, loading values precedes cleaning. If under half of all segment bytes are live, the two alternate.
+Where a cycle outlasts the compaction interval, the cleaner falls behind and [disk use](../docs/installation.md#sizing) rises.

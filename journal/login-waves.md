@@ -65,3 +65,44 @@ If every member loses both directories, as when all containers are recreated wit
 A model tester found two gaps. With a service user whose home is the data directory, the default `--host-record-dir` put the key into it, so such a directory now gets none.
 And a recreated member was ready up to 500 ms before its first fetch of the keys: a rolling restart ran bcrypt for 60 of 60 clients. That fetch now starts when a peer is heard, and a login without a valid proof waits for it.
 The wait alone did not help there, because all three members had restarted before the first client came back.
+
+## Rules and limits at 0cbe9992
+
+### Credentials
+
+| Credential | Setup | Valid until |
+|---|---|---|
+| Simple token (default) | None. It is signed with a replicated key, so every member accepts it, also after a restart. | `--auth-token-ttl` (300 s) after its issue or its last use on any member, or `auth disable` |
+| JWT | `--auth-token jwt,sign-method=ES256,priv-key=FILE,pub-key=FILE,ttl=5m` on every member | Its `exp` claim |
+| Client certificate | `--client-cert-auth`, and a user named as the certificate's common name (`etcdctl user add NAME --no-password`) | The user is deleted |
+
+Members save the uses of simple tokens in the data directory, at a stop and four times per TTL, for about 50,000 tokens. A crash of all members forgets the later uses, and a power loss also those that the kernel had not written. For 3 s after a start or an outage, a member waits for its peers' uses before it refuses an expired token, so such a call can time out. An open watch, `Lock`, `Campaign` or `Observe` on a member outlasts its token's expiry. For a call that waits in a [proxy](../docs/proxy.md), a member issues a ticket while the JWT is valid. With it, the expired JWT can only wait for that one key, write it again once, unchanged, or delete it, within the user's current permissions.
+A clientv3 with `Config.Token` cannot resume a watch once its JWT has expired, so rebalancing, drains and slow links do not move it. A member that cannot serve it relays it from a peer. It ends if that member stops or reaches no serving peer.
+
+A password change or the deletion of a user invalidates that user's tokens, and no other auth change does. clientv3 then
+logs in again by itself. A token takes precedence over a certificate. The JSON API takes the token in the `Authorization`
+header, with or without `Bearer `.
+
+JWTs have etcd's claims `username` and `revision`. `exp` and `credential_id`, which ties them to one password, are optional. The methods are `HS*`, `RS*`, `PS*`, `ES*` and `EdDSA`. With
+only `pub-key`, a member verifies tokens that are issued elsewhere.
+
+#### Logins
+
+Every login needs the current password. clientv3 logs in for each stream, and from its second login its token carries a
+*login proof*, an HMAC of the password. With it any member checks the password without bcrypt, even after all have restarted.
+Such a token and the proof's key allow fast guessing of the password, so that key is in no data directory or backup. For JWTs it is `priv-key`.
+For simple tokens, members share it over the peer port, and store it in `--host-record-dir` and `--marker-dir`. Keep those out of volume snapshots. One that is inside the data directory gets no key.
+
+Other logins run bcrypt (`--bcrypt-cost`) once for each user and member, on at most a quarter of the member's CPUs.
+Clients with an earlier token go first. These have no proof:
+
+- a new client's first two logins;
+- the first login after all members have lost both of those directories;
+- clientv3 3.5 after a member has rejected its expired token, which it then discards.
+
+At about 60 ms each, five 8-core members take two minutes for 19,000 such logins, and a lease whose client waits
+meanwhile can expire. For a large fleet, prefer certificates, which need no login.
+
+After 10 different wrong passwords in a minute for one user from one address, a member runs bcrypt for the right one too, after all other logins.
+Guessing is therefore no faster than bcrypt, and no account is locked. Clients with an earlier token are counted apart. An IPv6 /64 is one address, and so is loopback.
+These logins take turns by connection, and fail with `too many requests` beyond 1,024 on one connection or 10,000 in all. Clients of one proxy share its address and connections.

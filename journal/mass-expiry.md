@@ -71,7 +71,7 @@ Timers as rows without pointers would save 2 ms of CPU per collection at the ref
 ## On five members
 
 `steadykv-bench operations --keys 20000 --operations event-delete,event-revoke,event-expiry`, with a million keys of 500 bytes and the background load of
-`docs/performance.md`. There was **one run for each server**, in ms. The last two prefetches above came later. No watch covered the deleted keys.
+`journal/figures/performance.md`. There was **one run for each server**, in ms. The last two prefetches above came later. No watch covered the deleted keys.
 
 | Operation | Server | Time | Others' p99: writes | Reads | Renewals |
 |---|---|---|---|---|---|
@@ -97,3 +97,13 @@ At 715faa9: `operations --operations event-expiry --keys 20000` with a tenth of 
 |---|---|---|---|
 | steadykv | 2,434, 2,905, 3,204 | 15, 23, 26 | 0, 0, 0 |
 | etcd 3.7.4 | 18,533, 21,870, 23,355 | 1,245, 1,753, 1,671 | 0, 237, 291 |
+
+## Rules and limits at 0cbe9992
+
+### Expiries and large deletes
+
+The leader expires about 4,000 leases and keys every 10 ms at most, small leases first, so a lock does not wait behind
+Kubernetes Events. A million keys take about 4 s. A lease that awaits its turn can still be renewed.
+
+One range delete, or the end of one lease, is one revision. **It pauses all reads and writes for 0.4 to 0.9 s per million keys**,
+and watches for longer. To stay under 100 ms, keep each below 100,000 keys. Heartbeats and the renewals of other leases do not wait.

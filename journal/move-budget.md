@@ -68,3 +68,17 @@ With few connections, on one machine at 3,000 writes/s, the write p99 of 12 s fr
 
 A drain of 16,000 connections takes 5 s, in which p99 was 500 ms. By extrapolation, 40,000 take 13 s. A real fault
 that starts in a surge waits up to 15 s longer for its drain.
+
+## Rules and limits at 0cbe9992
+
+### Moving clients
+
+A [redirect, a moved stream or a drain](../docs/internals/routing.md#serving-modes) makes work for other members, so they share a budget: 3,000
+streams and connections a second, after a member's first 256. A *surge* is a rise of a member's requests by 30% plus 1,000 a second. It
+lasts 5 s longer, or up to 15 s while the member stays slow.
+
+| Reaction | Stops |
+|---|---|
+| Redirecting calls | For all but the member furthest behind, if most members are slow, or two during a surge or CPU congestion. |
+| Moving streams | When the lag or link fault ends, if most members have one, and during a surge or CPU congestion. A member that is cut off, or cannot answer for 5 s, still moves them. |
+| Draining | If most members are slow, or two during a surge with over 256 connections. With that many, a second drain needs a [severe fault](../docs/clients.md). Drained and silent members remain a minority; the lower ID goes first. |

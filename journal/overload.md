@@ -193,3 +193,44 @@ that has stopped reading is disconnected only while others need its memory.
 - Writes that arrive just after an overload are refused until the calls in flight fall below the limit.
 - Peer links still move to UDP at times during an overload, which costs more CPU.
 - Single writes still take up to 280 ms during a reconnection.
+
+## Rules and limits at 0cbe9992
+
+### Peers
+
+The Go scheduler has no priorities, so a wait for a processor looks like a slow or silent peer. Members therefore share
+whether their congestion is sustained, and while it is:
+
+- The consensus loop, which timers wake ahead of the run queue, reads heartbeats and other UDP packets itself.
+- A [peer link](../docs/internals/routing.md#peer-transport) without loss tolerates 200 ms more delay before it moves to UDP or shrinks its window.
+- [Health](../docs/internals/routing.md) raises its thresholds for slow links and disks.
+- Delays of up to 150 ms count against leases while writes are in progress, so abandoned ones end on time.
+- A congested leader, or one that gets a write of 4 MiB, may be silent for 600 ms. If it fails then, its replacement takes that long.
+
+### Connections
+
+An idle gRPC connection has no goroutine and no buffer. With mutual TLS, a keepalive stream and eight watches it takes about 11 KB.
+When a fleet connects or disconnects at once, established clients come first.
+
+| Work | Limit | During congestion, or a surge that slows any member |
+|---|---|---|
+| Accepting connections, on each listener without TLS | 4,000 a second; the others wait in the kernel's backlog | 1,000 a second |
+| Open connections | The limit of open files less 336, and 32 on the metrics URLs; the others wait in the backlog | The same |
+| Cleanup after clients that have disconnected | 4,000 a second | 1,000 a second |
+| New watch streams | None | 1,000 a second, only in such a surge |
+| TLS handshakes | Half of the processors; one that waits 15 s is rejected | A quarter |
+
+HTTP probes on a client URL wait in the same backlog. `--listen-metrics-urls` gives them their own. A member may hold the
+old and the new connection of each client for some seconds, so allow twice as many open files as clients.
+
+### Limits
+
+- No budget covers the kernel's socket buffers or the 64 KiB window of each forwarded watch stream.
+- A response near the size limit can exceed its reservation by the compressed size of the values that it reads from the disk.
+- After a restart, a value on disk counts with its compressed size until it is read. A forwarded call then reserves too little for it, and a write can commit before its response proves too large.
+- Accepted writes take seconds during an overload of the disks. On [very slow disks](figures/faults.md#power-loss), or just after an abrupt slowdown, some time out.
+- A flood that ignores refusals loses up to half of its own throughput. One of small calls, or of 1 MiB puts over 1 Gbit/s, raises the p99 of other writes to 150-400 ms. [Measurements](floods.md#figures).
+- Without auth, a flood that invents prefixes dilutes the share of a client that starts after it. Load that grows slowly counts as usual.
+- While every commit takes over 0.8 s, throughput falls toward 1 MiB per member and commit.
+- A clientv3 whose only endpoint is both overloaded and lagging may exhaust its retries and get `Unavailable` instead of `too many requests`.
+- Moving 40,000 streams takes 13 s, and a drain of over 1,024 connections delays new ones by up to 5 s. In a rolling restart, clients with two endpoints also need some seconds to reconnect before the next member stops.

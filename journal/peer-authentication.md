@@ -31,3 +31,15 @@ The secret would have been better in one case. A member that was down while all 
    One certificate stopped three founders and a sole voter in a trial, and `--peer-cert-allowed-cn` prevented both. Counting certificates instead of member IDs would only require a second one, and would miss former members that share one.
    A time limit would miss former members that return late.
 3. **Discovery queries** stay open, because a removed or unlisted member learns from them why it cannot join. They change nothing, and show the membership.
+
+## Rules and limits at 0cbe9992
+
+Members trust each other completely: a member that forwards a call vouches for the caller's certificate name. Any certificate of the peer authority
+counts as a member's, unless `--trusted-ca-file` verifies it too. Then it must be a server certificate or have the member's own common name, and its key must be one that a member
+reports at its peer URL. `--peer-cert-allowed-cn` or `--peer-cert-allowed-hostname` replaces that check. So does a separate authority for peers, which is the safest choice, because with one authority:
+
+- while a peer does not answer, any certificate with the same subject and alternative names as its last counts as that peer's. If it has not answered since the member started, so does one for its host or with the member's own common name;
+- a client with a server certificate can list the members. By posing as the cluster from which they were wiped, it can stop a cluster of one voter or of only its founders, or make empty founders join its own.
+  The stopped members keep their data. Set `--peer-cert-allowed-cn`, delete the file that each one's error names, and start them;
+- a member that was down while all its peers were replaced or moved rejects them. Start it with `--peer-cert-allowed-cn`, or on an empty directory;
+- the check is off while a peer runs release 0.4.0.

@@ -77,7 +77,7 @@ logged only after it has lasted a second.
 
 ## One link at `9213f0e`
 
-The [method](../docs/transport.md#measurements) is the current one, on 8 cores.
+The [method](#rules-and-limits-at-0cbe9992) is the current one, on 8 cores.
 
 | Link | Load | p99 | Maximum | Cores, sender + receiver |
 |---|---|---|---|---|
@@ -90,3 +90,104 @@ The [method](../docs/transport.md#measurements) is the current one, on 8 cores.
 | Capped at 50 MB/s | 24 MB/s, beside catch-up at 21 MB/s | 7.7-11 ms | 13 ms | 0.29 + 0.39 |
 
 Beside 100 B every 10 ms, catch-up ran at 10-11 MB/s under 5% loss and 0.1-0.2 MB/s under 30%.
+
+## Rules and limits at 0cbe9992
+
+### Sessions
+
+Each pair of members keeps one session. Either member may dial, and tries each peer URL in turn. Every dial looks up
+the host name, and uses the previous result if that takes over 20 ms. A session outlives its TCP connection: a new connection resumes it without losing a message. It ends when
+a member restarts or is removed, or after 60 s of silence. Up to 96 MiB of unacknowledged messages wait for a peer.
+When the leader changes, the messages to and from the former leader whose transmission has not begun are discarded.
+
+The handshake checks the protocol version, the cluster ID and the member ID, and refuses removed members. The dialer
+logs the reason. An unknown member of the same cluster is accepted, because it may be a leader that joined while this
+member was down.
+
+A member that cannot open a separate connection asks its peer, over the session, to open it.
+
+### Loss and congestion
+
+The channel moves to UDP, and resends what TCP has not delivered, when one of these holds:
+
+- TCP delivers nothing for about 15 ms while the peer answers over UDP.
+- 10% of UDP packets are lost.
+- For 30 ms, the path has over 10 ms of queue, or data is acknowledged over 20 ms late.
+
+Over UDP it acknowledges selectively, retransmits as soon as a later packet arrives, and duplicates small messages.
+From a round trip of 2 ms, every retransmission has two copies, or three from 15% loss.
+
+The window follows queueing delay, with a target of 5 ms, or 10 ms on a lossy link. It shrinks once a queue lasts
+or exceeds 20 ms, and ignores loss below 42%. [CPU congestion](overload.md#rules-and-limits-at-0cbe9992) adds 200 ms to these delays. The channel returns to TCP after 2 s with under 0.2% loss; that period doubles, up to
+32 s, if TCP fails again. It stays on UDP while over 256 KiB are unacknowledged.
+
+A delay counts as distance once two reductions have not shortened it, or after two round trips if the window is acknowledged in a burst. The window then restarts at 16 MiB/s.
+
+While UDP loses or delays packets, data that is 10 ms overdue is copied to TCP. If TCP then delivers more than UDP for 1 s, it takes over.
+
+Each link in `GET /steadykv/status` has a `mode`. `masks_loss` and its [metric](../docs/monitoring.md) are true only for `udp`.
+
+| Mode | Meaning |
+|---|---|
+| `udp` | UDP works both ways. `is_degraded` is true while the channel uses it. |
+| `tcp` | UDP is blocked or limited, and everything uses TCP. Results are correct, but packet loss causes long delays. A warning is logged. |
+| `down` | There is no session, or the peer has been silent for 1 s. |
+
+### One-way links
+
+A member tunnels its UDP packets for a peer when it receives that peer's, none of its own arrives, and TCP has not answered for 1 s.
+Each other peer whose TCP connection has failed too forwards them, still sealed. A ring of one-way cuts thus carries all sessions after about 2 s.
+The tunnel ends when TCP answers. A single cut link is [relayed](../docs/internals/routing.md#peer-transport) instead.
+
+### Path MTU
+
+Padded pings find the largest UDP packet that the path delivers, every second and after a stall, without ICMP. Status shows it as
+`packet_bytes`: from 548 bytes up to the TCP segment size or 32 KiB. New TCP connections limit their segments to match.
+
+### Security
+
+With `https` peer URLs, every TCP connection uses the peer TLS settings. UDP packets are sealed with AES-256-GCM under
+per-direction keys exported from the session's TLS handshake, and pass a replay window of about 4,000 packets. Any
+holder of a [member's certificate](../docs/security.md) can claim any member ID.
+
+Without TLS, a token with 48 random bits per session keeps out stray packets. Nothing is encrypted or authenticated, so
+anyone who can reach the port can read the data and join the cluster's traffic.
+
+### Formats
+
+The byte layouts are in `internal/peer/transport`: `handshake.go` (start of every TCP
+connection), `connection.go` (TCP frames), `packet.go` (UDP packets) and `queue.go` (the channel's byte stream).
+
+### Measurements
+
+One link between two network namespaces on an otherwise idle virtual machine (32 AMD EPYC vCPUs, Linux 7.3, MTU 1500,
+mutual TLS), at commit `0be5d97`. Each row has three runs of 3 s, and each message gets a reply. Times are round trips from
+the scheduled send time, and include the start of the fault and up to 1 ms of the generator's timer. Cores are medians.
+As root:
+
+    go test -c -o transport.test ./internal/peer/transport
+    LOSS=30 internal/peer/transport/measure.sh ./transport.test -measure.size 40000 -measure.rate 1500
+
+`CAP=400mbit` caps the link, and `-measure.catch-up` adds a catch-up. Messages have 40 KB unless the row gives a size.
+
+| Link | Load | p99 | Maximum | Cores, sender + receiver |
+|---|---|---|---|---|
+| Clean | 60 MB/s | 1.8-2.0 ms | 4.0 ms | 0.44 + 0.27 |
+| 30% loss each way | 60 MB/s | 10-28 ms | 48 ms | 1.46 + 0.69 |
+| 30% loss each way | 100 B every 10 ms | 3.7-4.8 ms | 21 ms | 0.15 + 0.10 |
+| 1% loss each way | 60 MB/s | 15-47 ms | 56 ms | 1.14 + 0.46 |
+| Capped at 50 MB/s | 24 MB/s, beside catch-up at 22 MB/s | 7.8-9.4 ms | 11 ms | 0.38 + 0.46 |
+
+### Limits
+
+- A new session, a catch-up and a proxied call need both directions of a link. A member that restarts within a ring of one-way cuts stays out until one link heals.
+- Below cluster version 3, or where UDP is blocked, catch-up uses only TCP, and 30% loss nearly stops it.
+- A member with an empty directory must be able to open a connection to a peer, to learn its ID.
+- Where ICMP is dropped, the first TLS handshake must fit the path MTU. Set the hosts' MTU or `net.ipv4.tcp_mtu_probing`.
+- Catch-up takes a delay above 3 ms for a queue, and slows to 2 MiB/s. Delay that lasts for 0.5 s at that rate is tolerated for the next 30 s, even if other traffic caused it.
+- Jitter that keeps the round trip above the target is taken for a queue, and slows the channel over UDP.
+- A sudden rise of the round trip delays messages by about four of the new round trips, or eight with loss or jitter.
+- On a long path with less than 16 MiB/s for each peer, the first window builds a queue of up to seconds.
+- A bottleneck with almost no buffer gives no delay signal. While overloaded, it drops up to half of the UDP packets.
+- Small socket buffers cost retransmissions at high rates. Without `CAP_NET_ADMIN`, set `net.core.rmem_max` and
+  `net.core.wmem_max` to 8388608.

@@ -1,13 +1,13 @@
 # Power loss on separate machines
 
-[Measurements under faults](../docs/faults.md#power-loss) has the summary, and [final-check.md](final-check.md#power-loss) the first run.
+[Measurements under faults](figures/faults.md#power-loss) has the summary, and [final-check.md](final-check.md#power-loss) the first run.
 
 ## Method and latest figures
 
 One run at commit `0be5d97`. Five members each had a virtual machine (2 AMD EPYC cores, 8 GiB, Linux 7.3, ext4), and the clients had a sixth with 4 cores.
 Tunnels with a round trip of about 2 ms joined the machines, whose speed varies by up to a factor of 2. A power loss kills the
 processes and drops the unsynced writes in the page cache. It tears no block and keeps direct writes, which the log uses, so it
-cannot reveal a missing sync of the log; the [simulator](../docs/simulator.md) covers both. The restart markers were deleted before each restart, as by a reboot.
+cannot reveal a missing sync of the log; the [simulator](../docs/internals/simulator.md) covers both. The restart markers were deleted before each restart, as by a reboot.
 
 The load had 100,000 keys with incompressible values of 4 KB on average. Meanwhile a recorder wrote 1,000 unique keys a second, with values of 500 bytes
 on average, and recorded each outcome. The members had `--segment-bytes 8388608`, to make recycling and cleaning frequent.

@@ -99,3 +99,23 @@ sidecar impersonate anyone. So by default a caller presents the proxy's own key 
 
 `TestIdleWatchMovesAfterCompaction` timed out in 3 of about 280 runs on three saturated cores. It waited for progress from the member that had created the watch,
 but the proxy had moved the stream, as it does after a brief silence. The test now starts again if the stream moves before the kill, and asserts the same.
+
+## Rules and limits at 0cbe9992
+
+### When a member fails
+
+| Call | What the proxy does |
+|---|---|
+| Reads, and writes of keys and leases | Sends a copy to another member once the call is late. A write is applied at most once, and after `request timed out` its outcome is unknown. A write that timed out or was canceled [never follows a later one](../docs/guarantees.md#writes-that-time-out). |
+| Watch, keepalive, `RangeStream` | Continues the stream on another member, without a gap or a duplicate. If a client only watches, a hang delays its events by about 0.3 s, or those of a quiet watch by up to 4 s with 8,000 streams per member. |
+| Lock, Election | Runs them itself, on the calls above. |
+| Changes of members, users and alarms; backups | Sends them once, so they can fail. |
+
+- A stream with a JWT moves only once its member has failed, and once more if it was opened during an outage. If the token has expired, it ends with `invalid auth token`, and clientv3 logs in and resumes it. An `Observe` ends at the first change of leader after the expiry.
+- A stream that requires a leader ends with `no leader` once members have answered so for 3 s, in which the proxy dials others. A unary call is repeated meanwhile, for at most half of its timeout.
+- A waiting `Lock` or `Campaign` outlasts its JWT if the members have the `priv-key` and run this release. Otherwise, or if the JWT expires just as the wait begins, it fails, and its key stays until its lease ends. It also fails if a member lacks the memory to continue the wait.
+- `Status`, `HashKV`, `Defragment` and `MoveLeader` reach an arbitrary member. Use the members' own URLs for those, and for `steadykv status`.
+- A client that discovers endpoints, as Patroni and `AutoSyncInterval` do, leaves the proxy unless you set `--advertise-client-urls`.
+- If the members set `--max-concurrent-streams`, the proxy opens further connections for its streams, up to 1,024 to each member.
+- If the members have a larger `--max-request-bytes`, pass it too.
+- At SIGTERM, calls get 5 s to finish, and streams and waiting locks end with `Unavailable`. Clients wait until the proxy is back. clientv3's idle watches then resume, also after a kill, unless history was compacted meanwhile.

@@ -19,3 +19,17 @@ The earlier tests replaced one member, or accepted a compaction whenever no memb
 The compaction of lost history seemed to end every wait. But it must pass the cutover revision, and an idle cluster has no later one: `snapshot save`
 hung for the test's 60 s. A member without a source now writes the backup itself, and marks what it lacks as compacted. A watch from exactly
 that revision, and `HashKV`, still need the next write.
+
+## Rules and limits at 0cbe9992
+
+### Readiness
+
+A member is ready once its promotion is on its own disk and it has the history, so that replacing each member in turn loses none. Until then:
+
+- `/readyz`, `/health`, and `etcdctl endpoint health` (3.5 and later, through `alarm list`) fail. systemd keeps waiting, and `endpoint status` has an error.
+- `steadykv status` shows its progress under `CATCH-UP`, and the role `catching_up` unless it leads.
+- `member promote` is refused for it, and `member remove` for the only running member with the history.
+
+If no running member has the complete history, the others are ready after 2 s, and reads of it wait. A member's gap reaches from the revision
+at which its history was last complete to its cutover. Each further import adds a gap (below cluster version 3 it extends the first), and the lowest is backfilled first.
+Members whose lowest gaps do not overlap backfill each other. Once every member runs and all those gaps overlap, the leader compacts up to the end of that overlap.

@@ -61,3 +61,18 @@ The last row shows that the remaining tail was the start, not the copy. [Later r
 - Reads of a lease's remaining time, membership changes and the check after an outage go to the leader directly.
 - Every learner links to every voter, and the voters that hold idle records poll each learner. Both are linear.
 - A member's idle cost is mostly wake-ups: about 0.1 cores for a learner on the test machine.
+
+## Rules and limits at 0cbe9992
+
+### The feed
+
+From cluster version 4, every learner works as follows. Before that, the leader sends each one its entries, and `--max-learners` limits replicas too.
+
+| Subject | Rule |
+|---|---|
+| Source | A replica gets committed entries from a follower of its zone, or else from a replica of its group. The leader is the last resort. A source normally feeds at most 4, and never over 16. Status has its ID in `source`. |
+| Switch | A replica leaves a source after 120 ms of silence, 80 ms of lag, or 120 ms without the answer to a read. It returns after 3 to 10 s. |
+| Requests | The source merges reads and renewals, and passes writes on. Reads stay linearizable. |
+| Groups | A group has up to 8 replicas of one zone. A replica links only to its group and the voters, and probes them every 100 ms. Only a minority of a group drains. |
+| Joins | Replicas that join at once start 150 ms apart. A member copies its state to one replica at a time, and slows down when it is busy. The leader does so only if no other member can. |
+| Isolation | No replica holds back a voter's trimming or drain. One that is silent for 5 s holds no [cluster version](../docs/upgrade.md#the-cluster-version) down. If it returns with an older release, it stops. |

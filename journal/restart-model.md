@@ -49,3 +49,24 @@ machine. The largest exhaustive searches of `model/check full`, each with one el
 | 3 | Any two | 33,206,289 | 90 |
 | 2 | Any two | 17,217,851 | 34 |
 | 3 | Any one, with unsynced state and imports | 10,197,251 | 34 |
+
+## Rules and limits at 0cbe9992
+
+### Checks
+
+| Command | What it runs |
+|---|---|
+| `go test ./internal/consensus/raft` | Scripted scenarios and 280 seeds of random faults |
+| `go test ./internal/consensus/raft -run Random -timeout 1h -seeds 50000` | Crashes, power loss, wipes, rollbacks of several disks, pauses, partitions, loss, reordering, handoffs, imports, and changes of the members and of `disk-copies`, starting from 1, 2, 3 and 5 voters |
+| `model/check quick [PATTERN]` | The model with small bounds, and every weakened rule. `PATTERN` selects cases and prints their traces. |
+| `model/check full` | Also the large bounds |
+
+`model/` is an explicit-state model of the restart rules, with arbitrarily delayed messages: generations, tokens, one to
+five voters and their changes, `disk-copies` and its changes, unsynced state, imports and the operator's command. It asserts that a term has one leader,
+that committed logs never diverge, and that the members that must recover by themselves can elect a leader. After the operator's command,
+it asserts that the recovery entries exclude exactly the imports and [learners](../docs/replicas.md) that hold abandoned writes, and that an importer without a leader accepts a source with every committed entry. Each weakened
+rule, and each exceeded assumption, must yield a counterexample.
+
+`model/cases.go` has the bounds. Searches are exhaustive up to two faults, three restored copies or two elections, and sampled up to five faults
+and three elections. The model shares no code with `internal/consensus/raft`. It leaves out timers, handoffs, confirmation rounds,
+the contents of markers, health, formation and the rise of the version.

@@ -57,3 +57,66 @@ A restored member listens for 600 ms, and waits up to 2 s for unreachable machin
 The proxy closes the first two while it runs. It asks each cluster whether it was restored, and for its epoch, and follows only a later restored one. It keeps no state on disk.
 
 Members of release 0.4.0 do not stop by themselves, so beside their quorum the restored members still exit if their flags list it, or if there is only one.
+
+## Rules and limits at 0cbe9992
+
+### Restoring
+
+A restore creates a new cluster with a new cluster ID. [Replacing a single member](../docs/operations.md#replacing-a-member)
+needs no backup.
+
+1. Stop every member of the old cluster that you can reach, and move its data directory away.
+2. Restore each member **from the same file, with the same `--bump-revision` and `--mark-compacted`**:
+
+   ```sh
+   CLUSTER=m1=http://127.0.0.1:2380,m2=http://127.0.0.1:22380,m3=http://127.0.0.1:32380
+   steadykv snapshot restore backup.db --name m1 --data-dir m1.steadykv --initial-cluster $CLUSTER
+   ```
+
+   If another user runs the member, as with the systemd unit, give it the directory with `chown -R`.
+
+3. Start each member with `--initial-cluster`, and all with the same `--initial-cluster-token` or none. A member that was added later
+   may lack the founders' token. The cluster forms when all of them run, or a majority has run for 3 s, whatever their `--initial-cluster-state`.
+   The others join later, restored or empty. A second restore of one file waits for the members of the first.
+
+   ```sh
+   steadykv --name m1 --data-dir m1.steadykv --initial-cluster $CLUSTER \
+     --listen-peer-urls http://127.0.0.1:2380 --listen-client-urls http://127.0.0.1:2379
+   ```
+
+| Flag | Meaning |
+|---|---|
+| `--data-dir` | The restore creates `member` in it, which you can also move into another data directory. It refuses a directory that still has a member's state. The default is `NAME.etcd`, or `NAME.steadykv` if only that exists. Like `--name` and `--initial-cluster`, it comes from the `ETCD_*` variables or `ETCD_CONFIG_FILE` if the flag is absent. |
+| `--bump-revision N` | By default the revision [jumps](../docs/operations.md#revision-gaps) past all lost writes when the new cluster starts, and earlier history is compacted, so that watches end and Kubernetes relists. N is added before that jump. With 0, revisions and history are kept: if writes followed the backup, revisions repeat and caches go stale unnoticed. |
+| `--mark-compacted=false` | Keeps the history, and ends only the watches that have seen lost writes. Use it only for a `snapshot save` of the cluster that the clients used last. In cluster version 3 the history is compacted anyway, and the jump is 10^12. |
+| `--name`, `--initial-cluster` | The new cluster's members. As in etcd, the server's own list is then ignored. It applies only if the restore listed one member, or gave this member another name or peer URL. A directory that was restored for several members never starts as a cluster of one. |
+| `--initial-cluster-token`, `--initial-advertise-peer-urls`, `--wal-dir` | Accepted for `etcdutl` scripts. Unlike in etcd, the server's token applies. |
+| `--skip-hash-check` | Accepts `member/snap/db` from a stopped etcd's directory, which has no checksum and can lack etcd's last writes. |
+
+After a restore every lease has its full TTL, alarms are cleared, and simple tokens are invalid. The auth revision jumps too.
+A JWT stays valid if the backup has the password with which it was obtained, until that changes. JWTs of etcd, of earlier releases and of other issuers name only an auth revision: while any is unexpired, a bump of 0 needs a new JWT key. Restore all members with the same release.
+
+| Mistake | Result |
+|---|---|
+| A truncated or corrupt file, or Ctrl-C | The command fails and removes what it created. |
+| The command is killed | The server refuses `member`, unless it is still missing or has no file but `lock`. Delete it and restore again. |
+| Members restored from different files or with different bumps, or only some restored | No cluster forms, and a member exits with the name of the one that differs. |
+
+You can also restore one member and grow the cluster with `etcdctl member add`.
+
+#### The replaced cluster
+
+A restored cluster replaces the old one if it reuses at least one of its peer URLs. A drill with other peer URLs therefore cannot stop production. If it has production's host names, they must not resolve to production.
+A member that must not serve exits, keeps its data, and refuses to start while the file `conflict` that its error names exists.
+
+| Event | Result |
+|---|---|
+| The old cluster still serves when the restored members start | They exit. Empty them to rejoin it. |
+| A majority of it runs without a leader | They wait, and their status names the members to stop. |
+| Old members return | They exit before they vote. To reuse such a machine, move its directory away and [add it](../docs/operations.md#changing-the-membership). |
+| An old majority reaches no restored member that has loaded its data | It serves until it reaches one, and then exits. A running [proxy](../docs/proxy.md) does not use it. |
+| One member was restored while cut off, and the old cluster served throughout | The restored member exits when the link returns. After an outage of over 2 s, or beside several restored members, the old cluster exits instead. |
+| The old members run release 0.4.0 | They do not stop. If they serve, a sole restored member exits, as do those whose flags list them. |
+
+To return to the old cluster, stop the restored members, put the old directories back and start them. Delete `conflict` on each that exits, and start it again.
+The restored members then count as replaced. One that is started again exits if it has a peer URL of the old cluster, so empty the others. Revisions fall, so restart all clients.

@@ -70,3 +70,34 @@ but it held 80% of the streams, and p99 needed 7 s to fall below 100 ms.
   A few conditions were redundant and are gone, and the other survivors now fail a test.
 
 Detection of a 200 ms delay takes 136 ms instead of 96, and of 30% loss 183 ms instead of 164 (simulated). The second is the cost of ignoring a short outage of all links.
+
+## Rules and limits at 0cbe9992
+
+### Serving modes
+
+The [routing policy](../docs/internals/routing.md) selects a mode every 10 ms, within [one budget](../docs/internals/routing.md#serving-modes) for the cluster. *Lag* is the time since most peers
+applied an entry that the member has not, beyond three round trips.
+
+| Mode | When | Calls that are not redirected | Watch and keepalive streams |
+|---|---|---|---|
+| `serve` | Normally, and with a slow disk | Served | Stay |
+| `redirect_calls` | 40 ms of lag, 25 ms of added link delay, stalls on lossy links, or a drain | Served or forwarded | Stay, unless drained |
+| `redirect_all` | 500 ms of lag, or 100 ms of added link delay | The same | Move, if their client can |
+| `forward` | The buffer of unsynced entries is 75% full | Forwarded | Forwarded |
+| `unavailable` | 2 s of lag, no quorum or leader, or catching up | Forwarded, or held until their deadline | Move, or are forwarded |
+
+A *redirect* is `Unavailable` with the text `there is no connection available`. It is sent only for a request that can never take effect, and
+only to clientv3 with another endpoint, which retries it there. A *[drain](../docs/clients.md)* fails readiness and sends GOAWAY to the clients that have an alternative.
+
+### Limits
+
+- With two voters, a link fault cannot be attributed. With three, loss takes twice as long to detect.
+- A fault that only clients' traffic reveals, such as loss on the client port, is tested by readmitting them.
+- A loaded, starved member suspends its replication for up to 15 s of a drain. Each connection costs it about 50 µs.
+- A member answers a write only once it has applied it. With a fifth of the CPU time or bandwidth that it needs, the writes of the first half second can time out.
+- While most members lack CPU time for a third of the time, none is slow by comparison, and none drains.
+- A delay that exists when a follower starts counts as distance. A member that has moved further away is slow until it restarts.
+- Load that saturates the leader's links can cause a handoff if it rises slowly, or is large writes for over 7 s. A link fault that begins with a rise of the load counts as load until that falls.
+- Each time that a delay reaches the leader, writes are slow until its handoff has crossed that delay.
+- Writes that a member sent in the 40 ms before it noticed its isolation have an unknown outcome, and time out unless
+  the links return.

@@ -1,6 +1,6 @@
 # Routing faults at the reference rates
 
-Every run of these series, in order within each table. [docs/faults.md](../docs/faults.md) has the summary, and [proxy-runs.md](proxy-runs.md) the runs through proxies.
+Every run of these series, in order within each table. [the page on faults](figures/faults.md) has the summary, and [proxy-runs.md](proxy-runs.md) the runs through proxies.
 
 ## Method
 

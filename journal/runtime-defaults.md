@@ -35,3 +35,17 @@ isolated: three times the fleet's load still sheds calls on machines that are a 
 | A third of it plus 512 MiB (chosen) | 6.7-6.8 GB at the peak, with 16,000 |
 
 Values take 4.3 GB of that. A burst leaves up to 1 GB of pooled buffers live, which `GOGC=100` doubled.
+
+## Rules and limits at 0cbe9992
+
+### Process
+
+| Subject | Behavior |
+|---|---|
+| SIGTERM, SIGINT | The member hands off leadership, closes its listeners, [moves its clients](../docs/internals/routing.md#serving-modes) within 6 s, waits up to 8 s in all for calls in flight and exits with status 0. A second signal exits at once. |
+| systemd | With `Type=notify` it reports readiness once it has a leader and serves, and extends the start timeout until then. `WatchdogSec` restarts a hung process, but not one with a hung disk or without a quorum. |
+| Page faults | The executable is always kept in memory. With swap, all memory is locked, given `CAP_IPC_LOCK` or an unlimited `RLIMIT_MEMLOCK`; `--memory-mlock` requires that. |
+| `GOMAXPROCS` | Unless set, it follows the load from 3 up to the CPUs, the container limit or 16, and takes them all once goroutines queue. It is 1 while a starved member drains, and while one suffices and no long computation runs. |
+| `GOGC`, `GOMEMLIMIT` | Unless one is set, the Go heap grows between collections by a third of its live size plus a sixteenth of the cgroup's limit or of the RAM, at most 512 MiB. `go_memstats_heap_*` includes three times the latter, which is never resident. It is collected sooner once it nears the store's share of the memory. |
+| New connections | Each listener accepts at most 4,000 a second, and [fewer](../docs/internals/architecture.md#goroutines) while the CPU is congested. |
+| Open files | The soft limit is raised to the hard limit. |

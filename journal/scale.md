@@ -2,7 +2,7 @@
 
 ## Problem
 
-The goal was five times the reference load on five members. [docs/scale.md](../docs/scale.md) has the current code on one machine. This page has
+The goal was five times the reference load on five members. [the page on scale](figures/scale.md) has the current code on one machine. This page has
 the runs on separate machines, which precede the [seeks](watch-delivery.md#seeks) of watch replay. They are at `9213f0e` with 256 B values unless stated, and times are write p99 from the worst generator.
 
 ## Method
@@ -46,7 +46,7 @@ Runs last 60 s unless stated. At 2x a member uses 1.8 to 2.7 cores and at most 3
 ## What limits it
 
 - **The latency tail, before any resource.** At 2x the members' machines are half idle and the leader sends 56 MB/s. Yet some member
-  lags by 40 ms about every 5 s and [redirects](../docs/architecture.md#serving-modes) its calls, 4% of all. Garbage collection (30 to 140 ms of marking
+  lags by 40 ms about every 5 s and [redirects](../docs/internals/routing.md#serving-modes) its calls, 4% of all. Garbage collection (30 to 140 ms of marking
   every 5 s), queues in the tunnels and withheld CPU time probably all contribute; they were not separated.
 - **Not the leader's CPU.** At 3x, `perf` shows its machine 60% idle, with 2 cores in steadykv and 1 in the tunnel. The applier,
   the consensus loop and the watch dispatcher each take under a quarter of a core.

@@ -86,3 +86,38 @@ At 10 Mbit/s, one packet for each agent takes about 1.7 s, so a drain within 0.5
 
 TCP's smoothed round trip includes delayed acknowledgements, and stays high on a sparse connection: it drained a member again 1.6 s after
 a delay had ended. The round trip is therefore the median of HTTP/2 pings, 40 a second, and TCP_INFO's delay counts only while they confirm it.
+
+## Rules and limits at 0cbe9992
+
+### Drain
+
+A slow member redirects calls if that helps. It drains if a redirect would be slow too: after 500 ms (a leader: 250 ms) within about 10 s of
+pauses above 25 ms, slow client connections, or delay to both its peers and its clients. It sends 10,000 GOAWAYs a second, or 100,000 for a *severe* fault: lasting loss, pauses or delays from 50 ms.
+
+A drained member fails `/readyz` and gRPC's health check. Members exchange counts of their connections by source address, certificate and `:authority`, so it knows who has an alternative.
+To tell apart the clientv3s of one address, a healthy member answers up to four reads of a connection with `REFUSED_STREAM`, which gRPC repeats at once on the next endpoint.
+
+| Client | In a drain | Latency promise |
+|---|---|---|
+| clientv3 with several members as endpoints | It gets a GOAWAY, its streams move, and its next connection is held until the drain ends | Kept once it has moved; a [starved member](figures/faults.md) moves it late |
+| clientv3 behind a balancer, or a DNS name with several addresses | It gets a GOAWAY while the listener refuses connections for 0.5-5 s. If JSON clients use that listener it stays open, and only a balancer named by IP address loses its connections, after 7 s. | Only for a slow disk or lossy peer links |
+| Only this member as endpoint; other libraries; HTTP | Served, at the member's speed | The same |
+
+Up to 32 doubtful connections get their GOAWAY only after a redirected call that does not return. A held connection is admitted for a moment every 15 s, and stays if its client was waiting.
+That happens sooner if a peer stops serving or the pauses end.
+
+- **Under loss,** a connection takes a watch event only while under 4 KiB are unacknowledged, and switches to BBR if the kernel allows it. A moved stream skips its queued events, which the next member sends.
+- **Under a CPU quota,** a member with over 256 connections, 300 requests or 512 KiB of commits a second stops reading requests and runs on one processor. It sends GOAWAYs, first where a call waits, and replicates only until its accepted writes are answered.
+- **Of two slow members,** only one excludes calls in transit, because gRPC repeats a call once. Two starved members with over 1,024 connections both do, which fails some writes.
+
+[Compared with etcd](other-clients.md#comparison), other clients fail about as many calls or fewer, except:
+
+- A clientv3 with one endpoint that shares its address and certificate with clients of other members, and has made too few reads, can be held with them during a link fault or repeated pauses. It waits 1-15 s, or longer among
+  thousands or under packet loss, and can lose its lease. A certificate or address of its own avoids that, and so does loopback on a machine with one member.
+- A write above 256 KB that crosses the GOAWAY can fail if its connection had none lately, and the member is paused, is over 500 ms away or drains hundreds of connections.
+- A client that does not retry fails if it connects while the listener refuses connections.
+- With 30% loss between clients and member, single connections stall on either server. Some runs were worse than etcd's, by up to 200 calls and one lease.
+
+Clients return after 30 s, or 60 s for a link fault, and only after 10 s without slowness, probe loss or 500 ms of lag. A drain that recurs doubles that
+time, up to 4 minutes. Once clients have reconnected to a recovered member, the others end a fortieth of their watch streams per second, 1,500 at most in all, until it has 90% of its share.
+They do the same, at most once an hour, for a member that has had less than half its share for 5 s.

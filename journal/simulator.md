@@ -4,7 +4,7 @@
 
 The consensus core, the restart rules, the log-as-store and the catch-up protocol are all our own. Each package had a
 randomized test against mocks of its neighbours, so nothing exercised their combination under faults at a useful rate.
-[docs/simulator.md](../docs/simulator.md) describes the result.
+[the page on simulator](../docs/internals/simulator.md) describes the result.
 
 ## Decisions
 
@@ -70,3 +70,73 @@ Besides the planted defects, 16 one-line mutations of the product ran for up to 
 
 Overlapping changes and the ignored marker passed 700 seeds at first, because their damage needs further faults. Their
 two properties were added as direct checks. The last mutation remains undetected.
+
+## Rules and limits at 0cbe9992
+
+### One run
+
+The seed selects 1, 2, 3 or 5 voters, up to 4 learners, a subset of the faults, the latencies, and sizes so small that checkpoints,
+cleaning, trimming and imports occur within seconds. Each step of each of a member's goroutines (consensus, apply, write,
+sync, maintenance, dispatch, replay, and both sides of a transfer) is a separately scheduled event.
+
+1. For 3 to 6 simulated seconds, faults occur at random, and at handoffs, elections, catch-ups, compactions and switches of a source.
+2. A majority is healed and a minority gets a permanent fault. Writes and reads must succeed within 10 s.
+   If a late membership change leaves no healthy majority, this phase starts again.
+3. All members are healed. Within 10 s each must serve, with its complete history.
+4. The clients stop. Every lease must expire, every watch must catch up and every request must have an answer.
+
+Clients send puts, deletions, compare-and-swaps, transactions that read stored values or history, current and historical
+reads, and compactions. They grant, renew, revoke and abandon leases, and resume watches on other members.
+In three seeds of seven, followers [forward](../docs/internals/routing.md#peer-transport) entries of any size.
+In half of the seeds, two proxies with the real hedging policy, request IDs and stream relays carry a part of that.
+
+### Faults
+
+| Kind | Faults |
+|---|---|
+| Process | Crash between steps, at any disk operation and during recovery; graceful restart or reboot; pause; one starved goroutine; reported CPU congestion; a clock that jumps forward or stops |
+| Power | Loss on one, several or all members. A random subset of the unsynced sectors and renames survives |
+| Network | Isolation, two-sided, one-way and single-link partitions; loss, delay, duplication and reordering; inverted bits in batches and catch-up messages; stalled sequenced channels; reset sessions and transfers |
+| Disk | Stall, full disk, transient errors or a failed sync on one member or on all, a corrupt byte, a short or missing segment, different damaged values on all or the same one, a wiped disk, rolled-back disks with or without their markers, moved volumes, a replaced machine that returns, a cold copy of all |
+| Proxy | Blocked and reset connections, lost answers, late copies, evicted sessions, stream moves after any response |
+| Operator | Handoff; add, add as learner, promote, update and remove |
+
+Data loss stays within what the [restart rules](../docs/internals/consensus.md) promise: it affects a minority of the voters, or one of
+two, and no more members than `disk-copies` are unaware of their loss. The seeds use 0, 1 and any, and change it. If status asks for `accept-unverified-disks` and no disk that the command
+reaches is old, the simulator runs it. If a disk is old, it runs the command only while a running voter has every committed entry, and the request
+itself counts as the correct answer in phase 2. If no disk is old, it stops a faulty member that status names for its longer log.
+If a stale disk alone has the longest log, it stops that member if it is faulty, and accepts old disks once all are healed.
+
+### Checks
+
+The first member that applies an index defines the committed entry, and a model that shares no code with the key store executes it.
+
+| Property | Check | Planted defect that violates it |
+|---|---|---|
+| one entry per index | Members apply the same term at each index, and append the same data for each index and term | Trusting every disk |
+| one leader per term | One process leads each term | Founders that ignore each other; forgetting the term |
+| durable on a majority | An entry is synced by a majority before any member applies it | Acknowledging before the sync |
+| commit in own term | A leader commits an earlier term's entry only with one of its own | |
+| durable vote | A vote or vote request leaves only after its term and vote are synced | Voting before the sync |
+| synced data survives | An undamaged disk recovers every synced entry, term and vote | Skipping syncs |
+| old disk is not trusted | A disk that lost synced data never starts as verified | |
+| membership | A leader changes one voter at a time; only a removed member stops | |
+| exactly once | No write is applied or answered twice | Retrying as a new proposal; a new request ID after one refusal |
+| refusal has no effect | A write that was redirected or shed is never applied | Redirecting after a timeout; passing on one copy's refusal; taking a lost connection as one |
+| abandoned write order | No write is applied after one that was submitted after its deadline (unless a clock jumped or stopped), or after its proxy abandoned it | Ignoring the caller's deadline; not raising the proxy's fence |
+| linearizable writes | Each answer equals the model's at the write's index | |
+| linearizable reads | A read equals the model, at or after every index applied before it began | Reading without confirmation |
+| equal state, equal history | Each member's hash after every entry, restart and import; its retained events and `HashKV` | Reusing a request ID |
+| complete watches | Events and progress match the model, without gap or duplicate | Resuming or moving without the revision |
+| one meaning per revision | A leader without a verified majority skips revisions, also with clocks at 1970 and 2100; no watch continues from a skipped one | Hiding the gaps from watches |
+| streams continue | No move ends a proxy's stream | Keeping the old member's answers |
+| no false compaction | Only a compacted revision is reported as compacted | Reporting missing history as compacted |
+| full TTL | One leader ran for a whole TTL between the last acknowledged renewal and the expiry, or several did with the checkpoint gate | A clock at twice the rate |
+| no renewal after expiry, lease exists | A renewal succeeds only on a lease that exists, and fails only on one that has ended | Renewing without the leader |
+| bounded disk | An idle member's files stay within what the checkpoint and cleaning policy permits | No maintenance |
+| no value is lost; values are repaired | A damaged value is rewritten, unless a fault damaged every copy | |
+| no spurious failure | Only a failed sync makes a member exit, and only a damaged disk makes it quarantine or distrust its data | |
+| majority, proxy and full liveness | Phases 2 to 4 | Abandoning an interrupted import |
+
+`TestChecksFindPlantedDefects` plants each defect in the simulator's wiring (`defects.go`); the server has no such switches.
+`TestChecksRejectFalsifiedRecords` covers the other properties: it falsifies what the simulator has recorded about a correct cluster.

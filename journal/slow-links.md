@@ -67,3 +67,16 @@ No test had counted the writes that are sent between a fault's onset and the red
 
 **A wrong guess.** A cap that TCP and UDP share makes the transport copy its data to TCP, which kept the queue full in a simulated channel.
 But writes timed out without those copies too, so they stay.
+
+## Rules and limits at 0cbe9992
+
+### Stalled and cut links
+
+- A member whose link to the leader has acknowledged nothing for 30 ms plus twice its recent minimum round trip stops sending new writes
+  while earlier ones are outstanding. So does a leader whose links to a quorum are in that state. If the member then
+  lags, has slow links or hears no quorum for 60 ms, it redirects those writes, which cannot have committed.
+- When one link is silent for 500 ms in either direction, its messages are relayed by a peer that reaches both ends.
+  The member keeps its clients. The log shows `route to a peer changed`. A peer does not relay while a message on
+  either of those two links has been unacknowledged for 400 ms plus two round trips of the fastest possible relay.
+- A member that has missed membership changes also probes the unknown members that probe it, so it can relay for them and use them as relays.
+  It answers an unknown member through the relay that this member chose.

@@ -42,3 +42,27 @@ that no earlier sync, of a catch-up record for example, can turn a stale disk in
 
 The plan was to log the commit index and replay up to it. Replay could then run further than the live machine had when
 an import began. The log records the applied index instead, which makes replay exact.
+
+## Rules and limits at 0cbe9992
+
+### Recovery
+
+Recovery loads the checkpoint, on up to eight processors, and replays the log up to the last applied index that it records. The member then
+serves, and reads values on demand while they load in the background.
+
+Each frame names its predecessor and the address up to which the log was synced when it was written. So:
+
+| Finding | Meaning | Result |
+|---|---|---|
+| The chain ends, and nothing shows a later sync | Torn tail | Cut. The next run starts a new segment, so the tail cannot return. |
+| The chain ends, but a later frame or the checkpoint shows a later sync | Corruption | Quarantine; the directory opens empty and stale |
+| A bad checkpoint, or a missing file that the replay needs | Corruption | The same |
+| `EIO` in a file that neither the checkpoint nor the chain needs | A free file, if the marker confirms the log's end | Deleted |
+| Any other `EIO` in the checkpoint or the log | A bad sector, or an outage that all members may share | The start is repeated. From the eleventh, the data is quarantined if a majority of the voters serves without it and no quarantine exists. |
+| The log ends before the segment in `last-segment` | Deleted file | Stale |
+| The log ends before the marker, or has a lower term or commit index | Old copy, or damage to the last batch | Stale |
+| No marker, or that of another run | Reboot, or a moved volume | Unverified |
+
+A value that precedes the replay is verified when it is read, as is every value in memory. Six hours after a start or the previous pass, each member also *scrubs* its copies
+on disk, at up to 64 values and 1 MiB a second and 5% of the disk's time, and logs `scrubbed the stored values`. A copy in the page cache can hide damage until it is evicted.
+The index in memory has checksums too. A member that finds one inverted bit there exits, and its next start reads the intact disk. Other memory is not verified, so use ECC.

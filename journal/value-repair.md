@@ -49,3 +49,21 @@ five alternating runs on a machine with a load average of 47, does not resolve t
 | Before | 15.5 µs | 11.4-19.3 |
 | After | 14.3 µs | 12.1-16.7 |
 | After, with the pass that precedes each entry while values load | 18.5 µs | 13.9-23.5 |
+
+## Rules and limits at 0cbe9992
+
+### Damaged values
+
+A checksum mismatch, `EIO`, or a missing or short segment damages only the values there. Any other read error is retried.
+
+- Every read of a damaged value fetches it from any peer, by key and revision. If none supplies it, the call is forwarded.
+- The cleaner copies the segment's values, and the next checkpoint makes that durable and deletes the file.
+- Each member logs the results of an entry's value compares as it applies the entry, so its replay and an export need no value.
+- An entry without a logged result that compares the value waits for it, while the member votes and acknowledges. After 2 s the
+  member imports instead, if a peer has applied that entry.
+- A catch-up stores a placeholder for a value that no source has. The repair keeps asking for it.
+
+A value is *lost* once every member has answered that its copy is damaged; see [operations](../docs/runbooks.md#steadykvvalueunavailable). A committed compare
+of it whose result the member has not logged then counts an operand with another CRC32C as different. An equal CRC32C proves nothing, and none decides `<` or `>`.
+The member imports the result instead, and waits for the operator if no member has it. Entries of cluster version 2 are replayed by that version's rule, which takes
+an equal CRC32C for an equal value. A directory whose replay has an import after an undecided entry is quarantined.

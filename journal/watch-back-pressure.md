@@ -65,3 +65,10 @@ On one of five members at the target, in µs per write, from three profiles of e
 **The applier is the next limit.** On a member it takes over twice its time in the benchmark, probably because it sleeps between entries and changes processors.
 Moving the previous value's cache miss into the prefetch gained nothing in sum there. The peak rate was not measured.
 Encoding on several processors was not built: on a member with all watches it was a third of the dispatcher, mostly cache misses on pooled buffers.
+
+## Rules and limits at 0cbe9992
+
+### Late watch events
+
+If writes come faster than a member can match them, it applies them more slowly. Alone, it then lags and its clients move; if all members do, writes slow down.
+Watches that delay the others by 30 ms, with over eight matches per change, are evicted instead: for 10 to 20 s they share one other processor and get no progress, and a compaction can end those that fall behind.

@@ -37,3 +37,15 @@ kube-apiserver, which is fast but often has a megabyte queued.
 
 An unloaded response depends on local history. If a compaction or an import removes that inside a message, the stream is reset,
 and its client resumes. The figures for these cases under a memory cap are in [admission.md](admission.md).
+
+## Rules and limits at 0cbe9992
+
+### Watch memory
+
+Unsent events have a sixteenth of the memory limit, at most 1 GiB. Beyond half of that, the streams with the oldest backlogs drop
+theirs and read them from the store again as their clients accept data. A revision with over 4 MiB of events is always sent
+that way, as one response. A compaction waits up to 20 s for it. If such events are compacted, the watch ends as
+compacted, or, inside a response, the stream ends and its client resumes.
+
+Watches themselves have a thirty-second of the limit, at 256 bytes each plus their keys. The last quarter is for streams with few watches. Further ones are canceled with `too many requests`.
+While a peer has stopped serving, and for 3 minutes afterwards, watches with a start revision may use a second budget of that size, so that the moved ones fit.

@@ -63,7 +63,7 @@ collected for about 0.6 s of a list, while the stock client spent more than that
 
 Short steps overstate both servers. At `9213f0e`, random 4 KB values passed 3 s at 38,000 writes/s with a p99 of 18-32 ms,
 and then failed over 60 s at 38,000 and at 33,440 in all three runs. They passed at 27,000 on a fresh cluster. etcd failed
-every 60 s run that it finished at its best rate for 3 s. [Performance](../docs/performance.md#write-rate) has the figures.
+every 60 s run that it finished at its best rate for 3 s. [Performance](figures/performance.md#write-rate) has the figures.
 
 An earlier failure at 50,000 compressible writes/s was CPU saturation ([log-as-store.md](log-as-store.md#maintenance-under-load)).
 These results have no known cause:

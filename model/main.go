@@ -1,5 +1,5 @@
 // Command model is an explicit-state model of the restart rules in
-// docs/consensus.md, and its checker. It shares no code with internal/consensus/raft.
+// docs/internals/consensus.md, and its checker. It shares no code with internal/consensus/raft.
 //
 // A campaign is one candidacy and, if it wins, one leadership. It keeps its votes
 // and acknowledgements, and its requests can arrive at any later time, which covers

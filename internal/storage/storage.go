@@ -1,6 +1,6 @@
 // Package storage is a member's data directory: the log, the checkpoints of the
 // state machine whose values live in that log, and recovery from both.
-// docs/storage.md describes the layout and the algorithms.
+// docs/internals/storage.md describes the layout and the algorithms.
 //
 // Four kinds of caller may run concurrently. The consensus loop calls Append. One
 // writer calls WriteBatch and SyncBatch. Maintain and ApplyTransfer exclude each

@@ -7,5 +7,5 @@
 - **Open** if the silent voters could form a quorum. Two histories are then equal for member A of three: in the first, only A is cut off; in the second, B and C are also cut from each other.
   In both, A hears no peer, gets the same health checks, and gets no new connection once it has failed them. Before that, a balancer that selects by source address returns each client to A in both.
   In the first history such a client keeps its lease only if A sends GOAWAY after failing the checks. In the second, that GOAWAY starts the backoff. The first is the commoner fault, and keeps its behavior.
-- **Avoidance.** A balancer that falls back to the live members when none is ready; see [health](../../docs/health.md#balancers). With that, the tester's 60 s outage delayed no event by more than 0.5 s.
+- **Avoidance.** A balancer that falls back to the live members when none is ready; see [health](../../docs/clients.md#balancers). With that, the tester's 60 s outage delayed no event by more than 0.5 s.
 - **Tests.** `TestBalancerClientStaysConnectedIfNoQuorumIsPossible`, `TestLeaderIsExcludedOnlyWithoutASilentQuorum`. `TestBalancerClientStaysConnectedIfAllMembersAreCutOff` is an expected failure.

@@ -1,6 +1,6 @@
 // Package chaos mixes faults at random on real processes. It runs windows of
 // faults, and after each one requires that the cluster recovers by itself and that
-// the clients' history keeps every promise. docs/guarantees.md has the commands.
+// the clients' history keeps every promise. test/README.md has the commands.
 //
 // A seed fixes the random choices, but not the timing on which they depend.
 package chaos
@@ -39,7 +39,7 @@ const (
 	progressWrites = 20
 	// watchGroupCount streams of watches resume on other members as the faults move them.
 	watchGroupCount = 8
-	// maxDrainDuration is the hold-down of a drain that has recurred, as docs/health.md gives it.
+	// maxDrainDuration is the hold-down of a drain that has recurred, as docs/runbooks.md gives it.
 	maxDrainDuration = 4 * time.Minute
 )
 

@@ -57,7 +57,7 @@ func (r *run) countTokens(current *target) map[*target]int {
 }
 
 // needsOperatorForLostTokens reports whether the members in verified are a majority only with disks whose
-// tokens cannot be redeemed, and one of them asks for the operator, as docs/operations.md requires then.
+// tokens cannot be redeemed, and one of them asks for the operator, as journal/restart-rules.md requires then.
 func (r *run) needsOperatorForLostTokens(verified []*target) bool {
 	remaining := slices.Clone(verified)
 	hasLostToken := func(current *target) bool {

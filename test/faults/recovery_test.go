@@ -13,7 +13,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// These tests cover the recovery table in docs/consensus.md.
+// These tests cover the recovery table in journal/restart-rules.md.
 
 var acceptCommandPattern = regexp.MustCompile("`steadykv (member accept-unverified-disks[^`]*)`")
 

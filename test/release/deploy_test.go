@@ -55,7 +55,7 @@ func TestNamedMetricsAreExportedAndDocumented(t *testing.T) {
 	exportedNames := metricNamePattern.FindAllString(exported, -1)
 
 	sources := map[string]string{"etcdMetricNames": etcdMetricNames}
-	for _, path := range []string{"deploy/prometheus-rules.yaml", "deploy/grafana-dashboard.json", "docs/monitoring.md", "docs/operations.md"} {
+	for _, path := range []string{"deploy/prometheus-rules.yaml", "deploy/grafana-dashboard.json", "docs/monitoring.md", "docs/operations.md", "docs/runbooks.md"} {
 		sources[path] = readRepositoryFile(t, path)
 	}
 	for source, text := range sources {

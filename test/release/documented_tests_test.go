@@ -25,8 +25,7 @@ func TestDocumentedTestsExist(t *testing.T) {
 		}
 		return err
 	}))
-	pages, err := filepath.Glob("../../docs/*.md")
-	harness.RequireNoError(t, err)
+	pages := append(listFiles(t, "docs", ".md"), filepath.Join(repositoryRoot, "test/README.md"))
 	referenceCount := 0
 	for _, path := range pages {
 		page, err := os.ReadFile(path)

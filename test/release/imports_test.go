@@ -12,9 +12,9 @@ import (
 
 const internalPrefix = "steadykv.example/steadykv/internal/"
 
-// readLayers returns the row of each layer in the table of docs/architecture.md, from the top.
+// readLayers returns the row of each layer in the table of docs/internals/architecture.md, from the top.
 func readLayers(t *testing.T) map[string]int {
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/internals/architecture.md")
 	harness.RequireNoError(t, err)
 	_, table, _ := strings.Cut(string(page), "| Layer | Packages |")
 	table, _, _ = strings.Cut(table, "\n\n")
@@ -50,7 +50,7 @@ func TestImportsFollowDocumentedLayers(t *testing.T) {
 		}
 		importerRow, isListed := rows[importerLayer]
 		if !isListed {
-			t.Errorf("the server links %s, which is in no layer of docs/architecture.md", importer)
+			t.Errorf("the server links %s, which is in no layer of docs/internals/architecture.md", importer)
 		}
 		for _, imported := range paths[1:] {
 			importedLayer, isInternal := getLayer(imported)

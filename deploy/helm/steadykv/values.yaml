@@ -12,7 +12,7 @@ storage:
   # Empty for the default class.
   className: ""
 
-# The memory limit sets the quota. See "Sizing" in docs/operations.md.
+# The memory limit sets the quota. See "Sizing" in docs/installation.md.
 resources:
   requests: {cpu: "1", memory: 4Gi}
   limits: {memory: 4Gi}

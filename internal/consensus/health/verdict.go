@@ -10,7 +10,7 @@ import (
 // except that those of a Slowness come last.
 type Code uint8
 
-// The conditions; docs/health.md lists their thresholds.
+// The conditions; journal/health-verdicts.md lists their thresholds.
 const (
 	CodeHealthy        Code = iota
 	CodeSilent              // a peer's probes do not arrive here

@@ -1,6 +1,6 @@
 // Package raft is the consensus state machine. It has no I/O, clock or
 // goroutine: the caller feeds it ticks, messages and sync completions, and
-// executes its Output. docs/consensus.md describes the rules.
+// executes its Output. docs/internals/consensus.md describes the rules.
 package raft
 
 import (

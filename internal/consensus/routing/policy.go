@@ -2,7 +2,7 @@
 // forwards or drains its clients, and whether it hands off its leadership.
 //
 // A Policy is a deterministic function of the Signals that it was given. It has no
-// clock, goroutine or I/O, and does not allocate. See docs/health.md.
+// clock, goroutine or I/O, and does not allocate. See docs/internals/routing.md.
 package routing
 
 import (

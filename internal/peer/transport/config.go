@@ -1,7 +1,7 @@
 // Package transport connects the members of a cluster. Each pair of members
 // shares one session, which is established ahead of time over TCP and carries
 // unreliable datagrams and a sequenced, loss-tolerant channel. Services get
-// separate TCP connections on the same port. See docs/transport.md.
+// separate TCP connections on the same port. See journal/peer-transport.md.
 package transport
 
 import (

@@ -1,5 +1,5 @@
 // Package snapshot brings a member's state machine up to date from a peer when
-// the leader's log no longer reaches back to it. docs/catch-up.md describes the
+// the leader's log no longer reaches back to it. journal/catch-up-transfer.md describes the
 // phases.
 //
 // Receiver, Source and Stream are deterministic steps without I/O. One request

@@ -1,7 +1,7 @@
 // Package sim runs a whole cluster on one goroutine from one seed: the real
 // replica, storage, state machine, watch hub and catch-up steps, on simulated
 // clocks, disks and links. It injects faults, checks safety after every step,
-// and checks liveness once a majority is healthy. docs/simulator.md lists the
+// and checks liveness once a majority is healthy. journal/simulator.md lists the
 // faults and the checks.
 package sim
 

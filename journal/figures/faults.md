@@ -1,9 +1,11 @@
 # Measurements under faults
 
-The [promise](guarantees.md#promises): while the disk of one member of five stalls, or its links lose 30% of their packets, write p99 stays under 100 ms, with at most one
+These figures describe the commits that they name. The manual has the [latest ones](../../docs/performance.md).
+
+The [promise](../../docs/guarantees.md#promises): while the disk of one member of five stalls, or its links lose 30% of their packets, write p99 stays under 100 ms, with at most one
 leader change. The tables hold every other fault of one member to the same limit.
 
-![Write latency of steadykv and etcd while the leader's disk stalls for 1 s of every 3 s](disk-stall.svg)
+![Write latency of steadykv and etcd while the leader's disk stalls for 1 s of every 3 s](../../docs/disk-stall.svg)
 
 Both servers ran at 750 writes/s for the plot: steadykv's p99 was 14 ms, and that of etcd 3.7.4 was 1,040 ms. Neither failed a write.
 
@@ -30,11 +32,11 @@ These three runs have the full 2 million keys and windows of 60 s, at commit `bd
 | `disk-stall` | 12-14 | 25-31 | 13-15 |
 | `loss` | 12-18 | 47-84 | 13-18 |
 
-The journal has [every run](../journal/cost-of-the-fixes.md#release-050), beside release 0.4.0.
+The journal has [every run](../cost-of-the-fixes.md#release-050), beside release 0.4.0.
 
 ## Slow members
 
-At commit `5809a17`, before [changes](../journal/leaving-quickly.md) for loss and quotas. The p99 is from one run of 20 s (30 s for CPU quotas). The other columns are the worst of that run and up to two more of 8 s.
+At commit `5809a17`, before [changes](../leaving-quickly.md) for loss and quotas. The p99 is from one run of 20 s (30 s for CPU quotas). The other columns are the worst of that run and up to two more of 8 s.
 
 | Fault | Write p99 | Worst second's p99 | Failed calls | Watch streams over 5 s late |
 |---|---|---|---|---|
@@ -65,8 +67,8 @@ Faults of only the disk or the peer link failed no call. Each had one run of 20 
 | `delay` | 15 / 13 | 2,589 / 26 |
 | `bandwidth` | 186 / 14 | 4,784 / 244 |
 
-Both tables precede a change that holds writes back from a slow peer link. The journal has [every run](../journal/routing-runs.md), and
-[earlier figures](../journal/fault-runs.md#release-020) for crashes, partitions and faults of all members. Without a proxy, a crash or partition fails the
+Both tables precede a change that holds writes back from a slow peer link. The journal has [every run](../routing-runs.md), and
+[earlier figures](../fault-runs.md#release-020) for crashes, partitions and faults of all members. Without a proxy, a crash or partition fails the
 writes that the member had accepted, and calls to a frozen member wait until it resumes.
 
 ## Through proxies
@@ -82,13 +84,13 @@ With `--proxies 8`, at the same two commits. **No call failed, no lease was lost
 | `cpu-quota=5%` | 1 of 15 s | 162 / 15 | 291 / 23 | 149 |
 | Pauses, delays, caps and a 20% quota, leader only | 1 of 8 s | 41-680 | 737 | 38-293 |
 
-Without a fault the proxy adds 0.7 ms at p50, and 0.17 ms of CPU per write; the goals are 0.5 and 0.1 ms. The journal has [every run](../journal/proxy-runs.md).
+Without a fault the proxy adds 0.7 ms at p50, and 0.17 ms of CPU per write; the goals are 0.5 and 0.1 ms. The journal has [every run](../proxy-runs.md).
 
 ## Power loss
 
 At commit `0be5d97`, five members on separate machines lost power 65 times under load, which includes 12 losses of all five.
 **Each then had all 359,183 acknowledged writes, and none of the 35,029 refused ones.** The injected power loss tears no block and keeps
-direct writes, so it cannot reveal a missing sync of the log; the [simulator](simulator.md) covers both.
+direct writes, so it cannot reveal a missing sync of the log; the [simulator](../../docs/internals/simulator.md) covers both.
 
 With all disks capped at half of the offered bytes, acknowledged writes took 3.0 s at p50, and 1,437 timed out in 30 s.
-[The journal](../journal/power-loss.md) has the method and the figures.
+[The journal](../power-loss.md) has the method and the figures.

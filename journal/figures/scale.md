@@ -1,5 +1,7 @@
 # Scale
 
+These figures describe the commits that they name. The manual has the [latest ones](../../docs/performance.md).
+
 The goal is five times the [reference load](benchmarks.md#method), and it is missed. With 256 B values, five members on one machine keep the latency promise at
 **twice** that load, except in a run in which the hypervisor withheld 10% of the CPU time ("steal time").
 
@@ -40,9 +42,9 @@ bin/steadykv-bench run --members COUNT --baseline-fsync --keys 500000 --value-si
 
 ## Separate machines
 
-Only [earlier commits](../journal/scale.md) were measured on separate machines.
+Only [earlier commits](../scale.md) were measured on separate machines.
 
 ## Moved watch streams
 
 A member that lags by 500 ms ends its watch streams, and the other members replay their history, on about one processor each. The streams can all
-resume on one member, and [return](health.md#drain) only gradually after the recovery. If that member has no idle processor, their events are [seconds late](../journal/watch-delivery.md#seeks).
+resume on one member, and [return](../../docs/clients.md) only gradually after the recovery. If that member has no idle processor, their events are [seconds late](../watch-delivery.md#seeks).

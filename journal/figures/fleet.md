@@ -1,5 +1,7 @@
 # A fleet's connections
 
+These figures describe the commits that they name. The manual has the [latest ones](../../docs/performance.md).
+
 `steadykv-bench fleet` runs one stock clientv3 for each machine, with mutual TLS, a lease, 7.5 narrow watches on average, and one
 key that all agents watch. Together they make 15,000 writes/s of 4 KB over 2 million keys. There are two shapes: 19,000 agents with five
 endpoints (19,000 connections on each member), and 40,000 with two (16,000). **40,000 connections on one member are extrapolated.**
@@ -12,7 +14,7 @@ bin/steadykv-bench fleet --scale 0.1 --package --replicas 6 --windows kill-repli
 
 Cells list each 60 s run's write p99 in ms; "fail" means that over 1% failed. Faults hit the leader, and the [method](benchmarks.md#method)
 is the reference load's. No run lost a lease or gave a wrong answer. The journal has every run, on
-[one machine](../journal/fleet-one-machine.md) and on [separate ones](../journal/fleet-separate-machines.md).
+[one machine](../fleet-one-machine.md) and on [separate ones](../fleet-separate-machines.md).
 
 ## One machine
 

@@ -1,5 +1,7 @@
 # Benchmarks
 
+These figures describe the commits that they name. The manual has the [latest ones](../../docs/performance.md).
+
 This page has the reference load and catch-up. [Faults](faults.md) has the fault matrix, and
 [performance](performance.md) has throughput, CPU and single operations beside etcd. [Scale](scale.md) has larger loads.
 
@@ -69,10 +71,10 @@ bin/steadykv-bench run --baseline-fsync --duration 30m --warmup 10s --value-size
 | Steal time: mean, and worst 5 s | 3, 17% | 5, 33% |
 
 Memory and disk use are flat. **The goal of no second over 100 ms is missed.** Three of the 11 slow seconds followed
-[the first compaction that removes history](../journal/log-as-store.md#the-first-trim-delays-the-applier), and the others coincided with steal time of 5% or more.
+[the first compaction that removes history](../log-as-store.md#the-first-trim-delays-the-applier), and the others coincided with steal time of 5% or more.
 The goal of 1 disk byte per user byte is for the larger, more compressible reference values.
 
-With values of the reference size and a compaction every 45 s, the [fault matrix](../journal/fault-runs.md#release-020) used 0.61 to 0.79 ms of CPU per write.
+With values of the reference size and a compaction every 45 s, the [fault matrix](../fault-runs.md#release-020) used 0.61 to 0.79 ms of CPU per write.
 The largest directory reached 12.0 GB in clusters that ran for about nine minutes.
 
 ## Catch-up
@@ -89,5 +91,5 @@ bin/steadykv-bench catch-up --scale 0.1 --link-rate 5000000 --baseline-fsync --c
 | 69 s | 1 | 328 MB | 95% | 0.65 | 21 ms | 31 |
 
 The run had no leader change and ended with equal hashes. After one more kill the member served again in 0.8 s.
-A member whose link is slower than the compressed write rate [cannot catch up](catch-up.md#progress), and its status says so.
-[The journal](../journal/catch-up-transfer.md#full-size) has earlier commits at full size, with old disks, incompressible values and 100 interruptions.
+A member whose link is slower than the compressed write rate [cannot catch up](../../docs/runbooks.md#steadykvmembernotserving), and its status says so.
+[The journal](../catch-up-transfer.md#full-size) has earlier commits at full size, with old disks, incompressible values and 100 interruptions.
