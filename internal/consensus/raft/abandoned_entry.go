@@ -27,16 +27,16 @@ func (c *Core) IsAbandoned(entry LogEnd) bool {
 
 // ListImportRecoveries returns the next value of Restored.ImportRecoveries, which is nil unless an import runs or is due. The result is immutable.
 func (c *Core) ListImportRecoveries() []RecoveryEntry {
-	if !c.isImporting && c.follower.minSnapshotIndex == 0 {
+	if !c.isImporting && c.minSnapshotIndex == 0 {
 		return nil
 	}
-	return c.importRecoveries
+	return c.follower.importRecoveries
 }
 
 // detectAbandonedImport is detectAbandonedEntries for the entry whose effects the import in progress holds.
-func (c *Core) detectAbandonedImport(recovery RecoveryEntry) {
-	if c.importedEntry.Term <= c.term && recovery.excludesEntry(c.importedEntry) {
-		c.recordConflict(min(c.importedEntry.Index, recovery.Index))
+func (f *followerRole) detectAbandonedImport(recovery RecoveryEntry) {
+	if f.importedEntry.Term <= f.term && recovery.excludesEntry(f.importedEntry) {
+		f.recordConflict(min(f.importedEntry.Index, recovery.Index))
 	}
 }
 

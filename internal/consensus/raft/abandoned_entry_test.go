@@ -31,7 +31,7 @@ func TestRestartedImporterWithoutLeaderRejectsAbandonedSource(t *testing.T) {
 		t.Errorf("IsAbandoned(%+v) = false after a restart, expected true", abandoned)
 	}
 	core := importer.core
-	core.enterTerm(core.term + minSkippedTerms)
+	core.election.enterTerm(core.term + minSkippedTerms)
 	if !core.IsAbandoned(abandoned) {
 		t.Errorf("IsAbandoned(%+v) = false in a later term, expected true", abandoned)
 	}

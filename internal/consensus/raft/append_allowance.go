@@ -35,23 +35,23 @@ func (c *Core) SetAppendAllowance(allowanceBytes int64) {
 
 // isBlockedByAllowance reports whether this leader has been unable to append, while a majority of successors can.
 // Its disk may hang in maintenance. It then has no pending write or uncommitted entry that would show the fault.
-func (c *Core) isBlockedByAllowance() bool {
-	allowance := &c.log.disk.allowance
-	blockedDuration := c.clock - max(allowance.grantTime, c.leader.startTime)
-	if !allowance.isExhausted() || blockedDuration <= c.getDiskTimeout(earlyAllowanceTimeouts) {
+func (m *leaderMonitor) isBlockedByAllowance() bool {
+	allowance := &m.log.disk.allowance
+	blockedDuration := m.clock - max(allowance.grantTime, m.leadership.startTime)
+	if !allowance.isExhausted() || blockedDuration <= m.getDiskTimeout(earlyAllowanceTimeouts) {
 		return false
 	}
 	minFreeBytes := 1
-	if blockedDuration <= c.getDiskTimeout(allowanceTimeouts) {
-		if c.changeReason == ReasonBufferFull && c.clock-c.leader.startTime < earlyHandoffHoldDown {
+	if blockedDuration <= m.getDiskTimeout(allowanceTimeouts) {
+		if m.changeReason == ReasonBufferFull && m.clock-m.leadership.startTime < earlyHandoffHoldDown {
 			return false
 		}
-		minFreeBytes = c.getUnrestrictedBytes()
+		minFreeBytes = m.config.getUnrestrictedBytes()
 	}
-	votes := c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) {
-		return DiskVerified, c.canSucceed(p) && p.freeBufferBytes >= minFreeBytes
+	votes := m.quorum.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) {
+		return DiskVerified, m.canSucceed(p) && p.freeBufferBytes >= minFreeBytes
 	})
-	return votes[DiskVerified] > c.members.voterCount/2
+	return votes[DiskVerified] > m.members.voterCount/2
 }
 
 func (a *appendAllowance) isExhausted() bool { return a.isLimited && a.remainingBytes <= 0 }
@@ -71,6 +71,6 @@ func (l *raftLog) getWindowBytes(config *Config) uint64 {
 }
 
 // getUnrestrictedBytes returns the freeBufferBytes from which no allowance seems to restrict a peer.
-func (c *Core) getUnrestrictedBytes() int {
-	return min(c.config.MaxInflightBytes, c.config.MaxUnsyncedBytes*3/4)
+func (c *Config) getUnrestrictedBytes() int {
+	return min(c.MaxInflightBytes, c.MaxUnsyncedBytes*3/4)
 }

@@ -31,7 +31,7 @@ func (c *testCluster) acceptStaleSecondVoter(survivor *testNode) {
 func (c *testCluster) waitUntilAcceptanceEnds() {
 	c.t.Helper()
 	c.runUntil("the operator's command has expired", 11*time.Second, func() bool {
-		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.core.isAcceptanceActive() })
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.core.quorum.isAcceptanceActive() })
 	})
 }
 
@@ -102,7 +102,7 @@ func TestHasQuorum(t *testing.T) {
 		for index, limit := range []CopyLimit{NewCopyLimit(0), NewCopyLimit(1), AnyCopies} {
 			initial := &Configuration{Members: members, Version: version.Cluster4, CopyLimit: limit}
 			core := New(Config{ID: 1, Incarnation: 1, InitialConfiguration: initial, Random: rand.New(rand.NewPCG(1, 1))}, Restored{}, 0)
-			if actual := core.hasQuorum(test.votes); actual != test.expected[index] {
+			if actual := core.quorum.hasQuorum(test.votes); actual != test.expected[index] {
 				t.Errorf("voters=%d votes=%v limit=%v: quorum=%t, expected %t", test.voterCount, test.votes, limit, actual, test.expected[index])
 			}
 		}

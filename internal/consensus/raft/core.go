@@ -9,68 +9,31 @@ import (
 )
 
 // Core is one member's consensus state. It is not safe for concurrent use.
+//
+// Core dispatches calls and messages to the protocols, and advances the commit index. Each protocol is a type that has
+// its own state and calls only the protocols that precede it here. None calls Core: it returns its decision instead.
 type Core struct {
-	timing
-
-	// term and vote are those of HardState, and trust has its other fields.
-	term, vote uint64
-	trust      diskTrust
-	log        raftLog
-
-	members membership
-	// peers is derived from members.
-	peers []*peer
-
-	role              Role
-	leaderID          uint64
-	leaderCommitIndex uint64
-	lastLeaderContact time.Duration
-	changeReason      LeaderChangeReason
-	// round is the latest confirmation round. It ascends across terms.
-	round uint64
-
-	election electionState
-	follower followerState
-	leader   leaderState
-	stall    commitStall
-
-	source     feedSource
+	memberState
+	outbox     outbox
+	quorum     quorumCounter
+	versions   versionTracker
+	stop       cleanStop
+	stall      stallTracker
+	recovery   recoveryCoordinator
+	follower   followerRole
 	subscriber feedSubscriber
-
-	senders senderTable
-	// failure, once set, ends all work of the core.
-	failure error
-
-	// recoveryAction is the result of the last poll, or of a leader's last tick.
-	recoveryAction RecoveryAction
-	acceptance     acceptance
-	stop           stopState
-
-	// quorumSyncDuration is the argument of SetQuorumSyncDuration.
-	quorumSyncDuration time.Duration
-
-	// importedEntry is the highest argument of ObserveImportedEntry in the current import.
-	importedEntry LogEnd
-	// comparedTerm is the latest term in which compareRecoveries had all recovery entries and found no conflict.
-	comparedTerm uint64
-	// importRecoveries is followerState.leaderRecoveries of the last leader. It outlasts terms and restarts, until a leader is heard.
-	importRecoveries []RecoveryEntry
-
-	isDegraded        bool
-	isLeaderCongested bool
-	isImporting       bool
-	isRemoved         bool
-
-	// messages is the next output; spareMessages is the previous one, for reuse.
-	messages      []Message
-	spareMessages []Message
-	ballots       []ballot
+	source     feedSource
+	leader     leaderRole
+	election   elector
 }
 
 // New returns a follower. A sole voter campaigns at once and leads as soon as
 // its first write is synced.
 func New(config Config, restored Restored, now time.Duration) *Core {
-	c := &Core{timing: timing{config: config.WithDefaults(), now: now}, term: restored.HardState.Term, vote: restored.HardState.Vote, isImporting: restored.IsImporting}
+	c := &Core{}
+	c.connectProtocols()
+	c.config, c.now = config.WithDefaults(), now
+	c.term, c.vote, c.isImporting = restored.HardState.Term, restored.HardState.Vote, restored.IsImporting
 	// The clock starts late enough for a zero timestamp to lie in the distant past.
 	c.clock = 1000 * c.config.ElectionTimeout
 	c.detector = newFailureDetector(&c.config, c.clock)
@@ -82,17 +45,32 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 	}
 	c.log.disk.markHardStateChanged()
 
-	c.election.reason = ReasonStartup
-	c.election.leaderContactTime = c.clock
-	if !c.trust.isPromoted {
-		// A running leader gets time to make itself known.
-		c.election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
-	}
-	c.election.resetTimer(&c.timing)
-	if c.members.voterCount == 1 && c.members.isVoter && c.canCampaign() {
-		c.startCampaign(false)
-	}
+	c.election.start()
 	return c
+}
+
+// connectProtocols gives each protocol its dependencies. c must not be copied afterwards.
+func (c *Core) connectProtocols() {
+	state := &c.memberState
+	c.outbox = outbox{memberState: state}
+	c.quorum = quorumCounter{memberState: state, acceptance: &c.recovery.acceptance}
+	c.versions = versionTracker{memberState: state}
+	c.stop = cleanStop{memberState: state, outbox: &c.outbox}
+	c.stall = stallTracker{memberState: state}
+	c.recovery = recoveryCoordinator{memberState: state, outbox: &c.outbox, quorum: &c.quorum, stall: &c.stall, poll: &c.election.pollState}
+	c.follower = followerRole{memberState: state, outbox: &c.outbox}
+	c.subscriber = feedSubscriber{memberState: state, outbox: &c.outbox, follower: &c.follower}
+	c.source = feedSource{memberState: state, outbox: &c.outbox, stall: &c.stall}
+	c.leader = leaderRole{memberState: state, stall: &c.stall}
+	c.election = elector{
+		memberState: state, outbox: &c.outbox, quorum: &c.quorum, stall: &c.stall,
+		recovery: &c.recovery, follower: &c.follower, leader: &c.leader,
+	}
+	c.leader.rounds = confirmationRounds{memberState: state, quorum: &c.quorum}
+	c.leader.monitor = leaderMonitor{memberState: state, quorum: &c.quorum, recovery: &c.recovery}
+	c.leader.replication = replicator{memberState: state, outbox: &c.outbox, stall: &c.stall, rounds: &c.leader.rounds, monitor: &c.leader.monitor}
+	c.leader.handoff = leaderHandoff{memberState: state, outbox: &c.outbox, monitor: &c.leader.monitor}
+	c.leader.reconfigurer = reconfigurer{memberState: state, quorum: &c.quorum, versions: &c.versions, stall: &c.stall, monitor: &c.leader.monitor}
 }
 
 func (c *Core) restoreLog(restored Restored) {
@@ -100,7 +78,7 @@ func (c *Core) restoreLog(restored Restored) {
 	c.log.restore(applied, restored.Entries)
 	c.log.restoreRecoveries(restored.Recoveries)
 	if restored.IsImporting {
-		c.importRecoveries = restored.ImportRecoveries
+		c.follower.importRecoveries = restored.ImportRecoveries
 	}
 	configuration := cmp.Or(applied.Configuration, c.config.InitialConfiguration, &Configuration{})
 	c.members.reset(applied.Index, configuration)
@@ -116,18 +94,25 @@ func (c *Core) Tick(now time.Duration) {
 	c.advanceClock(now)
 	c.updateRoundTrip()
 	if c.stop.isActive {
-		c.tickStop()
+		c.stop.tickStop()
 	}
 	if c.isRemoved || c.failure != nil || c.stop.isActive {
 		return
 	}
-	c.tickAcceptance()
-	c.offerToken()
-	c.tickFeed()
-	if c.role == RoleLeader {
-		c.tickLeader()
-	} else {
-		c.tickElection()
+	c.recovery.tickAcceptance()
+	c.stop.offerToken()
+	c.source.removeExpired()
+	c.subscriber.tickSelection()
+	if c.isFedLearner() && c.leaderID != 0 && c.subscriber.isReportDue() {
+		c.sendHeartbeatResponse()
+	}
+	if c.role != RoleLeader {
+		c.election.tickElection()
+		return
+	}
+	reason := c.leader.tickLeader()
+	if reason != ReasonNone {
+		c.election.resign(reason)
 	}
 }
 
@@ -135,7 +120,7 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) Step(now time.Duration, message Message) {
 	c.advanceClock(now)
 	isForOtherIncarnation := message.ToIncarnation != 0 && message.ToIncarnation != c.config.Incarnation
-	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation || !c.observeSender(&message) {
+	if c.isRemoved || message.To != c.config.ID || message.From == c.config.ID || isForOtherIncarnation || !c.versions.observeSender(&message) {
 		return
 	}
 	c.detector.observeContact(c.clock)
@@ -144,54 +129,34 @@ func (c *Core) Step(now time.Duration, message Message) {
 	}
 	switch message.Type {
 	case MessagePreVoteRequest:
-		c.handlePreVoteRequest(&message)
+		c.election.handlePreVoteRequest(&message)
 	case MessagePreVoteResponse:
-		c.handlePreVoteResponse(&message)
+		c.election.handlePreVoteResponse(&message)
 	case MessageVoteRequest:
-		c.handleVoteRequest(&message)
+		c.election.handleVoteRequest(&message)
 	case MessageMembershipQuery:
-		c.notifyIfRemoved(message.From)
+		c.outbox.notifyIfRemoved(message.From)
 	case MessageFeedRequest:
-		c.handleFeedRequest(&message)
+		c.source.handleFeedRequest(&message)
 	case MessageFeed:
 		c.handleFeed(&message)
 	case MessageRemoved:
 		c.handleRemoved()
 	case MessageAcceptDisk:
-		c.handleAcceptDisk(&message)
+		c.recovery.handleAcceptDisk(&message)
 	case MessageStopRequest:
-		c.handleStopRequest(&message)
+		c.stop.handleStopRequest(&message)
 	case MessageStopResponse:
-		c.handleStopResponse(&message)
+		c.stop.handleStopResponse(&message)
 	case MessageRedeemRequest:
-		c.handleRedeemRequest(&message)
+		c.stop.handleRedeemRequest(&message)
 	case MessageRedeemResponse:
-		c.handleRedeemResponse(&message)
+		c.stop.handleRedeemResponse(&message)
 	default:
-		if c.reconcileTerm(&message) {
+		if c.election.reconcileTerm(&message) {
 			c.handleCurrentTermMessage(&message)
 		}
 	}
-}
-
-// reconcileTerm adopts a higher term and reports whether message is of the current term.
-func (c *Core) reconcileTerm(message *Message) bool {
-	isResponse := message.Type == MessageHeartbeatResponse || message.Type == MessageAppendResponse
-	switch {
-	case message.Term > c.term:
-		if c.role == RoleLeader && isResponse {
-			// The higher term may have no leader. Followers need not wait to find out.
-			c.resign(ReasonElectionTimeout)
-		}
-		c.enterTerm(message.Term)
-	case message.Term < c.term:
-		// A term that is not durable has asked for no vote yet and must depose nobody.
-		if message.Type == MessageHeartbeat && c.log.disk.isHardStateSynced() {
-			c.send(Message{Type: MessageHeartbeatResponse, To: message.From})
-		}
-		return false
-	}
-	return true
 }
 
 func (c *Core) handleCurrentTermMessage(message *Message) {
@@ -207,54 +172,16 @@ func (c *Core) handleCurrentTermMessage(message *Message) {
 	case MessageHeartbeat:
 		c.handleHeartbeat(message)
 	case MessageVoteResponse:
-		c.handleVoteResponse(message)
+		c.election.handleVoteResponse(message)
 	case MessageHandoff:
-		c.handleHandoff(message)
+		c.election.handleHandoff(message)
 	case MessageTail:
-		c.handleTail(message)
+		c.election.handleTail(message)
 	case MessageResign:
-		c.handleResign(message)
+		c.election.handleResign(message)
 	case MessageForeignDisk:
-		c.handleForeignDisk(message)
+		c.follower.handleForeignDisk(message)
 	}
-}
-
-// enterTerm makes this member a follower with no leader and no vote in term.
-func (c *Core) enterTerm(term uint64) {
-	if c.follower.hasHeardLeader {
-		c.detector.abandonLeader()
-	}
-	c.becomeFollower()
-	c.term, c.vote = term, 0
-	c.log.disk.markHardStateChanged()
-	c.follower = followerState{}
-	c.election.voteIncarnation, c.election.heldVote, c.election.hasDeferred = 0, nil, false
-}
-
-// becomeFollower ends any leadership or candidacy and forgets the leader.
-func (c *Core) becomeFollower() {
-	if c.role == RoleLeader {
-		c.leader, c.recoveryAction = leaderState{}, RecoveryNone
-		c.lastLeaderContact, c.election.leaderContactTime = c.now, c.clock
-		c.election.reason = ReasonElectionTimeout
-		c.isRemoved = c.members.getCommitted().IsRemoved(c.config.ID)
-		c.election.resetTimer(&c.timing)
-	}
-	c.role, c.leaderID = RoleFollower, 0
-	c.election.isPolling, c.election.isCampaigning = false, false
-}
-
-// appendToLog adds entry, which follows the last one.
-func (c *Core) appendToLog(entry *Entry) {
-	c.log.appendCopy(entry)
-	c.trackConfiguration(entry)
-}
-
-// truncateAfter drops the entries after index, which is at least commitIndex.
-func (c *Core) truncateAfter(index uint64) {
-	c.log.truncateAfter(index)
-	c.members.truncateAfter(index)
-	c.updatePeers()
 }
 
 // commitTo raises the commit index to index, which is in the log.
@@ -262,7 +189,7 @@ func (c *Core) commitTo(index uint64) {
 	if index <= c.log.commitIndex {
 		return
 	}
-	c.observeCommitIndex(index)
+	c.stall.observeCommitIndex(index)
 	c.log.commitIndex = index
 	for c.members.commitNext(index) {
 		c.handleConfigurationCommit()

@@ -20,7 +20,7 @@ type connectedClock struct {
 	// maxStep is the most that the interval between two messages adds to now.
 	maxStep time.Duration
 	now     time.Duration
-	// contactTime is the latest message's, on Core.clock.
+	// contactTime is the latest message's, on timing.clock.
 	contactTime time.Duration
 }
 

@@ -120,114 +120,114 @@ func (d *diskStream) takeEntries(log *raftLog, config *Config, receiverID, sentI
 
 // handleDiskRejection starts peer's stream from the disk, if response is a rejection that needs one. It reports whether the
 // stream has handled response. Each trim changes the epoch of the probes, so any epoch can start a stream.
-func (c *Core) handleDiskRejection(peer *peer, response *Message) bool {
+func (r *replicator) handleDiskRejection(peer *peer, response *Message) bool {
 	stream := &peer.diskStream
 	if stream.isActive && response.Epoch != peer.epoch {
 		return true
 	}
-	if max(response.Index, peer.receivedIndex) >= c.log.baseIndex && (!peer.isProbing || response.CommitIndex >= c.log.baseIndex) {
+	if max(response.Index, peer.receivedIndex) >= r.log.baseIndex && (!peer.isProbing || response.CommitIndex >= r.log.baseIndex) {
 		*stream = diskStream{}
 		return false
 	}
 	index := response.Index
-	term, isFound := c.log.findDiskTerm(c.config.DiskLog, index)
+	term, isFound := r.log.findDiskTerm(r.config.DiskLog, index)
 	if !isFound || term != response.LogTerm {
 		// The peer's last entries may be those of a deposed leader. The peer verifies the term at its commit index.
 		index = response.CommitIndex
 	}
 	index = max(index, peer.receivedIndex)
-	if index >= c.log.baseIndex || c.log.contains(response.Index, response.LogTerm) {
+	if index >= r.log.baseIndex || r.log.contains(response.Index, response.LogTerm) {
 		*stream = diskStream{}
 		return false
 	}
-	_, isFound = c.log.findDiskTerm(c.config.DiskLog, index)
+	_, isFound = r.log.findDiskTerm(r.config.DiskLog, index)
 	if !isFound || stream.needsImport {
 		*stream = diskStream{needsImport: true}
 		return false
 	}
 	if !stream.isActive {
-		c.config.Logger.Info("sending entries from the disk", "peer", formatID(peer.id), "after_index", index, "base_index", c.log.baseIndex)
+		r.config.Logger.Info("sending entries from the disk", "peer", formatID(peer.id), "after_index", index, "base_index", r.log.baseIndex)
 	}
-	stream.start(&c.log, &c.timing, index)
+	stream.start(&r.log, &r.timing, index)
 	peer.epoch++
 	return true
 }
 
 // sendDiskEntries advances peer's stream from the disk, and reports whether it is still active.
-func (c *Core) sendDiskEntries(peer *peer) bool {
+func (r *replicator) sendDiskEntries(peer *peer) bool {
 	stream := &peer.diskStream
-	if peer.flags.has(FlagImporting) || peer.isFed() || !stream.isActive && peer.receivedIndex >= c.log.baseIndex {
+	if peer.flags.has(FlagImporting) || peer.isFed() || !stream.isActive && peer.receivedIndex >= r.log.baseIndex {
 		*stream = diskStream{}
 	}
 	if !stream.isActive {
 		return false
 	}
 	stream.sentIndex, peer.isProbing = max(stream.sentIndex, peer.receivedIndex), true
-	if stream.sentIndex < c.log.baseIndex {
-		term, isFound := c.log.findDiskTerm(c.config.DiskLog, stream.sentIndex)
-		if !isFound || !stream.checkProgress(&c.log, &c.timing, peer.receivedIndex) {
-			peer.rewind(&c.log, &c.timing, c.log.baseIndex, true)
-			*stream = diskStream{needsImport: c.isActive(peer)}
+	if stream.sentIndex < r.log.baseIndex {
+		term, isFound := r.log.findDiskTerm(r.config.DiskLog, stream.sentIndex)
+		if !isFound || !stream.checkProgress(&r.log, &r.timing, peer.receivedIndex) {
+			peer.rewind(&r.log, &r.timing, r.log.baseIndex, true)
+			*stream = diskStream{needsImport: r.isPeerActive(peer)}
 			return false
 		}
-		c.sendDiskAppend(peer, term)
+		r.sendDiskAppend(peer, term)
 	}
-	if stream.sentIndex >= c.log.baseIndex {
-		peer.rewind(&c.log, &c.timing, stream.sentIndex, false)
+	if stream.sentIndex >= r.log.baseIndex {
+		peer.rewind(&r.log, &r.timing, stream.sentIndex, false)
 		*stream = diskStream{}
 	}
 	return stream.isActive
 }
 
 // sendDiskAppend sends the next batch, whose predecessor has previousTerm, or a probe that reveals a loss.
-func (c *Core) sendDiskAppend(peer *peer, previousTerm uint64) {
+func (r *replicator) sendDiskAppend(peer *peer, previousTerm uint64) {
 	stream := &peer.diskStream
-	message := c.newLeaderMessage(MessageAppend, peer)
+	message := r.newLeaderMessage(MessageAppend, peer)
 	message.Index, message.LogTerm, message.Epoch = stream.sentIndex, previousTerm, peer.epoch
-	if stream.hasWindow(&c.config, peer.receivedIndex, min(peer.freeBufferBytes, c.config.GetWindowLimit(peer.id))) {
-		message.Entries = stream.takeEntries(&c.log, &c.config, peer.id, stream.sentIndex)
+	if stream.hasWindow(&r.config, peer.receivedIndex, min(peer.freeBufferBytes, r.config.GetWindowLimit(peer.id))) {
+		message.Entries = stream.takeEntries(&r.log, &r.config, peer.id, stream.sentIndex)
 	}
 	if len(message.Entries) == 0 {
-		if c.clock-stream.sendTime < 2*c.config.HeartbeatInterval || !c.isActive(peer) {
+		if r.clock-stream.sendTime < 2*r.config.HeartbeatInterval || !r.isPeerActive(peer) {
 			return
 		}
 		message.Flags = FlagProbe
 	}
-	stream.sentIndex, stream.sendTime = stream.sentIndex+uint64(len(message.Entries)), c.clock
-	c.send(message)
+	stream.sentIndex, stream.sendTime = stream.sentIndex+uint64(len(message.Entries)), r.clock
+	r.outbox.send(message)
 }
 
 // mayAvoidImport reports whether the disk has entries below the base index, and peer is not known to need an import nevertheless.
-func (c *Core) mayAvoidImport(peer *peer) bool {
-	_, isFound := c.log.findDiskTerm(c.config.DiskLog, c.log.baseIndex-1)
+func (r *replicator) mayAvoidImport(peer *peer) bool {
+	_, isFound := r.log.findDiskTerm(r.config.DiskLog, r.log.baseIndex-1)
 	return isFound && !peer.diskStream.needsImport
 }
 
 // sendDiskFeed serves s from the disk if it needs that and the disk has its entries, and reports whether it does.
-func (c *Core) sendDiskFeed(s *subscription) bool {
-	stream, budget := &s.diskStream, &c.source.joinBudget
-	term, isFound := c.log.findDiskTerm(c.config.DiskLog, s.sentIndex)
+func (f *feedSource) sendDiskFeed(s *subscription) bool {
+	stream, budget := &s.diskStream, &f.joinBudget
+	term, isFound := f.log.findDiskTerm(f.config.DiskLog, s.sentIndex)
 	if !isFound || stream.needsImport {
 		stream.isActive = false
 		return false
 	}
 	if !stream.isActive {
-		stream.start(&c.log, &c.timing, s.sentIndex)
+		stream.start(&f.log, &f.timing, s.sentIndex)
 	}
-	if !stream.checkProgress(&c.log, &c.timing, s.receivedIndex) {
+	if !stream.checkProgress(&f.log, &f.timing, s.receivedIndex) {
 		*stream = diskStream{needsImport: true}
 		return false
 	}
 	var entries []*Entry
-	if stream.hasWindow(&c.config, s.receivedIndex, s.windowBytes) && (s.isPromoted || budget.byteCount > 0) {
-		entries = stream.takeEntries(&c.log, &c.config, s.id, s.sentIndex)
+	if stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes) && (s.isPromoted || budget.byteCount > 0) {
+		entries = stream.takeEntries(&f.log, &f.config, s.id, s.sentIndex)
 	}
 	if !s.isPromoted {
 		budget.byteCount -= countEntryBytes(entries)
 	}
-	if len(entries) > 0 || c.clock-s.sendTime >= c.config.getFeedInterval() {
-		c.send(c.newFeedMessage(s, LogEnd{Index: s.sentIndex, Term: term}, entries))
-		s.sentIndex, s.sendTime = s.sentIndex+uint64(len(entries)), c.clock
+	if len(entries) > 0 || f.clock-s.sendTime >= f.config.getFeedInterval() {
+		f.outbox.send(f.newFeedMessage(s, LogEnd{Index: s.sentIndex, Term: term}, entries))
+		s.sentIndex, s.sendTime = s.sentIndex+uint64(len(entries)), f.clock
 	}
 	return true
 }

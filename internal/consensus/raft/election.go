@@ -22,314 +22,297 @@ func (c *Core) SetDegraded(isDegraded bool) { c.isDegraded = isDegraded }
 // CPU. Its pauses are then expected, and an election would only add to the load.
 func (c *Core) SetLeaderCongested(isCongested bool) { c.isLeaderCongested = isCongested }
 
-// getCongestionMargin returns the extension of the timeouts that end a leadership.
-func (c *Core) getCongestionMargin() time.Duration {
-	if c.isLeaderCongested && c.leaderID != 0 {
-		return congestionTimeouts * c.config.getMarginUnit()
-	}
-	return 0
-}
+func (e *elector) declinesLeadership() bool { return e.isUnhealthy() || e.stall.hasFailedAsLeader }
 
-func (c *Core) isUnhealthy() bool { return c.isDegraded || c.isStalledOrDemoted() }
-
-func (c *Core) isStalledOrDemoted() bool {
-	return c.isDiskStalled() || c.clock < c.election.demotionDeadline
-}
-
-func (c *Core) declinesLeadership() bool { return c.isUnhealthy() || c.stall.hasFailedAsLeader }
-
-func (c *Core) getDeclineDuration() time.Duration {
-	duration := c.getTimeout(1) + (declineTimeouts-1)*(c.config.getMarginUnit()+c.getTimeout(0))
-	if c.stall.hasFailedAsLeader {
-		duration += (failedLeaderDeclineTimeouts - declineTimeouts) * c.getTimeout(1)
+func (e *elector) getDeclineDuration() time.Duration {
+	duration := e.getTimeout(1) + (declineTimeouts-1)*(e.config.getMarginUnit()+e.getTimeout(0))
+	if e.stall.hasFailedAsLeader {
+		duration += (failedLeaderDeclineTimeouts - declineTimeouts) * e.getTimeout(1)
 	}
 	return duration
 }
 
 // canCampaign includes a voter whose removal is uncommitted: its log may be
 // the only one that can win, although its own vote does not count.
-func (c *Core) canCampaign() bool {
-	isVoter := c.members.isVoter || c.members.getCommitted().IsVoter(c.config.ID)
-	return isVoter && !c.isImporting && c.getOwnVoteStatus() < DiskStale
+func (e *elector) canCampaign() bool {
+	isVoter := e.members.isVoter || e.members.getCommitted().IsVoter(e.config.ID)
+	return isVoter && !e.isImporting && e.getOwnVoteStatus() < DiskStale
 }
 
 // hasLiveLeader implements stickiness: a member that hears a leader helps no other to an election.
-func (c *Core) hasLiveLeader() bool {
-	return c.role == RoleLeader ||
-		c.follower.hasHeardLeader && !c.follower.hasLeaderResigned && c.detector.getSilence() < c.getSilenceTimeout()*7/8
+func (e *elector) hasLiveLeader() bool {
+	return e.role == RoleLeader ||
+		e.follower.hasHeardLeader && !e.follower.hasLeaderResigned && e.detector.getSilence() < e.getSilenceTimeout()*7/8
 }
 
-func (c *Core) tickElection() {
-	election := &c.election
-	if election.isPolling && election.isHandoff && c.clock >= election.handoffDeadline {
-		election.isPolling = false
+func (e *elector) tickElection() {
+	if e.isPolling && e.isHandoff && e.clock >= e.handoffDeadline {
+		e.isPolling = false
 	}
-	if c.isElectionDue() {
-		c.handleElectionTimeout()
-	} else if c.clock >= election.nextRequestTime {
-		c.sendVoteRequests()
+	if e.isElectionDue() {
+		e.handleElectionTimeout()
+	} else if e.clock >= e.nextRequestTime {
+		e.sendVoteRequests()
 	}
 }
 
 // isElectionDue also holds on a member that hears nobody. It forgets its leader
 // and polls, but stickiness protects that leader once the links return.
-func (c *Core) isElectionDue() bool {
-	if c.leaderID == 0 {
-		return c.clock >= c.election.deadline+c.getTimeout(0)
+func (e *elector) isElectionDue() bool {
+	if e.leaderID == 0 {
+		return e.clock >= e.deadline+e.getTimeout(0)
 	}
-	if c.subscriber.isActive() {
-		return c.clock-c.election.leaderContactTime >= c.getTimeout(fedLeaderTimeouts)
+	if e.isFedLearner() {
+		return e.clock-e.leaderContactTime >= e.getTimeout(fedLeaderTimeouts)
 	}
-	timeout := c.getSilenceTimeout()
-	return c.detector.getSilence() >= timeout && !c.election.hasDeferred || c.clock >= c.election.deadline+max(0, timeout-c.config.ElectionTimeout)
+	timeout := e.getSilenceTimeout()
+	return e.detector.getSilence() >= timeout && !e.hasDeferred || e.clock >= e.deadline+max(0, timeout-e.config.ElectionTimeout)
 }
 
-func (c *Core) handleElectionTimeout() {
-	c.election.resetTimer(&c.timing)
-	if c.leaderID != 0 {
-		c.config.Logger.Info("leader is silent", "leader", formatID(c.leaderID), "term", c.term,
-			"silence", c.now-c.lastLeaderContact, "timeout", c.getSilenceTimeout())
-		c.leaderID, c.election.reason = 0, ReasonElectionTimeout
+func (e *elector) handleElectionTimeout() {
+	e.resetTimer()
+	if e.leaderID != 0 {
+		e.config.Logger.Info("leader is silent", "leader", formatID(e.leaderID), "term", e.term,
+			"silence", e.now-e.lastLeaderContact, "timeout", e.getSilenceTimeout())
+		e.leaderID, e.reason = 0, ReasonElectionTimeout
 	}
-	if c.election.isPolling {
-		c.recoveryAction = c.findRecoveryAction()
-		if c.evaluatePoll(true) {
+	if e.isPolling {
+		e.recovery.action = e.recovery.findRecoveryAction()
+		if e.evaluatePoll(true) {
 			return
 		}
-		c.endBlockingAcceptance()
+		e.recovery.endBlockingAcceptance()
 	}
-	isDeclining := c.declinesLeadership() && c.clock-c.election.leaderContactTime < c.getDeclineDuration()
+	isDeclining := e.declinesLeadership() && e.clock-e.leaderContactTime < e.getDeclineDuration()
 	switch {
-	case !c.canCampaign():
-		for _, peer := range c.peers {
-			c.send(Message{Type: MessageMembershipQuery, To: peer.id})
+	case !e.canCampaign():
+		for _, peer := range e.peers {
+			e.outbox.send(Message{Type: MessageMembershipQuery, To: peer.id})
 		}
-		if c.members.isVoter && c.log.disk.isHardStateSynced() {
-			c.startPoll(false)
+		if e.members.isVoter && e.log.disk.isHardStateSynced() {
+			e.startPoll(false)
 		}
-	case c.log.disk.isHardStateSynced() && !isDeclining:
-		c.role, c.election.supportedID, c.election.supportTime = RolePreCandidate, c.config.ID, c.clock
-		c.startPoll(false)
+	case e.log.disk.isHardStateSynced() && !isDeclining:
+		e.role, e.supportedID, e.supportTime = RolePreCandidate, e.config.ID, e.clock
+		e.startPoll(false)
 	}
 }
 
-func (c *Core) startPoll(isHandoff bool) {
+func (e *elector) startPoll(isHandoff bool) {
 	// After the operator's command, logs are compared, so only current answers count.
-	c.election.pollID++
-	if !c.election.isPolling || c.election.isHandoff || c.isAcceptanceActive() {
-		c.election.firstPollID = c.election.pollID
+	e.pollID++
+	if !e.isPolling || e.isHandoff || e.quorum.isAcceptanceActive() {
+		e.firstPollID = e.pollID
 	}
-	c.election.previousPollTime, c.election.pollTime = c.election.pollTime, c.clock
-	if !c.election.isPolling {
-		c.election.previousPollTime = c.clock
+	e.previousPollTime, e.pollTime = e.pollTime, e.clock
+	if !e.isPolling {
+		e.previousPollTime = e.clock
 	}
-	c.election.isPolling, c.election.isHandoff = true, isHandoff
-	for _, peer := range c.peers {
+	e.isPolling, e.isHandoff = true, isHandoff
+	for _, peer := range e.peers {
 		peer.preVote = voteRecord{}
 	}
-	c.sendVoteRequests()
-	c.evaluatePoll(false)
+	e.sendVoteRequests()
+	e.evaluatePoll(false)
 }
 
 // sendVoteRequests asks each voter that has not granted the open poll or
 // campaign. A handoff's poll is repeated to all, which keeps their logs frozen.
-func (c *Core) sendVoteRequests() {
-	election := &c.election
-	election.nextRequestTime = c.clock + c.config.HeartbeatInterval
+func (e *elector) sendVoteRequests() {
+	e.nextRequestTime = e.clock + e.config.HeartbeatInterval
 	// The voters find a leader silent a few milliseconds apart.
-	if election.isHandoff || c.clock-election.leaderContactTime < c.config.ElectionTimeout {
-		election.nextRequestTime = c.clock + c.config.HeartbeatInterval/4
+	if e.isHandoff || e.clock-e.leaderContactTime < e.config.ElectionTimeout {
+		e.nextRequestTime = e.clock + e.config.HeartbeatInterval/4
 	}
 	request := Message{
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), Round: election.pollID,
-		Extension: Extension{RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: election.accessDigest, ImportedEntry: c.importedEntry},
-		Flags:     FlagHandoff.selectIf(election.isHandoff) | FlagTwoVoters.selectIf(c.members.voterCount == 2 && c.isAcceptanceActive()) | FlagCannotCampaign.selectIf(!c.canCampaign()),
+		Index: e.log.getLastIndex(), LogTerm: e.log.getLastTerm(), Round: e.pollID,
+		Extension: Extension{RecoveryEntry: e.stall.findUnacknowledgedSuffix(), AccessDigest: e.recovery.accessDigest, ImportedEntry: e.importedEntry},
+		Flags:     FlagHandoff.selectIf(e.isHandoff) | FlagTwoVoters.selectIf(e.members.voterCount == 2 && e.quorum.isAcceptanceActive()) | FlagCannotCampaign.selectIf(!e.canCampaign()),
 	}
-	for _, peer := range c.peers {
+	for _, peer := range e.peers {
 		request.To = peer.id
-		if peer.isVoter && election.isPolling && (election.isHandoff || !peer.preVote.isVerifiedGrant()) {
+		if peer.isVoter && e.isPolling && (e.isHandoff || !peer.preVote.isVerifiedGrant()) {
 			request.Type = MessagePreVoteRequest
-			c.send(request)
+			e.outbox.send(request)
 		}
-		if peer.isVoter && election.isCampaigning && election.isOwnVoteSynced && !peer.vote.isGranted {
+		if peer.isVoter && e.isCampaigning && e.isOwnVoteSynced && !peer.vote.isGranted {
 			request.Type = MessageVoteRequest
-			c.send(request)
+			e.outbox.send(request)
 		}
 	}
 }
 
 // isAcceptableCandidate applies the election restriction. A stale log says
 // nothing, and a stale member votes only as one of two voters, after the operator's command.
-func (c *Core) isAcceptableCandidate(request *Message) bool {
+func (e *elector) isAcceptableCandidate(request *Message) bool {
 	end := LogEnd{request.Index, request.LogTerm}
-	if end.Compare(c.importedEntry) < 0 {
+	if end.Compare(e.importedEntry) < 0 {
 		return false
 	}
-	if c.trust.status == DiskStale && !c.trust.isAccepted {
+	if e.trust.status == DiskStale && !e.trust.isAccepted {
 		// An empty disk cannot prove a removal to the candidate, but need not elect it.
-		return request.Flags.has(FlagTwoVoters) && !c.members.getLatest().IsRemoved(request.From)
+		return request.Flags.has(FlagTwoVoters) && !e.members.getLatest().IsRemoved(request.From)
 	}
-	return end.Compare(c.getVoteLogEnd()) >= 0 && c.hasRequiredLog(end)
+	return end.Compare(e.getVoteLogEnd()) >= 0 && e.recovery.hasRequiredLog(end)
 }
 
-func (c *Core) handlePreVoteRequest(request *Message) {
-	if c.notifyIfRemoved(request.From) {
+func (e *elector) handlePreVoteRequest(request *Message) {
+	if e.outbox.notifyIfRemoved(request.From) {
 		return
 	}
-	c.observeLog(request)
-	isHandoff := request.Flags.has(FlagHandoff) && request.Term == c.term
+	e.recovery.observeLog(request)
+	isHandoff := request.Flags.has(FlagHandoff) && request.Term == e.term
 	if isHandoff {
-		c.assistSuccessor(request)
+		e.follower.assistSuccessor(request)
 	}
-	hasLeader := !isHandoff && c.hasLiveLeader()
-	if !c.log.disk.isHardStateSynced() {
+	hasLeader := !isHandoff && e.hasLiveLeader()
+	if !e.log.disk.isHardStateSynced() {
 		// The request is repeated. A member whose disk is stalled shows its log meanwhile, so that
 		// no recovery gives up its writes, but does not spread a term that may never become durable.
-		if c.isDiskStalled() {
-			response := c.stampMessage(c.newPreVoteResponse(request, false, hasLeader))
+		if e.isDiskStalled() {
+			response := e.outbox.stampMessage(e.newPreVoteResponse(request, false, hasLeader))
 			response.Term = min(response.Term, request.Term)
-			c.messages = append(c.messages, response)
+			e.outbox.sendStamped(response)
 		}
 		return
 	}
 	// A grant promises a prompt vote, which needs a working disk.
-	canVote := !c.isDiskStalled() && (isHandoff || c.clock >= c.election.refusalDeadline)
-	isGranted := !hasLeader && canVote && request.Term >= c.term && c.isAcceptableCandidate(request)
+	canVote := !e.isDiskStalled() && (isHandoff || e.clock >= e.refusalDeadline)
+	isGranted := !hasLeader && canVote && request.Term >= e.term && e.isAcceptableCandidate(request)
 	if isGranted && !isHandoff && !request.Flags.has(FlagCannotCampaign) {
-		if c.election.deferToCandidate(&c.log, &c.timing, request) {
-			c.role = RoleFollower
+		if e.deferToCandidate(request) {
+			e.role = RoleFollower
 		}
-		if c.election.supportsOtherPoll(&c.timing, request.From) {
+		if e.supportsOtherPoll(request.From) {
 			return
 		}
-		c.recordGrantedPoll(request)
+		e.recordGrantedPoll(request)
 	}
-	c.send(c.newPreVoteResponse(request, isGranted, hasLeader))
+	e.outbox.send(e.newPreVoteResponse(request, isGranted, hasLeader))
 }
 
-func (c *Core) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
+func (e *elector) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
 	return Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
-		Index: c.log.getLastIndex(), LogTerm: c.log.getLastTerm(), CommitIndex: c.log.commitIndex,
-		Extension: Extension{Recovery: c.recoveryAction, RecoveryEntry: c.findUnacknowledgedSuffix(), AccessDigest: c.election.accessDigest, ImportedEntry: c.importedEntry},
+		Index: e.log.getLastIndex(), LogTerm: e.log.getLastTerm(), CommitIndex: e.log.commitIndex,
+		Extension: Extension{Recovery: e.recovery.action, RecoveryEntry: e.stall.findUnacknowledgedSuffix(), AccessDigest: e.recovery.accessDigest, ImportedEntry: e.importedEntry},
 		Flags:     FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	}
 }
 
-func (c *Core) handlePreVoteResponse(response *Message) {
-	peer := c.findPeer(response.From)
-	if peer == nil || !c.election.isPolling || response.Round < max(c.election.firstPollID, peer.preVote.pollID) || response.Round > c.election.pollID {
+func (e *elector) handlePreVoteResponse(response *Message) {
+	peer := e.findPeer(response.From)
+	if peer == nil || !e.isPolling || response.Round < max(e.firstPollID, peer.preVote.pollID) || response.Round > e.pollID {
 		return
 	}
-	if response.Term > c.term {
-		c.enterTerm(response.Term)
-		c.election.deadline = min(c.election.deadline, c.clock+c.config.HeartbeatInterval+c.drawDuration(c.config.ElectionTimeout/2))
+	if response.Term > e.term {
+		e.enterTerm(response.Term)
+		e.deadline = min(e.deadline, e.clock+e.config.HeartbeatInterval+e.drawDuration(e.config.ElectionTimeout/2))
 		return
 	}
-	c.observeLog(response)
-	c.forwardAcceptance(response.From, response.Incarnation)
+	e.recovery.observeLog(response)
+	e.recovery.forwardAcceptance(response.From, response.Incarnation)
 	peer.preVote = newVoteRecord(response)
 	// The importer cannot tell from the end of this log that it would never acknowledge an entry of it.
-	peer.preVote.isGranted = peer.preVote.isGranted && !c.log.hasAbandoned(response.Extension.ImportedEntry)
-	peer.preVote.pollID, peer.preVote.blocksOldDisks = response.Round, c.blocksOldDisks(response)
+	peer.preVote.isGranted = peer.preVote.isGranted && !e.log.hasAbandoned(response.Extension.ImportedEntry)
+	peer.preVote.pollID, peer.preVote.blocksOldDisks = response.Round, e.recovery.blocksOldDisks(response)
 	peer.preVote.hasData = response.Index > 0 || response.DiskStatus != DiskStale
-	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = c.log.compareWith(response) > 0, response.Extension.Recovery
-	peer.preVote.hasShorterLog = c.log.compareWith(response) < 0
-	peer.preVote.hasLaterCommit = peer.preVote.hasLongerLog && response.CommitIndex > c.log.getLastIndex()
-	c.evaluatePoll(false)
+	peer.preVote.hasLongerLog, peer.preVote.recoveryAction = e.log.compareWith(response) > 0, response.Extension.Recovery
+	peer.preVote.hasShorterLog = e.log.compareWith(response) < 0
+	peer.preVote.hasLaterCommit = peer.preVote.hasLongerLog && response.CommitIndex > e.log.getLastIndex()
+	e.evaluatePoll(false)
 }
 
 // evaluatePoll reports whether it started a campaign. isFinal says that the poll has timed out.
-func (c *Core) evaluatePoll(isFinal bool) bool {
+func (e *elector) evaluatePoll(isFinal bool) bool {
 	getRecord := func(p *peer) *voteRecord { return &p.preVote }
-	isRecovery := !c.hasElectionQuorum(getRecord, false)
-	if !c.canCampaign() || isRecovery && (!c.hasElectionQuorum(getRecord, true) || !c.hasLongestLog(isFinal)) {
+	isRecovery := !e.hasElectionQuorum(getRecord, false)
+	if !e.canCampaign() || isRecovery && (!e.hasElectionQuorum(getRecord, true) || !e.recovery.hasLongestLog(isFinal)) {
 		return false
 	}
 	if isRecovery {
-		c.skipTerms()
-	} else if c.mayLackCommits(isFinal) {
+		e.skipTerms()
+	} else if e.mayLackCommits(isFinal) {
 		return false
 	}
-	c.election.isRecovery = isRecovery
-	c.startCampaign(c.election.isHandoff)
+	e.isRecovery = isRecovery
+	e.startCampaign(e.isHandoff)
 	return true
 }
 
 // startCampaign votes for this member in the next term. releaseVotes continues after the sync.
-func (c *Core) startCampaign(isHandoff bool) {
-	c.revokePreVotes()
-	c.enterTerm(c.term + 1)
-	c.trust.prepareGeneration()
-	c.election.campaignCount++
-	c.role, c.vote = RoleCandidate, c.config.ID
-	c.election.isCampaigning, c.election.isHandoff, c.election.isOwnVoteSynced = true, isHandoff, false
-	for _, peer := range c.peers {
+func (e *elector) startCampaign(isHandoff bool) {
+	e.revokePreVotes()
+	e.enterTerm(e.term + 1)
+	e.trust.prepareGeneration()
+	e.campaignCount++
+	e.role, e.vote = RoleCandidate, e.config.ID
+	e.isCampaigning, e.isHandoff, e.isOwnVoteSynced = true, isHandoff, false
+	for _, peer := range e.peers {
 		peer.vote = voteRecord{}
 	}
-	c.election.resetTimer(&c.timing)
+	e.resetTimer()
 }
 
-func (c *Core) handleVoteRequest(request *Message) {
-	if c.notifyIfRemoved(request.From) || request.Term < c.term {
+func (e *elector) handleVoteRequest(request *Message) {
+	if e.outbox.notifyIfRemoved(request.From) || request.Term < e.term {
 		return
 	}
-	if request.Term > c.term {
-		if c.hasLiveLeader() && !request.Flags.has(FlagHandoff) && !c.election.hasPromisedVote(&c.timing, request.From) {
+	if request.Term > e.term {
+		if e.hasLiveLeader() && !request.Flags.has(FlagHandoff) && !e.hasPromisedVote(request.From) {
 			return
 		}
-		c.enterTerm(request.Term)
+		e.enterTerm(request.Term)
 	}
-	isRepeated := c.vote == request.From && c.election.voteIncarnation == request.Incarnation
-	isFirst := c.vote == 0 && c.leaderID == 0
-	if (!isFirst && !isRepeated) || !c.isAcceptableCandidate(request) {
+	isRepeated := e.vote == request.From && e.voteIncarnation == request.Incarnation
+	isFirst := e.vote == 0 && e.leaderID == 0
+	if (!isFirst && !isRepeated) || !e.isAcceptableCandidate(request) {
 		return
 	}
 	if isFirst {
-		c.becomeFollower()
-		c.vote, c.election.voteIncarnation = request.From, request.Incarnation
-		c.log.disk.markHardStateChanged()
-		c.election.resetTimer(&c.timing)
+		e.becomeFollower()
+		e.vote, e.voteIncarnation = request.From, request.Incarnation
+		e.log.disk.markHardStateChanged()
+		e.resetTimer()
 	}
-	c.trust.prepareGeneration()
+	e.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
-	response := c.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: c.readWallClock()})
-	if c.log.disk.isHardStateSynced() {
-		c.messages = append(c.messages, response)
+	response := e.outbox.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: e.config.readWallClock()})
+	if e.log.disk.isHardStateSynced() {
+		e.outbox.sendStamped(response)
 	} else {
 		// The generation is synced with the vote.
-		response.Flags &^= FlagLacksGeneration.selectIf(!c.trust.needsGeneration())
-		c.election.heldVote = &response
+		response.Flags &^= FlagLacksGeneration.selectIf(!e.trust.needsGeneration())
+		e.heldVote = &response
 	}
 }
 
 // releaseVotes sends what waited for the sync of the hard state. Timers restart
 // here, so that an election can finish on disks slower than the election timeout.
-func (c *Core) releaseVotes() {
-	election := &c.election
-	if election.heldVote != nil {
-		c.messages = append(c.messages, *election.heldVote)
-		election.heldVote = nil
-		election.refusalDeadline = c.clock + c.config.ElectionTimeout/2
-		c.election.resetTimer(&c.timing)
+func (e *elector) releaseVotes() {
+	if e.heldVote != nil {
+		e.outbox.sendStamped(*e.heldVote)
+		e.heldVote = nil
+		e.refusalDeadline = e.clock + e.config.ElectionTimeout/2
+		e.resetTimer()
 	}
-	if election.isCampaigning && !election.isOwnVoteSynced {
-		election.isOwnVoteSynced = true
-		c.election.resetTimer(&c.timing)
-		c.sendVoteRequests()
-		c.evaluateCampaign()
+	if e.isCampaigning && !e.isOwnVoteSynced {
+		e.isOwnVoteSynced = true
+		e.resetTimer()
+		e.sendVoteRequests()
+		e.evaluateCampaign()
 	}
 }
 
-func (c *Core) handleVoteResponse(response *Message) {
-	if peer := c.findPeer(response.From); peer != nil && c.election.isCampaigning && c.election.isOwnVoteSynced {
+func (e *elector) handleVoteResponse(response *Message) {
+	if peer := e.findPeer(response.From); peer != nil && e.isCampaigning && e.isOwnVoteSynced {
 		peer.vote = newVoteRecord(response)
-		c.evaluateCampaign()
+		e.evaluateCampaign()
 	}
 }
 
-func (c *Core) evaluateCampaign() {
-	if c.hasElectionQuorum(func(p *peer) *voteRecord { return &p.vote }, c.election.isRecovery) {
-		c.becomeLeader()
+func (e *elector) evaluateCampaign() {
+	if e.hasElectionQuorum(func(p *peer) *voteRecord { return &p.vote }, e.isRecovery) {
+		e.becomeLeader()
 	}
 }

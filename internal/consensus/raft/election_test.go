@@ -36,7 +36,7 @@ func TestCandidateDoesNotLeadBeforeItsTermIsDurable(t *testing.T) {
 	candidate := c.getOtherNodes(leader)[0]
 	c.crash(leader)
 	candidate.isDiskHung = true
-	candidate.core.startCampaign(true)
+	candidate.core.election.startCampaign(true)
 	c.runUntil("another member leads", time.Second, func() bool { return c.getLeader() != nil })
 	if c.getLeader() == candidate {
 		t.Error("a candidate with a hung disk won")

@@ -41,7 +41,7 @@ const (
 	sourceFailed
 )
 
-// sourceCandidate is what a learner knows about one possible source. Its times are on Core.clock.
+// sourceCandidate is what a learner knows about one possible source. Its times are on timing.clock.
 type sourceCandidate struct {
 	id uint64
 	// probe arrived at probeTime, which is 0 before the first.

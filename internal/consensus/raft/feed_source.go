@@ -46,6 +46,10 @@ type subscription struct {
 
 // feedSource is a member's state as a source.
 type feedSource struct {
+	*memberState
+	outbox *outbox
+	stall  *stallTracker
+
 	subscriptions []*subscription
 	// resetCount counts the calls of ReportUpstreamReset.
 	resetCount uint64
@@ -107,9 +111,9 @@ func (f *feedSource) handleRequest(request *Message, clock time.Duration) bool {
 	return true
 }
 
-func (f *feedSource) removeExpired(t *timing) {
-	timeout := t.getDiskTimeout(subscriptionTimeouts)
-	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool { return t.clock-s.requestTime > timeout })
+func (f *feedSource) removeExpired() {
+	timeout := f.getDiskTimeout(subscriptionTimeouts)
+	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool { return f.clock-s.requestTime > timeout })
 }
 
 // takeEntries returns the next committed entries that fit the window, and marks them as sent.
@@ -127,12 +131,12 @@ func (s *subscription) takeEntries(log *raftLog, config *Config, maxBytes int) [
 	return entries
 }
 
-func (c *Core) handleFeedRequest(request *Message) {
-	if c.notifyIfRemoved(request.From) {
+func (f *feedSource) handleFeedRequest(request *Message) {
+	if f.outbox.notifyIfRemoved(request.From) {
 		return
 	}
-	if c.findPeer(request.From) == nil || !c.source.handleRequest(request, c.clock) {
-		c.send(Message{Type: MessageFeed, To: request.From, ToIncarnation: request.Incarnation, Epoch: request.Epoch, Flags: FlagRejected})
+	if f.findPeer(request.From) == nil || !f.handleRequest(request, f.clock) {
+		f.outbox.send(Message{Type: MessageFeed, To: request.From, ToIncarnation: request.Incarnation, Epoch: request.Epoch, Flags: FlagRejected})
 	}
 }
 
@@ -142,48 +146,46 @@ func (c *Core) canFeed() bool {
 		return false
 	}
 	if c.role == RoleLeader {
-		return !c.isIsolated()
+		return !c.leader.monitor.isIsolated()
 	}
 	return c.follower.receivedIndex >= c.log.commitIndex && c.follower.conflictIndex == 0
 }
 
 // sendFeeds sends at most one message to each subscriber, which bounds the work of an output. Their requests cause the next one.
-func (c *Core) sendFeeds() {
-	subscriptions := c.source.subscriptions
-	if len(subscriptions) == 0 || !c.canFeed() {
-		return
-	}
-	c.source.firstOffset = (c.source.firstOffset + 1) % len(subscriptions)
-	budget := &c.source.joinBudget
-	budget.refill(&c.log, c.clock, c.source.countJoiners())
+// It requires a subscription, and Core.canFeed.
+func (f *feedSource) sendFeeds() {
+	subscriptions := f.subscriptions
+	f.firstOffset = (f.firstOffset + 1) % len(subscriptions)
+	budget := &f.joinBudget
+	budget.refill(&f.log, f.clock, f.countJoiners())
 	for offset := range subscriptions {
-		s := subscriptions[(c.source.firstOffset+offset)%len(subscriptions)]
-		if c.sendDiskFeed(s) {
+		s := subscriptions[(f.firstOffset+offset)%len(subscriptions)]
+		if f.sendDiskFeed(s) {
 			continue
 		}
-		index := min(max(s.sentIndex, c.log.baseIndex), c.log.commitIndex)
+		index := min(max(s.sentIndex, f.log.baseIndex), f.log.commitIndex)
 		var entries []*Entry
 		if s.isPromoted {
-			entries = s.takeEntries(&c.log, &c.config, c.config.MaxAppendBytes)
+			entries = s.takeEntries(&f.log, &f.config, f.config.MaxAppendBytes)
 		} else if budget.byteCount > 0 {
-			entries = s.takeEntries(&c.log, &c.config, min(budget.byteCount, c.config.MaxAppendBytes))
-			budget.byteCount -= c.log.getOffset(index+uint64(len(entries))) - c.log.getOffset(index)
+			entries = s.takeEntries(&f.log, &f.config, min(budget.byteCount, f.config.MaxAppendBytes))
+			budget.byteCount -= f.log.getOffset(index+uint64(len(entries))) - f.log.getOffset(index)
 		}
-		if len(entries) > 0 || c.clock-s.sendTime >= c.config.getFeedInterval() {
-			s.sendTime = c.clock
-			c.send(c.newFeedMessage(s, LogEnd{Index: index, Term: c.log.getTerm(index)}, entries))
+		if len(entries) > 0 || f.clock-s.sendTime >= f.config.getFeedInterval() {
+			s.sendTime = f.clock
+			f.outbox.send(f.newFeedMessage(s, LogEnd{Index: index, Term: f.log.getTerm(index)}, entries))
 		}
 	}
 }
 
-func (c *Core) newFeedMessage(s *subscription, previous LogEnd, entries []*Entry) Message {
+func (f *feedSource) newFeedMessage(s *subscription, previous LogEnd, entries []*Entry) Message {
 	message := Message{
-		Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Round: c.source.resetCount, Reason: c.changeReason,
-		LeaderID: c.leaderID, LeaderIncarnation: c.stall.lastTerm.leaderIncarnation,
-		Index: previous.Index, LogTerm: previous.Term, Entries: entries, CommitIndex: c.log.commitIndex, ReplicatedIndex: c.log.replicatedIndex,
+		Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Round: f.resetCount, Reason: f.changeReason,
+		LeaderID: f.leaderID, LeaderIncarnation: f.stall.lastTerm.leaderIncarnation,
+		Index: previous.Index, LogTerm: previous.Term, Entries: entries, CommitIndex: f.log.commitIndex, ReplicatedIndex: f.log.replicatedIndex,
 	}
-	if previous.Index == c.log.baseIndex {
-		c.markLogStart(&message)
+	if previous.Index == f.log.baseIndex {
+		f.markLogStart(&message)
 	}
 	return message
 }

@@ -7,15 +7,17 @@ const fedLeaderTimeouts = 3
 
 // feedSubscriber is a member's state as a fed learner. feed_source.go describes the protocol.
 type feedSubscriber struct {
-	// configuration is the latest known one, or nil unless that makes this member a fed learner.
-	configuration *Configuration
-	selector      sourceSelector
+	*memberState
+	outbox   *outbox
+	follower *followerRole
+
+	selector sourceSelector
 	// sourceID, unless 0, has the subscription with epoch. Each new epoch restarts the stream after the commit index.
 	sourceID, epoch uint64
 	requestTime     time.Duration
 	unreportedBytes int
-	// term is the latest one in which a source was heard.
-	term uint64
+	// sourceTerm is the latest term in which a source was heard.
+	sourceTerm uint64
 	// sourceRound is the Round of the source's last message plus one, or 0 before the first. routeCount counts its changes.
 	sourceRound, routeCount uint64
 	// hasTrimmedSource is set while one source has lacked the next entry. A second one starts an import.
@@ -28,22 +30,7 @@ type feedSubscriber struct {
 	reportTime   time.Duration
 }
 
-func (f *feedSubscriber) isActive() bool { return f.configuration != nil }
-
 func (f *feedSubscriber) restartStream() { f.epoch, f.requestTime = f.epoch+1, 0 }
-
-// updateConfiguration follows each change of the log's latest configuration. A member that joined as
-// a fed learner first replays older ones, which lack it or precede cluster version 4.
-func (f *feedSubscriber) updateConfiguration(config *Config, latest *Configuration) {
-	switch {
-	case latest.IsFedLearner(config.ID):
-		f.configuration = latest
-	case !latest.IsVoter(config.ID) && !latest.IsRemoved(config.ID) && config.InitialConfiguration.IsFedLearner(config.ID):
-		f.configuration = config.InitialConfiguration
-	default:
-		f.configuration = nil
-	}
-}
 
 // SetApplierFull closes a fed learner's window while the caller takes no further entries.
 func (c *Core) SetApplierFull(isFull bool) { c.subscriber.isApplierFull = isFull }
@@ -59,128 +46,133 @@ func (c *Core) ReportUnansweredQuery(age time.Duration) {
 // IsCoveredByReadIndex reports whether this learner's committed entries are all in the log of the
 // leader that has confirmed a read index. No recovery may lie between that leader's term and sourceTerm.
 func (c *Core) IsCoveredByReadIndex(sourceTerm uint64) bool {
-	return !c.isImporting && !MaySpanRecovery(c.term, sourceTerm) && !c.mayHaveAbandonedEntries()
+	return !c.isImporting && !MaySpanRecovery(c.term, sourceTerm) && !c.follower.mayHaveAbandonedEntries()
 }
 
-func (c *Core) tickFeed() {
-	f := &c.subscriber
-	c.source.removeExpired(&c.timing)
-	if !f.isActive() || c.isImporting {
+// tickSelection selects the source, or none unless this member is a fed learner that takes entries.
+func (f *feedSubscriber) tickSelection() {
+	if !f.isFedLearner() || f.isImporting {
 		f.selector.clearPenalties()
 		f.selector.current = nil
-		c.changeSource(0)
+		f.changeSource(0)
 	} else {
-		f.selector.updateCandidates(&c.timing, f.configuration, c.leaderID)
-		f.selector.isJoining = !c.trust.isPromoted
+		f.selector.updateCandidates(&f.timing, f.feedConfiguration, f.leaderID)
+		f.selector.isJoining = !f.trust.isPromoted
 		if f.selector.current != nil {
-			f.selector.witnessIndex = max(f.selector.witnessIndex, c.leaderCommitIndex)
-			f.selector.detectFaults(&c.timing, c.log.commitIndex)
+			f.selector.witnessIndex = max(f.selector.witnessIndex, f.leaderCommitIndex)
+			f.selector.detectFaults(&f.timing, f.log.commitIndex)
 		}
-		c.updateSource()
-	}
-	if f.isActive() && c.leaderID != 0 && c.isReportDue() {
-		c.sendHeartbeatResponse()
+		f.updateSource()
 	}
 }
 
 // isReportDue reports whether the leader needs a response without a heartbeat: to promote this learner without delay, or to learn of a relay.
-func (c *Core) isReportDue() bool {
-	f, disk := &c.subscriber, c.trust.getReport()
-	age := c.clock - f.reportTime
-	awaitsPromotion := !c.trust.isPromoted && !c.isImporting && c.log.commitIndex >= c.leaderCommitIndex
-	return disk.diskStatus != f.reportedDisk.diskStatus || disk.flags != f.reportedDisk.flags || c.log.getTerm(c.log.commitIndex) != f.reportedTerm ||
-		awaitsPromotion && age >= c.config.getFeedInterval() || age > c.config.getMarginUnit()*3/2
+func (f *feedSubscriber) isReportDue() bool {
+	disk := f.trust.getReport()
+	age := f.clock - f.reportTime
+	awaitsPromotion := !f.trust.isPromoted && !f.isImporting && f.log.commitIndex >= f.leaderCommitIndex
+	return disk.diskStatus != f.reportedDisk.diskStatus || disk.flags != f.reportedDisk.flags || f.log.getTerm(f.log.commitIndex) != f.reportedTerm ||
+		awaitsPromotion && age >= f.config.getFeedInterval() || age > f.config.getMarginUnit()*3/2
 }
 
-func (c *Core) updateSource() {
-	f := &c.subscriber
+func (f *feedSubscriber) updateSource() {
 	hasLostSource := f.selector.current == nil
-	c.changeSource(f.selector.selectSource(&c.timing))
+	f.changeSource(f.selector.selectSource(&f.timing))
 	if hasLostSource {
 		f.restartStream()
 	}
 }
 
-func (c *Core) changeSource(id uint64) {
-	f := &c.subscriber
+func (f *feedSubscriber) changeSource(id uint64) {
 	if id == f.sourceID {
 		return
 	}
 	if f.sourceID != 0 {
-		c.send(Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Flags: FlagRejected})
+		f.outbox.send(Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Flags: FlagRejected})
 	}
-	c.config.Logger.Info("source of entries changed", "from", formatID(f.sourceID), "to", formatID(id), "commit_index", c.log.commitIndex)
+	f.config.Logger.Info("source of entries changed", "from", formatID(f.sourceID), "to", formatID(id), "commit_index", f.log.commitIndex)
 	f.sourceID, f.sourceRound = id, 0
 	f.restartStream()
 }
 
 // sendFeedRequest starts, acknowledges and prolongs the subscription.
-func (c *Core) sendFeedRequest() {
-	f := &c.subscriber
-	acknowledgementBytes := min(c.config.MaxAppendBytes, c.config.MaxInflightBytes) / acknowledgementsPerAppend
-	if f.sourceID == 0 || c.clock-f.requestTime < c.config.getFeedInterval() && f.unreportedBytes <= acknowledgementBytes {
+func (f *feedSubscriber) sendFeedRequest() {
+	acknowledgementBytes := min(f.config.MaxAppendBytes, f.config.MaxInflightBytes) / acknowledgementsPerAppend
+	if f.sourceID == 0 || f.clock-f.requestTime < f.config.getFeedInterval() && f.unreportedBytes <= acknowledgementBytes {
 		return
 	}
-	request := Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Index: c.log.commitIndex}
+	request := Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Index: f.log.commitIndex}
 	// A learner that knows no leader may have selected it.
-	if !f.isApplierFull && c.leaderID != 0 {
-		request.WindowBytes = c.log.getWindowBytes(&c.config)
+	if !f.isApplierFull && f.leaderID != 0 {
+		request.WindowBytes = f.log.getWindowBytes(&f.config)
 	}
-	f.requestTime, f.unreportedBytes = c.clock, 0
-	c.send(request)
+	f.requestTime, f.unreportedBytes = f.clock, 0
+	f.outbox.send(request)
 }
 
 func (c *Core) handleFeed(message *Message) {
-	f := &c.subscriber
-	if !f.isActive() || c.isImporting || c.role == RoleLeader || message.LeaderID == c.config.ID {
+	if !c.isFedLearner() || c.isImporting || c.role == RoleLeader || message.LeaderID == c.config.ID {
 		return
 	}
-	isCurrent := f.selector.current != nil && message.From == f.sourceID && message.Epoch == f.epoch
+	isCurrent := c.subscriber.selector.current != nil && message.From == c.subscriber.sourceID && message.Epoch == c.subscriber.epoch
 	if message.Flags.has(FlagRejected) {
 		if isCurrent {
-			f.selector.markFailed(&c.timing)
+			c.subscriber.selector.markFailed(&c.timing)
 		}
 		return
 	}
 	sourceRound := message.Round + 1
 	message.From, message.Incarnation, message.Round = message.LeaderID, message.LeaderIncarnation, 0
-	if !c.reconcileTerm(message) || !c.followLeader(message) {
+	if !c.election.reconcileTerm(message) || !c.followLeader(message) {
 		return
 	}
-	if f.term != c.term {
-		f.term = c.term
-		f.selector.clearPenalties()
-	}
-	if isCurrent {
-		f.selector.contactTime, f.selector.sourceIndex, f.selector.doublingCount = c.clock, message.CommitIndex, 0
-	}
-	if isCurrent && sourceRound != f.sourceRound {
-		f.sourceRound, f.routeCount = sourceRound, f.routeCount+1
-	}
+	c.subscriber.observeSource(message, isCurrent, sourceRound)
 	previousIndex := c.log.commitIndex
-	if c.acceptEntries(message) {
-		f.hasTrimmedSource = false
-	} else {
-		c.handleFeedMismatch(message, isCurrent)
-	}
+	c.subscriber.acceptFeed(message, isCurrent)
 	c.followCommit(message.CommitIndex)
-	f.unreportedBytes += c.log.getOffset(c.log.commitIndex) - c.log.getOffset(previousIndex)
+	c.subscriber.unreportedBytes += c.log.getOffset(c.log.commitIndex) - c.log.getOffset(previousIndex)
 }
 
 // handleFeedMismatch takes a message whose predecessor the log lacks.
-func (c *Core) handleFeedMismatch(message *Message, isCurrent bool) {
-	f := &c.subscriber
-	isTrimmed := c.compareUnmatchedAppend(message)
+func (f *feedSubscriber) handleFeedMismatch(message *Message, isCurrent bool) {
+	isTrimmed := f.follower.compareUnmatchedAppend(message)
 	switch {
-	case !isCurrent || message.Index <= c.log.commitIndex:
+	case !isCurrent || message.Index <= f.log.commitIndex:
 	case !isTrimmed:
 		f.restartStream()
 	case f.hasTrimmedSource:
 		f.hasTrimmedSource = false
-		c.follower.requireImport(message)
+		f.follower.requireImport(message)
 	default:
 		// A source that has just restarted or imported has a shorter log than the others.
 		f.hasTrimmedSource = true
-		f.selector.markFailed(&c.timing)
+		f.selector.markFailed(&f.timing)
 	}
+}
+
+// observeSource takes a feed of the current term. isCurrent says that it belongs to the current subscription.
+func (f *feedSubscriber) observeSource(message *Message, isCurrent bool, sourceRound uint64) {
+	if f.sourceTerm != f.term {
+		f.sourceTerm = f.term
+		f.selector.clearPenalties()
+	}
+	if isCurrent {
+		f.selector.contactTime, f.selector.sourceIndex, f.selector.doublingCount = f.clock, message.CommitIndex, 0
+	}
+	if isCurrent && sourceRound != f.sourceRound {
+		f.sourceRound, f.routeCount = sourceRound, f.routeCount+1
+	}
+}
+
+func (f *feedSubscriber) acceptFeed(message *Message, isCurrent bool) {
+	if f.follower.acceptEntries(message) {
+		f.hasTrimmedSource = false
+	} else {
+		f.handleFeedMismatch(message, isCurrent)
+	}
+}
+
+// markReported precedes each heartbeat response.
+func (f *feedSubscriber) markReported() {
+	f.reportedDisk, f.reportedTerm, f.reportTime = f.trust.getReport(), f.log.getTerm(f.log.commitIndex), f.clock
 }

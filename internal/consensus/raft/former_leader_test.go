@@ -57,7 +57,7 @@ func TestFormerLeaderElectsNoLogWithoutCommittedEntry(t *testing.T) {
 		s.start(s.restored)
 		s.runWithLoad(300*time.Millisecond, 0)
 		s.runUntil("the leader votes without its uncommitted entries", 5*time.Second, func() bool {
-			return s.current.core.getVoteLogEnd() != s.current.core.log.getEnd()
+			return s.current.core.election.getVoteLogEnd() != s.current.core.log.getEnd()
 		})
 		// checkLeader fails the test if another member wins.
 		s.runFor(5 * time.Second)

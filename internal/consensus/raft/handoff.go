@@ -21,7 +21,22 @@ const (
 	maxQuorumSyncDuration = time.Second
 )
 
-// handoffState is the leader's side of a handoff.
+// leaderHandoff is the leader's side of a handoff. The elector has the successor's side. The invariants are:
+//
+//   - The leader appends nothing while a handoff is active.
+//   - The successor needs a poll and a vote like any candidate, so a lost or late request costs only time.
+//   - A handoff tries at most maxHandoffAttempts successors. The leader then resumes, or resigns if it has demoted itself.
+type leaderHandoff struct {
+	*memberState
+	outbox  *outbox
+	monitor *leaderMonitor
+
+	handoffState
+	// quorumSyncDuration is the argument of SetQuorumSyncDuration.
+	quorumSyncDuration time.Duration
+}
+
+// handoffState describes the handoff in progress.
 type handoffState struct {
 	// successors[0] has been asked since startTime.
 	successors []uint64
@@ -41,7 +56,7 @@ type tailRequest struct {
 
 // SetQuorumSyncDuration reports the time within which the disks of a quorum finish a sync.
 func (c *Core) SetQuorumSyncDuration(duration time.Duration) {
-	c.quorumSyncDuration = min(duration, maxQuorumSyncDuration)
+	c.leader.handoff.quorumSyncDuration = min(duration, maxQuorumSyncDuration)
 }
 
 // StartHandoff passes leadership to the first of successors that can take it,
@@ -50,53 +65,48 @@ func (c *Core) SetQuorumSyncDuration(duration time.Duration) {
 // attempts, the leader resumes appending.
 func (c *Core) StartHandoff(now time.Duration, successors []uint64) bool {
 	c.advanceClock(now)
-	return c.role == RoleLeader && (c.leader.handoff.isActive() || c.startHandoff(successors, ReasonHandoff))
+	return c.role == RoleLeader && (c.leader.handoff.isActive() || c.leader.handoff.startHandoff(successors, ReasonHandoff))
 }
 
-func (c *Core) startHandoff(successors []uint64, reason LeaderChangeReason) bool {
+func (h *leaderHandoff) startHandoff(successors []uint64, reason LeaderChangeReason) bool {
 	if len(successors) == 0 {
 		byLogLength := func(a, b *peer) int {
-			if reason == ReasonBufferFull && min(a.freeBufferBytes, b.freeBufferBytes) < c.getUnrestrictedBytes() {
+			if reason == ReasonBufferFull && min(a.freeBufferBytes, b.freeBufferBytes) < h.config.getUnrestrictedBytes() {
 				return cmp.Compare(b.freeBufferBytes, a.freeBufferBytes) // A successor without room would pause too.
 			}
 			return cmp.Compare(b.durableIndex, a.durableIndex)
 		}
-		for _, peer := range slices.SortedStableFunc(slices.Values(c.peers), byLogLength) {
+		for _, peer := range slices.SortedStableFunc(slices.Values(h.peers), byLogLength) {
 			successors = append(successors, peer.id)
 		}
 	}
 	successors = slices.DeleteFunc(slices.Clone(successors), func(id uint64) bool {
-		peer := c.findPeer(id)
-		return !c.mayBecomeSuccessor(peer) || !c.isActive(peer)
+		peer := h.findPeer(id)
+		return !h.mayBecomeSuccessor(peer) || !h.isPeerActive(peer)
 	})
 	if len(successors) == 0 {
 		return false
 	}
-	c.leader.handoff = handoffState{
+	h.handoffState = handoffState{
 		successors: successors[:min(len(successors), maxHandoffAttempts)],
-		startTime:  c.clock, reason: reason, commitIndex: c.log.commitIndex, commitTime: c.clock,
+		startTime:  h.clock, reason: reason, commitIndex: h.log.commitIndex, commitTime: h.clock,
 	}
-	c.config.Logger.Info("handing off leadership", "term", c.term, "successor", formatID(successors[0]),
-		"reason", reason.String(), "uncommitted_entries", c.log.getLastIndex()-c.log.commitIndex, "unsynced_bytes", c.log.getUnsyncedBytes())
-	c.sendHandoff()
+	h.config.Logger.Info("handing off leadership", "term", h.term, "successor", formatID(successors[0]),
+		"reason", reason.String(), "uncommitted_entries", h.log.getLastIndex()-h.log.commitIndex, "unsynced_bytes", h.log.getUnsyncedBytes())
+	h.sendHandoff()
 	return true
-}
-
-// canSucceed reports whether peer would accept a handoff.
-func (c *Core) canSucceed(peer *peer) bool {
-	return peer.isPromotedVoter() && c.isActive(peer) && !peer.flags.has(FlagUnhealthy)
 }
 
 // mayBecomeSuccessor is canSucceed for a peer that may be nil. If a quorum's disks are slow, every peer
 // seems stalled until it has synced the leader's last entry, and the successor is silent while it syncs its vote.
-func (c *Core) mayBecomeSuccessor(peer *peer) bool {
+func (h *leaderHandoff) mayBecomeSuccessor(peer *peer) bool {
 	switch {
 	case peer == nil:
 		return false
-	case handoffSyncCount*c.quorumSyncDuration <= c.config.ElectionTimeout/2:
-		return c.canSucceed(peer)
+	case handoffSyncCount*h.quorumSyncDuration <= h.config.ElectionTimeout/2:
+		return h.monitor.canSucceed(peer)
 	default:
-		return peer.isPromotedVoter() && (!peer.flags.has(FlagUnhealthy) || peer.durableIndex < c.log.getLastIndex())
+		return peer.isPromotedVoter() && (!peer.flags.has(FlagUnhealthy) || peer.durableIndex < h.log.getLastIndex())
 	}
 }
 
@@ -109,56 +119,46 @@ func (p *peer) isPromotedVoter() bool {
 	return p.isUsableVoter() && p.diskStatus == DiskVerified && p.flags.has(FlagPromoted)
 }
 
-// canReplaceLeader reports whether peer could be part of a quorum if this leader resigned. An unhealthy
-// peer counts once it has long had nothing to sync, or has synced an entry that has long
-// been uncommitted, because its condition then does not explain the stall.
-func (c *Core) canReplaceLeader(peer *peer) bool {
-	timeout := c.getPeerTimeout(peer, entryWaitTimeouts)
-	isWaiting := c.clock-peer.waitStartTime > timeout || peer.durableIndex > c.log.commitIndex && c.clock-c.leader.commitTime > timeout
-	return peer.isUsableVoter() && c.isActive(peer) && (isWaiting || !peer.flags.has(FlagUnhealthy))
-}
-
-func (c *Core) sendHandoff() {
-	handoff := &c.leader.handoff
+func (h *leaderHandoff) sendHandoff() {
 	for range handoffCopies {
-		c.send(Message{Type: MessageHandoff, To: handoff.successors[0], Index: c.log.getLastIndex(), Reason: handoff.reason})
+		h.outbox.send(Message{Type: MessageHandoff, To: h.successors[0], Index: h.log.getLastIndex(), Reason: h.reason})
 	}
 }
 
 // tickHandoff repeats the request or moves to the next successor. After the
-// last one, a requested handoff ends and a self-demotion resigns.
-func (c *Core) tickHandoff() {
-	handoff := &c.leader.handoff
-	if c.log.commitIndex > handoff.commitIndex {
-		handoff.commitIndex, handoff.commitTime = c.log.commitIndex, c.clock
+// last one, a requested handoff ends and a self-demotion returns its reason to resign. Otherwise the result is ReasonNone.
+func (h *leaderHandoff) tickHandoff() LeaderChangeReason {
+	if h.log.commitIndex > h.commitIndex {
+		h.commitIndex, h.commitTime = h.log.commitIndex, h.clock
 	}
 	// A successor that needs this leader's vote needs its whole log. While that
 	// is still committing, the entries of a resumed leader would only wait behind it.
-	if len(handoff.successors) == 1 && handoff.reason == ReasonHandoff {
-		handoff.startTime = max(handoff.startTime, handoff.commitTime)
+	if len(h.successors) == 1 && h.reason == ReasonHandoff {
+		h.startTime = max(h.startTime, h.commitTime)
 	}
-	timeout := c.getTimeout(0.5) + handoffSyncCount*c.quorumSyncDuration
-	if c.clock-handoff.startTime >= timeout || !c.mayBecomeSuccessor(c.findPeer(handoff.successors[0])) {
-		handoff.successors, handoff.startTime = handoff.successors[1:], c.clock
+	timeout := h.getTimeout(0.5) + handoffSyncCount*h.quorumSyncDuration
+	if h.clock-h.startTime >= timeout || !h.mayBecomeSuccessor(h.findPeer(h.successors[0])) {
+		h.successors, h.startTime = h.successors[1:], h.clock
 	}
 	switch {
-	case handoff.isActive():
-		c.sendHandoff()
-	case handoff.reason == ReasonHandoff:
-		c.config.Logger.Warn("no successor took over; resuming as leader", "term", c.term)
-		c.leader.progressTime = c.clock
+	case h.isActive():
+		h.sendHandoff()
+	case h.reason == ReasonHandoff:
+		h.config.Logger.Warn("no successor took over; resuming as leader", "term", h.term)
+		h.monitor.progressTime = h.clock
 	default:
-		c.resign(handoff.reason)
+		return h.reason
 	}
+	return ReasonNone
 }
 
 // handleHandoff polls the voters before raising the term, so a successor that
 // cannot win disturbs nobody.
-func (c *Core) handleHandoff(message *Message) {
+func (e *elector) handleHandoff(message *Message) {
 	// The leader appends nothing during a handoff, so a longer log marks a delayed request.
-	isObsolete := message.From != c.leaderID || message.Index < c.follower.receivedIndex
+	isObsolete := message.From != e.leaderID || message.Index < e.follower.receivedIndex
 	if !isObsolete {
-		c.startHandoffPoll(message.Reason)
+		e.startHandoffPoll(message.Reason)
 	}
 }
 
@@ -166,43 +166,42 @@ func (c *Core) handleHandoff(message *Message) {
 func (c *Core) TakeOver(now time.Duration) {
 	c.advanceClock(now)
 	if c.role == RoleFollower && c.leaderID != 0 {
-		c.startHandoffPoll(ReasonHandoff)
+		c.election.startHandoffPoll(ReasonHandoff)
 	}
 }
 
-func (c *Core) startHandoffPoll(reason LeaderChangeReason) {
-	if !c.trust.isPromoted || !c.members.isVoter || !c.canCampaign() || c.declinesLeadership() {
+func (e *elector) startHandoffPoll(reason LeaderChangeReason) {
+	if !e.trust.isPromoted || !e.members.isVoter || !e.canCampaign() || e.declinesLeadership() {
 		return
 	}
-	c.election.handoffDeadline, c.election.reason = c.clock+c.config.ElectionTimeout/4, reason
-	if !c.election.isPolling {
-		c.startPoll(true)
+	e.handoffDeadline, e.reason = e.clock+e.config.ElectionTimeout/4, reason
+	if !e.isPolling {
+		e.startPoll(true)
 	}
 }
 
 // assistSuccessor freezes this follower's log, so that its pre-vote still holds
 // when the vote request arrives, and sends the successor what it lacks. The
 // handoff thus needs neither the old leader's disk nor its sequenced channels.
-func (c *Core) assistSuccessor(request *Message) {
-	if c.role == RoleLeader {
+func (f *followerRole) assistSuccessor(request *Message) {
+	if f.role == RoleLeader {
 		return
 	}
-	follower := &c.follower
-	follower.freezeDeadline = c.clock + c.config.ElectionTimeout/4
+	f.freezeDeadline = f.clock + f.config.ElectionTimeout/4
 	tail := tailRequest{request.From, request.Round, request.Index}
-	if tail == follower.sentTail || request.Index >= follower.receivedIndex || !c.log.contains(request.Index, request.LogTerm) {
+	if tail == f.sentTail || request.Index >= f.receivedIndex || !f.log.contains(request.Index, request.LogTerm) {
 		return
 	}
-	follower.sentTail = tail
-	entries := c.log.getBatch(request.Index, follower.receivedIndex, c.config.MaxAppendBytes)
-	c.send(Message{Type: MessageTail, To: request.From, Index: request.Index, LogTerm: request.LogTerm, Entries: slices.Clone(entries)})
+	f.sentTail = tail
+	entries := f.log.getBatch(request.Index, f.receivedIndex, f.config.MaxAppendBytes)
+	f.outbox.send(Message{Type: MessageTail, To: request.From, Index: request.Index, LogTerm: request.LogTerm, Entries: slices.Clone(entries)})
 }
 
-func (c *Core) handleTail(message *Message) {
-	if !c.election.isPolling || !c.election.isHandoff {
+func (e *elector) handleTail(message *Message) {
+	if !e.isPolling || !e.isHandoff {
 		return
 	}
-	if previous := c.follower.receivedIndex; c.acceptEntries(message) && c.follower.receivedIndex > previous {
-		c.sendVoteRequests()
+	if previous := e.follower.receivedIndex; e.follower.acceptEntries(message) && e.follower.receivedIndex > previous {
+		e.sendVoteRequests()
 	}
 }

@@ -487,7 +487,7 @@ func (c *testCluster) step() {
 			dueCount++
 		}
 		c.completeWrites(node, dueCount)
-		if node.core.isStopped() {
+		if node.core.stop.isStopped() {
 			c.crash(node)
 		}
 	}

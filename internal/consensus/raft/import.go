@@ -5,11 +5,25 @@ import (
 	"fmt"
 )
 
+// importState describes the import of a snapshot that is due or in progress. The invariants are:
+//
+//   - During an import the log and its base index are constant, no entry is output, and the member does not campaign.
+//   - The member votes for no log that ends before importedEntry.
+type importState struct {
+	// minSnapshotIndex is not 0 while the leader's log starts after this one ends.
+	minSnapshotIndex uint64
+	// minSnapshotTerm is the term of the entry that last set minSnapshotIndex.
+	minSnapshotTerm uint64
+	isImporting     bool
+	// importedEntry is the highest argument of ObserveImportedEntry in the current import.
+	importedEntry LogEnd
+}
+
 // BeginImport stops the member from campaigning, accepting entries and
 // outputting entries until FinishImport. It still votes by its old log.
 func (c *Core) BeginImport() {
 	if c.role == RoleLeader {
-		c.resign(ReasonNoCommitProgress)
+		c.election.resign(ReasonNoCommitProgress)
 	}
 	c.role, c.isImporting = RoleFollower, true
 	c.election.isPolling, c.election.isCampaigning = false, false
@@ -23,7 +37,7 @@ func (c *Core) FinishImport(position Position) {
 		panic(fmt.Sprintf("raft: imported index=%d precedes the log's base index=%d", position.Index, c.log.baseIndex))
 	}
 	if position.Term > c.term {
-		c.enterTerm(position.Term)
+		c.election.enterTerm(position.Term)
 	}
 	if c.log.contains(position.Index, position.Term) {
 		c.commitTo(position.Index)
@@ -43,7 +57,7 @@ func (c *Core) FinishImport(position Position) {
 	c.log.disk.writtenIndex = max(c.log.disk.writtenIndex, position.Index)
 	c.log.disk.durableIndex = max(c.log.disk.durableIndex, position.Index)
 	c.isImporting, c.importedEntry, c.log.deliveredIndex = false, LogEnd{}, position.Index
-	c.follower.minSnapshotIndex, c.follower.needsResponse = 0, true
+	c.minSnapshotIndex, c.follower.needsResponse = 0, true
 	c.trust.verifyPromotedDisk()
 }
 

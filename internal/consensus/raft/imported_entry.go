@@ -11,16 +11,16 @@ func (c *Core) ObserveImportedEntry(entry LogEnd) {
 }
 
 // isBeyondCandidates reports whether entry, which a voter has imported or which is zero, is beyond the log of every running voter that can lead.
-func (c *Core) isBeyondCandidates(entry LogEnd) bool {
-	isAbandoned := c.log.hasAbandoned(entry)
-	if entry.Index == 0 || !c.isImporting && !isAbandoned && c.log.getEnd().Compare(entry) >= 0 {
+func (r *recoveryCoordinator) isBeyondCandidates(entry LogEnd) bool {
+	isAbandoned := r.log.hasAbandoned(entry)
+	if entry.Index == 0 || !r.isImporting && !isAbandoned && r.log.getEnd().Compare(entry) >= 0 {
 		return false
 	}
-	return !slices.ContainsFunc(c.peers, func(p *peer) bool {
+	return !slices.ContainsFunc(r.peers, func(p *peer) bool {
 		mayHaveEntry := p.logReport.writeEnd.Compare(entry) >= 0
 		if isAbandoned && MaySpanRecovery(entry.Term, p.logReport.writeEnd.Term) {
 			return false
 		}
-		return c.hasCurrentReport(p) && !p.logReport.flags.has(FlagImporting) && mayHaveEntry
+		return r.hasCurrentReport(p) && !p.logReport.flags.has(FlagImporting) && mayHaveEntry
 	})
 }

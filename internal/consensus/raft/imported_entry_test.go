@@ -34,7 +34,7 @@ func TestRecoveryThatNeedsImporterElectsNoLogBehindItsImport(t *testing.T) {
 		c.expectNoLeader()
 		c.expectRecovery(RecoveryRestore, running...)
 		for _, node := range running {
-			node.core.acceptOwnDisk(RecoveryAcceptUnverified, requiredLog{commandTime: node.core.clock})
+			node.core.recovery.acceptOwnDisk(RecoveryAcceptUnverified, requiredLog{commandTime: node.core.clock})
 		}
 		c.expectNoLeader()
 		c.start(c.nodes[2])

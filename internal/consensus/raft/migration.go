@@ -24,21 +24,21 @@ func (c *Core) distrustUnnamedDisk() {
 
 // migrateConfiguration returns the configuration of a new leader's first entry: promotion, which may be nil,
 // or, below version.MinCluster, one with the highest version that the leader and its voters allow.
-func (c *Core) migrateConfiguration(promotion *Configuration) *Configuration {
-	current := c.members.getLatest()
+func (r *reconfigurer) migrateConfiguration(promotion *Configuration) *Configuration {
+	current := r.members.getLatest()
 	if current.GetVersion() >= version.MinCluster {
 		return promotion
 	}
 	next := cmp.Or(promotion, current.clone())
-	next.Version = c.config.MaxVersion
-	for _, peer := range c.peers {
-		if allowed := c.senders.find(peer.id).maxVersion; allowed != 0 {
+	next.Version = r.config.MaxVersion
+	for _, peer := range r.peers {
+		if allowed := r.versions.senders.find(peer.id).maxVersion; allowed != 0 {
 			next.Version = min(next.Version, allowed)
 		}
 	}
 	// A member that missed a recovery may have committed entries that the recovery gave up. Earlier versions record at most the last one.
-	recoveries := slices.Clone(c.log.listRecoveries(c.log.getLastIndex()))
+	recoveries := slices.Clone(r.log.listRecoveries(r.log.getLastIndex()))
 	next.EarlierRecoveries = slices.DeleteFunc(recoveries, func(entry RecoveryEntry) bool { return entry == next.RecoveryEntry })
-	c.config.Logger.Info("migrating the cluster", "from_version", current.GetVersion(), "to_version", next.Version)
+	r.config.Logger.Info("migrating the cluster", "from_version", current.GetVersion(), "to_version", next.Version)
 	return next
 }

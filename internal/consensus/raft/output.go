@@ -22,16 +22,16 @@ func (c *Core) TakeOutput() Output {
 	if !c.isImporting {
 		c.log.trim(c.config.MaxLogBytes)
 	}
-	if c.role == RoleLeader && !c.isIsolated() {
-		c.sendAppends()
-	} else if c.role != RoleLeader && c.leaderID != 0 && c.follower.isResponseDue(&c.log, &c.config, c.subscriber.isActive()) {
-		c.send(c.follower.takeAppendResponse(&c.log, &c.config, c.leaderID))
+	if c.role == RoleLeader && !c.leader.monitor.isIsolated() {
+		c.leader.replication.sendAppends()
+	} else if c.role != RoleLeader && c.leaderID != 0 && c.follower.isResponseDue(c.isFedLearner()) {
+		c.outbox.send(c.follower.takeAppendResponse(c.leaderID))
 	}
-	c.sendFeeds()
-	c.sendFeedRequest()
-	output := Output{Messages: c.messages}
-	clear(c.spareMessages)
-	c.messages, c.spareMessages = c.spareMessages[:0], c.messages
+	if len(c.source.subscriptions) > 0 && c.canFeed() {
+		c.source.sendFeeds()
+	}
+	c.subscriber.sendFeedRequest()
+	output := Output{Messages: c.outbox.takeMessages()}
 
 	if c.log.disk.hardStateWriteID > c.log.disk.lastWriteID {
 		output.HardState = &HardState{
@@ -64,7 +64,7 @@ func (c *Core) ReportSynced(writeID uint64) {
 	wasHardStateSynced := disk.isHardStateSynced()
 	disk.markSynced(writeID)
 	if !wasHardStateSynced && disk.isHardStateSynced() {
-		c.releaseVotes()
+		c.election.releaseVotes()
 	}
 	if c.role == RoleLeader {
 		c.advanceLeaderCommit()
@@ -79,35 +79,4 @@ func (c *Core) ReleaseEntries(appliedIndex uint64) {
 	for trimmed := &c.log.trimmed; trimmed.Len() > 0 && trimmed.Items()[0].Index <= appliedIndex; trimmed.DropFirst(1) {
 		trimmed.Items()[0].buffer.Release()
 	}
-}
-
-// isDiskBehindQuorum reports whether the disk is stalled while a quorum has synced more.
-// Otherwise a filling buffer shows only a burst or a load, which the next leader would have too.
-func (c *Core) isDiskBehindQuorum() bool {
-	return c.log.commitIndex > c.log.disk.durableIndex && c.isDiskStalled()
-}
-
-// isDiskStalled reports whether a write has been pending for half an election timeout.
-func (c *Core) isDiskStalled() bool {
-	writes := c.log.disk.pendingWrites
-	return len(writes) > 0 && c.clock-writes[0].startTime > c.config.ElectionTimeout/2
-}
-
-// send queues message with the sender's identity, term and state.
-func (c *Core) send(message Message) {
-	c.messages = append(c.messages, c.stampMessage(message))
-}
-
-func (c *Core) stampMessage(message Message) Message {
-	message.From, message.Incarnation = c.config.ID, c.config.Incarnation
-	report := c.trust.getReport()
-	message.Term, message.DiskStatus = c.term, report.diskStatus
-	isUnhealthy := c.isUnhealthy()
-	if message.Type == MessagePreVoteResponse {
-		isUnhealthy = c.isStalledOrDemoted()
-	}
-	message.Flags |= report.flags | FlagImporting.selectIf(c.isImporting) | FlagFed.selectIf(c.subscriber.isActive()) |
-		FlagUnhealthy.selectIf(isUnhealthy) | FlagNeedsSnapshot.selectIf(c.follower.minSnapshotIndex != 0)
-	c.addExtension(&message)
-	return message
 }

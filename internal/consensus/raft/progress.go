@@ -100,7 +100,7 @@ func (p *progress) getInflightBytes(log *raftLog) int {
 func (p *peer) tickProgress(log *raftLog, t *timing) {
 	if !p.isProbing && p.receivedIndex == p.sentIndex {
 		p.advanceTime = t.clock
-	} else if t.clock-p.advanceTime >= 2*t.config.HeartbeatInterval && t.isActive(p) {
+	} else if t.clock-p.advanceTime >= 2*t.config.HeartbeatInterval && t.isPeerActive(p) {
 		p.needsProbe, p.advanceTime = true, t.clock
 	}
 	if p.receivedIndex == log.getLastIndex() || p.durableIndex < p.receivedIndex {
@@ -108,7 +108,7 @@ func (p *peer) tickProgress(log *raftLog, t *timing) {
 	}
 
 	isInTime := t.clock-p.targetTime <= t.getPeerTimeout(p, catchUpTimeouts)
-	if max(p.receivedIndex, p.commitIndex) >= p.targetIndex && t.isActive(p) {
+	if max(p.receivedIndex, p.commitIndex) >= p.targetIndex && t.isPeerActive(p) {
 		p.isCaughtUp, p.targetIndex, p.targetTime = isInTime, log.commitIndex, t.clock
 	} else if !isInTime {
 		p.isCaughtUp = false

@@ -2,39 +2,39 @@ package raft
 
 // detectLostEntries marks the disk stale if the log ends before
 // acknowledgedIndex, which an earlier incarnation reported as durable.
-func (c *Core) detectLostEntries(acknowledgedIndex uint64) {
-	if !c.trust.isPromoted && c.trust.status != DiskStale && c.log.getLastIndex() < acknowledgedIndex {
-		c.config.Logger.Warn("disk is behind what this member acknowledged; it counts in no quorum until promoted",
-			"last_index", c.log.getLastIndex(), "acknowledged_index", acknowledgedIndex)
-		c.trust.markStale()
+func (f *followerRole) detectLostEntries(acknowledgedIndex uint64) {
+	if !f.trust.isPromoted && f.trust.status != DiskStale && f.log.getLastIndex() < acknowledgedIndex {
+		f.config.Logger.Warn("disk is behind what this member acknowledged; it counts in no quorum until promoted",
+			"last_index", f.log.getLastIndex(), "acknowledged_index", acknowledgedIndex)
+		f.trust.markStale()
 	}
 }
 
 // notifyIfForeign tells a peer whose disk is empty or was replaced to become stale. Until the
 // leader has committed in its term, its committed configuration may be older than the peer's.
 // An accepted disk is promoted with its current list, so a delayed message would undo that promotion.
-func (c *Core) notifyIfForeign(peer *peer) {
+func (r *replicator) notifyIfForeign(peer *peer) {
 	committed := peer.committedMember
 	if committed == nil || !peer.isForeign(committed.Generation) || !peer.isForeign(peer.namedGeneration) ||
-		c.log.commitIndex < c.leader.firstIndex || !c.isActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
+		r.log.commitIndex < r.leadership.firstIndex || !r.isPeerActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
 		return
 	}
-	c.send(Message{
+	r.outbox.send(Message{
 		Type: MessageForeignDisk, To: peer.id, ToIncarnation: peer.incarnation,
 		Extension: Extension{NamedGeneration: committed.Generation, ForeignGeneration: peer.getNewestGeneration()},
 	})
 }
 
-func (c *Core) handleForeignDisk(message *Message) {
-	own, named := c.trust.getReport(), message.Extension.NamedGeneration
-	if own.getNewestGeneration() != message.Extension.ForeignGeneration || !own.isForeign(named) || c.trust.isAccepted {
+func (f *followerRole) handleForeignDisk(message *Message) {
+	own, named := f.trust.getReport(), message.Extension.NamedGeneration
+	if own.getNewestGeneration() != message.Extension.ForeignGeneration || !own.isForeign(named) || f.trust.isAccepted {
 		return
 	}
 	if own.diskStatus != DiskStale {
-		c.config.Logger.Warn("another disk of this member has been promoted; this one counts in no quorum until it is promoted again",
-			"last_index", c.log.getLastIndex(), "disk_status", own.diskStatus.String())
+		f.config.Logger.Warn("another disk of this member has been promoted; this one counts in no quorum until it is promoted again",
+			"last_index", f.log.getLastIndex(), "disk_status", own.diskStatus.String())
 	}
-	c.trust.adoptGeneration(named)
+	f.trust.adoptGeneration(named)
 }
 
 func (p *peer) isPromoted() bool {
@@ -42,16 +42,16 @@ func (p *peer) isPromoted() bool {
 }
 
 // isReadyForPromotion keeps a replacement waiting while the disk that it replaces still answers.
-func (c *Core) isReadyForPromotion(peer *peer) bool {
-	isDuplicate := peer.getQuorumStatus() == DiskStale && c.clock-peer.namedDiskContactTime <= c.getPeerTimeout(peer, 1)
-	return peer.isCaughtUp && c.isActive(peer) && !isDuplicate
+func (r *reconfigurer) isReadyForPromotion(peer *peer) bool {
+	isDuplicate := peer.getQuorumStatus() == DiskStale && r.clock-peer.namedDiskContactTime <= r.getPeerTimeout(peer, 1)
+	return peer.isCaughtUp && r.isPeerActive(peer) && !isDuplicate
 }
 
 // buildPromotion returns the configuration that names the incarnation and the newest
 // generation of this member and of each eligible peer that needs it, or nil if none does.
-func (c *Core) buildPromotion(isEligible func(*peer) bool) *Configuration {
+func (r *reconfigurer) buildPromotion(isEligible func(*peer) bool) *Configuration {
 	var next *Configuration
-	current := c.members.getLatest()
+	current := r.members.getLatest()
 	promote := func(id uint64, report diskReport) {
 		isAccepted := report.flags.has(FlagAccepted)
 		if report.flags.has(FlagImporting) || report.flags.has(FlagPromoted) && !isAccepted {
@@ -67,8 +67,8 @@ func (c *Core) buildPromotion(isEligible func(*peer) bool) *Configuration {
 		member = next.FindMember(id)
 		member.Incarnation, member.Generation = report.incarnation, report.getNewestGeneration()
 	}
-	promote(c.config.ID, c.trust.getReport())
-	for _, peer := range c.peers {
+	promote(r.config.ID, r.trust.getReport())
+	for _, peer := range r.peers {
 		if isEligible(peer) {
 			promote(peer.id, peer.diskReport)
 		}

@@ -9,29 +9,34 @@ type ballot struct {
 	status DiskStatus
 }
 
-func (c *Core) hasQuorum(votes tally) bool {
-	return c.members.hasQuorum(votes, c.isAcceptanceActive())
+// quorumCounter applies membership.hasQuorum to the voters of the latest configuration. The invariants are:
+//
+//   - Elections, commits and confirmations use the same rule.
+//   - A learner never counts. This member counts only while it is a voter, even if it leads.
+type quorumCounter struct {
+	*memberState
+	// acceptance belongs to the recoveryCoordinator, and is only read here.
+	acceptance *acceptance
+
+	// ballots is the buffer of getQuorumValue.
+	ballots []ballot
+}
+
+func (q *quorumCounter) hasQuorum(votes tally) bool {
+	return q.members.hasQuorum(votes, q.isAcceptanceActive())
 }
 
 // isAcceptanceActive reports whether the operator's command is in effect.
-func (c *Core) isAcceptanceActive() bool { return c.clock < c.acceptance.deadline }
-
-// hasVerifiedVotes reports whether the votes of this member's latest campaign include a majority of verified disks,
-// whatever the operator has accepted. Otherwise the winner can lack an entry that was committed on disks since replaced by copies.
-func (c *Core) hasVerifiedVotes() bool {
-	ownStatus := c.trust.getReport().classifyDisk(c.members.namedGeneration)
-	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.vote.classifyDisk(p.namedGeneration), p.vote.isGranted })
-	return votes[DiskVerified] > c.members.voterCount/2
-}
+func (q *quorumCounter) isAcceptanceActive() bool { return q.clock < q.acceptance.deadline }
 
 // countVoters tallies this member, if it is a voter, and each other voter that
 // getStatus includes.
-func (c *Core) countVoters(ownStatus DiskStatus, getStatus func(*peer) (status DiskStatus, isIncluded bool)) tally {
+func (q *quorumCounter) countVoters(ownStatus DiskStatus, getStatus func(*peer) (status DiskStatus, isIncluded bool)) tally {
 	var votes tally
-	if c.members.isVoter {
+	if q.members.isVoter {
 		votes[ownStatus]++
 	}
-	for _, peer := range c.peers {
+	for _, peer := range q.peers {
 		if status, isIncluded := getStatus(peer); isIncluded && peer.isVoter {
 			votes[status]++
 		}
@@ -40,12 +45,12 @@ func (c *Core) countVoters(ownStatus DiskStatus, getStatus func(*peer) (status D
 }
 
 // getQuorumValue returns, on a leader, the highest value that a quorum has reached.
-func (c *Core) getQuorumValue(ownValue uint64, getValue func(*peer) uint64) uint64 {
-	ballots := c.ballots[:0]
-	if c.members.isVoter {
-		ballots = append(ballots, ballot{ownValue, c.getOwnQuorumStatus()})
+func (q *quorumCounter) getQuorumValue(ownValue uint64, getValue func(*peer) uint64) uint64 {
+	ballots := q.ballots[:0]
+	if q.members.isVoter {
+		ballots = append(ballots, ballot{ownValue, q.getOwnQuorumStatus()})
 	}
-	for _, peer := range c.peers {
+	for _, peer := range q.peers {
 		if !peer.isVoter {
 			continue
 		}
@@ -54,11 +59,11 @@ func (c *Core) getQuorumValue(ownValue uint64, getValue func(*peer) uint64) uint
 			ballots[i], ballots[i-1] = ballots[i-1], ballots[i]
 		}
 	}
-	c.ballots = ballots
+	q.ballots = ballots
 	var votes tally
 	for _, ballot := range ballots {
 		votes[ballot.status]++
-		if c.hasQuorum(votes) {
+		if q.hasQuorum(votes) {
 			return ballot.value
 		}
 	}
@@ -72,16 +77,4 @@ func (p *peer) getQuorumStatus() DiskStatus {
 		return DiskVerified
 	}
 	return p.getCountedStatus(p.namedGeneration)
-}
-
-func (c *Core) getOwnQuorumStatus() DiskStatus {
-	if c.trust.isPromoted && !c.trust.getReport().isForeign(c.members.namedGeneration) {
-		return DiskVerified
-	}
-	return c.getOwnVoteStatus()
-}
-
-// getOwnVoteStatus returns how this member's vote counts for itself.
-func (c *Core) getOwnVoteStatus() DiskStatus {
-	return c.trust.getReport().getCountedStatus(c.members.namedGeneration)
 }

@@ -314,7 +314,7 @@ func (r *faultRun) checkRecovery() {
 			r.failf("no recovery to index %d", targetIndex)
 		}
 		for _, node := range r.nodes {
-			if r.now-start > 5*time.Second && node.core.recoveryAction.NeedsOperator() {
+			if r.now-start > 5*time.Second && node.core.recovery.action.NeedsOperator() {
 				node.core.AcceptUnverifiedDisks()
 			}
 		}

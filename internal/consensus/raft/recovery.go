@@ -54,6 +54,31 @@ func (a RecoveryAction) IsAcceptance() bool {
 	return a == RecoveryAcceptUnverified || a == RecoveryAcceptOld
 }
 
+// recoveryCoordinator finds out what would give the voters a quorum, and executes the operator's command. The invariants are:
+//
+//   - A disk is accepted only after that command, and only in the process that received it.
+//   - An accepted disk helps to elect no log that is shorter than requiredLog.
+//   - A member wins with accepted disks only if it has the longest log that it knows to be running.
+type recoveryCoordinator struct {
+	*memberState
+	outbox *outbox
+	quorum *quorumCounter
+	stall  *stallTracker
+	// poll belongs to the elector, and is only read here.
+	poll *pollState
+
+	// action is the result of the last poll, or of a leader's last tick.
+	action     RecoveryAction
+	acceptance acceptance
+	// longerLog is the latest report of a log that was longer than this member's.
+	longerLog observedLog
+	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
+	commandTime time.Duration
+	requiredLog requiredLog
+	// accessDigest is the argument of SetAccessDigest.
+	accessDigest uint64
+}
+
 // acceptance is the operator's command, which is in effect until deadline.
 type acceptance struct {
 	deadline time.Duration
@@ -62,29 +87,31 @@ type acceptance struct {
 	forwardedLog    requiredLog
 }
 
-func (c *Core) getRecoveryAction() RecoveryAction {
-	if !c.recoveryAction.NeedsOperator() && c.isUnverifiedInStall() {
+func (r *recoveryCoordinator) getRecoveryAction() RecoveryAction {
+	if !r.action.NeedsOperator() && r.stall.isUnverifiedInStall() {
 		return RecoveryAcceptUnverified
 	}
-	if c.recoveryAction == RecoveryNone && c.isStallingRecovery() {
+	if r.action == RecoveryNone && r.stall.isStallingRecovery() {
 		return RecoveryStopMember
 	}
-	return c.recoveryAction
+	return r.action
 }
 
 // hasData reports whether this member's log can take part in an election with old disks.
-func (c *Core) hasData() bool { return c.log.getLastIndex() > 0 || c.trust.status != DiskStale }
+func (r *recoveryCoordinator) hasData() bool {
+	return r.log.getLastIndex() > 0 || r.trust.status != DiskStale
+}
 
 // findRecoveryAction evaluates the answers to a poll that has run for an election timeout.
-func (c *Core) findRecoveryAction() RecoveryAction {
+func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 	// An earlier command is left out, because it has not had its effect yet and may have to be repeated.
-	ownStatus := c.trust.getReport().classifyDisk(c.members.namedGeneration)
+	ownStatus := r.trust.getReport().classifyDisk(r.members.namedGeneration)
 	// A voter whose import is beyond every candidate votes for none, so it counts like a foreign disk, even if it is accepted.
-	if c.isBeyondCandidates(c.importedEntry) {
+	if r.isBeyondCandidates(r.importedEntry) {
 		ownStatus = diskForeign
 	}
 	getStatus := func(p *peer) DiskStatus {
-		if c.isBeyondCandidates(p.logReport.importedEntry) {
+		if r.isBeyondCandidates(p.logReport.importedEntry) {
 			return diskForeign
 		}
 		if p.preVote.hasLongerLog {
@@ -94,7 +121,7 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		return p.preVote.classifyDisk(p.namedGeneration)
 	}
 	getAcceptedStatus := func(hasData bool, importedEntry LogEnd) DiskStatus {
-		if c.isBeyondCandidates(importedEntry) {
+		if r.isBeyondCandidates(importedEntry) {
 			return diskForeign
 		}
 		if hasData {
@@ -106,12 +133,12 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 	canVote := func(p *peer) bool {
 		return p.preVote.isGranted || p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy)
 	}
-	answered := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
-	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
+	answered := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
+	votes := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
 	informedAction, hasLeader, isLongest := RecoveryNone, false, true
 	// If this disk is old and alone has the longest log, it must be accepted too.
-	isOnlyCopyOld := ownStatus >= DiskStale && !c.isImporting
-	for _, peer := range c.peers {
+	isOnlyCopyOld := ownStatus >= DiskStale && !r.isImporting
+	for _, peer := range r.peers {
 		if answer := &peer.preVote; answer.isAnswered && (answer.hasLongerLog || !answer.hasShorterLog && getStatus(peer) < DiskStale) {
 			isOnlyCopyOld = false
 		}
@@ -121,61 +148,26 @@ func (c *Core) findRecoveryAction() RecoveryAction {
 		}
 	}
 	// An importing member cannot lead, and votes for no shorter log.
-	withData := c.countVoters(getAcceptedStatus(c.hasData() && (!c.isImporting || !isLongest), c.importedEntry), func(p *peer) (DiskStatus, bool) {
+	withData := r.quorum.countVoters(getAcceptedStatus(r.hasData() && (!r.isImporting || !isLongest), r.importedEntry), func(p *peer) (DiskStatus, bool) {
 		return getAcceptedStatus(p.preVote.hasData && (!p.preVote.flags.has(FlagImporting) || !p.preVote.hasLongerLog), p.logReport.importedEntry), canVote(p)
 	})
 	switch {
-	case c.members.hasQuorum(votes, false), informedAction == RecoveryAcceptOld:
+	case r.members.hasQuorum(votes, false), informedAction == RecoveryAcceptOld:
 		// A longer log may show that one of these disks is foreign.
 		return informedAction
-	case c.members.hasAcceptableQuorum(votes) && isOnlyCopyOld:
+	case r.members.hasAcceptableQuorum(votes) && isOnlyCopyOld:
 		return RecoveryAcceptOld
-	case c.members.hasAcceptableQuorum(votes):
+	case r.members.hasAcceptableQuorum(votes):
 		return RecoveryAcceptUnverified
 	case hasLeader:
 		return RecoveryNone
-	case c.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale]+withData[diskForeign] <= c.members.voterCount/2:
+	case r.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale]+withData[diskForeign] <= r.members.voterCount/2:
 		return RecoveryStartMembers
-	case c.members.hasQuorum(withData, true):
+	case r.members.hasQuorum(withData, true):
 		return RecoveryAcceptOld
 	default:
 		return RecoveryRestore
 	}
-}
-
-// detectUnverifiedCommit is findRecoveryAction for a leader. A member whose disk
-// hangs still answers heartbeats, so it keeps a leader in office that can commit
-// only with a majority that includes unverified disks.
-func (c *Core) detectUnverifiedCommit() {
-	nextIndex := max(c.log.commitIndex+1, c.leader.firstIndex)
-	ownStatus := c.getOwnQuorumStatus()
-	if c.log.disk.durableIndex < nextIndex {
-		ownStatus = DiskStale
-	}
-	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), p.durableIndex >= nextIndex })
-	if c.hasQuorum(votes) || votes[DiskVerified]+votes[DiskUnverified] <= c.members.voterCount/2 {
-		c.leader.unblockedTime = c.clock
-	} else if !c.hasReplacementQuorum() {
-		// A majority has the entry, and another leader would find no quorum either.
-		c.leader.progressTime = c.clock
-	}
-	// A raised election timeout must not delay the request, but it can keep a deposed leader in office for that long.
-	isWaitingForDisk := c.getQuorumContactTime()-c.leader.unblockedTime > c.getDiskTimeout(blockedCommitTimeouts)
-	if !isWaitingForDisk && c.clock-c.leader.unblockedTime <= c.getTimeout(blockedCommitTimeouts) {
-		c.recoveryAction = RecoveryNone
-		return
-	}
-	c.recoveryAction = RecoveryAcceptUnverified
-	for _, peer := range c.peers {
-		if peer.isVoter && peer.getQuorumStatus() == DiskUnverified {
-			c.forwardAcceptance(peer.id, peer.incarnation)
-		}
-	}
-}
-
-// hasReplacementQuorum reports whether the peers could commit without this leader.
-func (c *Core) hasReplacementQuorum() bool {
-	return c.hasQuorum(c.countVoters(DiskStale, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), c.canReplaceLeader(p) }))
 }
 
 // AcceptUnverifiedDisks is the operator's command. It applies to this member, and to
@@ -185,86 +177,88 @@ func (c *Core) AcceptUnverifiedDisks() { c.AcceptDisksForLog(LogEnd{}) }
 
 // AcceptDisksForLog is AcceptUnverifiedDisks by an operator who knows of a running voter
 // whose log ends at minLog. The accepted disks elect no shorter one.
-func (c *Core) AcceptDisksForLog(minLog LogEnd) {
-	if action := c.getRecoveryAction(); action.IsAcceptance() {
-		required := requiredLog{c.findRequiredLog(minLog), c.clock}
-		c.acceptance = acceptance{}
-		c.acceptOwnDisk(action, required)
-		if c.leaderID == 0 || c.role == RoleLeader {
-			c.acceptance.forwardedAction, c.acceptance.forwardedLog = action, required
+func (c *Core) AcceptDisksForLog(minLog LogEnd) { c.recovery.handleOperatorCommand(minLog) }
+
+func (r *recoveryCoordinator) handleOperatorCommand(minLog LogEnd) {
+	if action := r.getRecoveryAction(); action.IsAcceptance() {
+		required := requiredLog{r.findRequiredLog(minLog), r.clock}
+		r.acceptance = acceptance{}
+		r.acceptOwnDisk(action, required)
+		if r.leaderID == 0 || r.role == RoleLeader {
+			r.acceptance.forwardedAction, r.acceptance.forwardedLog = action, required
 		}
 	}
 }
 
-func (c *Core) forwardAcceptance(id, incarnation uint64) {
-	action, required := c.acceptance.forwardedAction, c.acceptance.forwardedLog
-	if commandAge := c.clock - required.commandTime; action != RecoveryNone && commandAge < c.getTimeout(acceptTimeouts) {
-		c.send(Message{
+func (r *recoveryCoordinator) forwardAcceptance(id, incarnation uint64) {
+	action, required := r.acceptance.forwardedAction, r.acceptance.forwardedLog
+	if commandAge := r.clock - required.commandTime; action != RecoveryNone && commandAge < r.getTimeout(acceptTimeouts) {
+		r.outbox.send(Message{
 			Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Round: uint64(commandAge),
 			Index: required.end.Index, LogTerm: required.end.Term, Extension: Extension{Recovery: action},
 		})
 	}
 }
 
-func (c *Core) handleAcceptDisk(message *Message) {
-	if c.leaderID == 0 || c.leaderID == message.From {
-		commandTime := c.clock - time.Duration(min(message.Round, uint64(c.clock)))
+func (r *recoveryCoordinator) handleAcceptDisk(message *Message) {
+	if r.leaderID == 0 || r.leaderID == message.From {
+		commandTime := r.clock - time.Duration(min(message.Round, uint64(r.clock)))
 		required := requiredLog{LogEnd{message.Index, message.LogTerm}, commandTime}
-		c.acceptOwnDisk(message.Extension.Recovery, required)
+		r.acceptOwnDisk(message.Extension.Recovery, required)
 	}
 }
 
 // acceptOwnDisk lets the disk count until its promotion, and only in this process. The new
 // generation of an old disk makes every other disk of this member foreign.
-func (c *Core) acceptOwnDisk(action RecoveryAction, required requiredLog) {
-	c.election.commandTime = max(c.election.commandTime, required.commandTime)
-	c.election.requiredLog.merge(required, c.getReportLifetime())
-	if c.acceptance.forwardedAction == RecoveryNone {
+func (r *recoveryCoordinator) acceptOwnDisk(action RecoveryAction, required requiredLog) {
+	r.commandTime = max(r.commandTime, required.commandTime)
+	r.requiredLog.merge(required, r.getReportLifetime())
+	if r.acceptance.forwardedAction == RecoveryNone {
 		// Two members that both got the command must not extend each other's deadline.
-		c.acceptance.deadline = c.clock + c.getTimeout(acceptTimeouts)
+		r.acceptance.deadline = r.clock + r.getTimeout(acceptTimeouts)
 	}
-	trust, status := &c.trust, c.trust.status
+	trust, status := &r.trust, r.trust.status
 	switch {
 	case action != RecoveryAcceptOld && status == DiskUnverified && !trust.isUnverifiedAccepted:
 		trust.prepareGeneration()
 		trust.isUnverifiedAccepted = true
-	case action == RecoveryAcceptOld && !trust.isAccepted && c.hasData():
+	case action == RecoveryAcceptOld && !trust.isAccepted && r.hasData():
 		trust.isAccepted = true
 		trust.drawGeneration()
 	default:
 		return
 	}
-	c.config.Logger.Warn("operator accepted this member's disk", "disk_status", status.String(), "last_index", c.log.getLastIndex())
+	r.config.Logger.Warn("operator accepted this member's disk", "disk_status", status.String(), "last_index", r.log.getLastIndex())
 }
 
 // tickAcceptance ends the operator's command. An accepted disk counts for as long as
 // it has a leader, because its promotion can need an import.
-func (c *Core) tickAcceptance() {
-	if c.trust.isAccepted && c.leaderID != 0 && c.acceptance.forwardedAction != RecoveryAcceptUnverified {
-		c.acceptance = acceptance{deadline: c.clock + c.getTimeout(acceptTimeouts)}
-	} else if c.trust.hasAcceptance() && c.leaderID != 0 {
+func (r *recoveryCoordinator) tickAcceptance() {
+	if r.trust.isAccepted && r.leaderID != 0 && r.acceptance.forwardedAction != RecoveryAcceptUnverified {
+		r.acceptance = acceptance{deadline: r.clock + r.getTimeout(acceptTimeouts)}
+	} else if r.trust.hasAcceptance() && r.leaderID != 0 {
 		// A leader may still have to pass the command on.
-		c.acceptance.deadline = c.clock + c.getTimeout(acceptTimeouts)
-	} else if c.clock >= c.acceptance.deadline {
-		c.endAcceptance()
+		r.acceptance.deadline = r.clock + r.getTimeout(acceptTimeouts)
+	} else if r.clock >= r.acceptance.deadline {
+		r.endAcceptance()
 	}
 }
 
 // endBlockingAcceptance follows a poll that has timed out. If the voters are a quorum without the operator's command,
 // and none that can lead has the required log, the command would only keep them from voting until its deadline.
-func (c *Core) endBlockingAcceptance() {
-	required := c.election.requiredLog.end
-	if c.recoveryAction == RecoveryNone && c.log.getEnd().Compare(required) < 0 && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+func (r *recoveryCoordinator) endBlockingAcceptance() {
+	required := r.requiredLog.end
+	if r.action == RecoveryNone && r.log.getEnd().Compare(required) < 0 && !slices.ContainsFunc(r.peers, func(p *peer) bool {
 		// A stale or foreign disk without the command may have the log, and can never win with it.
 		canLead := p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy|FlagImporting) && !p.cannotCampaign
 		return p.preVote.flags.has(FlagHasLeader) || canLead && p.logReport.writeEnd.Compare(required) >= 0
 	}) {
-		c.endAcceptance()
+		r.endAcceptance()
 	}
 }
 
-func (c *Core) endAcceptance() {
-	c.acceptance, c.trust.isAccepted, c.trust.isUnverifiedAccepted = acceptance{}, false, false
+func (r *recoveryCoordinator) endAcceptance() {
+	r.acceptance, r.trust.isAccepted, r.trust.isUnverifiedAccepted = acceptance{}, false, false
 }
 
 // observedLog is the end of another member's log, and when that member reported it.
@@ -275,63 +269,63 @@ type observedLog struct {
 
 // blocksOldDisks reports whether the log in message, a poll or its answer, forbids this member to win
 // with old disks. A longer one does, unless this member has every entry of it that can hold a write.
-func (c *Core) blocksOldDisks(message *Message) bool {
+func (r *recoveryCoordinator) blocksOldDisks(message *Message) bool {
 	entry := message.Extension.RecoveryEntry
-	hasAllWrites := entry.Index != 0 && c.log.contains(entry.Index-1, entry.PreviousTerm)
-	return c.log.compareWith(message) > 0 && !message.Flags.has(FlagImporting) && !hasAllWrites
+	hasAllWrites := entry.Index != 0 && r.log.contains(entry.Index-1, entry.PreviousTerm)
+	return r.log.compareWith(message) > 0 && !message.Flags.has(FlagImporting) && !hasAllWrites
 }
 
 // observeLog takes a poll or its answer. The sender need not be in this member's configuration.
-func (c *Core) observeLog(message *Message) {
-	if peer := c.findPeer(message.From); peer != nil {
-		peer.logReport = newLogReport(message, c.clock)
+func (r *recoveryCoordinator) observeLog(message *Message) {
+	if peer := r.findPeer(message.From); peer != nil {
+		peer.logReport = newLogReport(message, r.clock)
 		if message.Type == MessagePreVoteRequest {
 			peer.cannotCampaign = message.Flags.has(FlagCannotCampaign)
 		}
 	}
-	if c.blocksOldDisks(message) {
-		c.election.longerLog = observedLog{message.Index, message.LogTerm, c.clock}
+	if r.blocksOldDisks(message) {
+		r.longerLog = observedLog{message.Index, message.LogTerm, r.clock}
 	}
 }
 
 // knowsLongerLog reports whether a member with a longer log was running at the operator's latest command, or
 // since. Its silence proves nothing: it may be paused, or have lost its links.
-func (c *Core) knowsLongerLog() bool {
-	other := c.election.longerLog
-	return c.election.commandTime-other.reportTime <= c.getReportLifetime() &&
-		c.log.compareWith(&Message{Index: other.lastIndex, LogTerm: other.lastTerm}) > 0
+func (r *recoveryCoordinator) knowsLongerLog() bool {
+	other := r.longerLog
+	return r.commandTime-other.reportTime <= r.getReportLifetime() &&
+		r.log.compareWith(&Message{Index: other.lastIndex, LogTerm: other.lastTerm}) > 0
 }
 
 // hasLongestLog reports whether this member may win with accepted disks. A majority of them need not have every
 // committed entry, so only the longest reachable log may. Until isFinal, a voter that has not answered may still have a longer one.
-func (c *Core) hasLongestLog(isFinal bool) bool {
-	return !c.knowsLongerLog() && c.hasRequiredLog(c.log.getEnd()) && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+func (r *recoveryCoordinator) hasLongestLog(isFinal bool) bool {
+	return !r.knowsLongerLog() && r.hasRequiredLog(r.log.getEnd()) && !slices.ContainsFunc(r.peers, func(p *peer) bool {
 		return p.isVoter && (!p.preVote.isAnswered && !isFinal || p.preVote.blocksOldDisks)
 	})
 }
 
 // hasElectionQuorum reports whether the records that getRecord selects elect this member.
 // Unless isRecovery, they count as if the operator had accepted no disk.
-func (c *Core) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecovery bool) bool {
+func (e *elector) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecovery bool) bool {
 	classify := diskReport.classifyDisk
 	if isRecovery {
 		classify = diskReport.getCountedStatus
 	}
-	ownStatus := classify(c.trust.getReport(), c.members.namedGeneration)
-	votes := c.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) {
+	ownStatus := classify(e.trust.getReport(), e.members.namedGeneration)
+	votes := e.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) {
 		record := getRecord(p)
 		return classify(record.diskReport, p.namedGeneration), record.isGranted
 	})
 	if isRecovery {
-		return c.hasQuorum(votes)
+		return e.quorum.hasQuorum(votes)
 	}
-	return (!c.trust.isAccepted || ownStatus < DiskStale) && c.members.hasQuorum(votes, false)
+	return (!e.trust.isAccepted || ownStatus < DiskStale) && e.members.hasQuorum(votes, false)
 }
 
 // skipTerms precedes an election with accepted disks. The wall clock orders two such elections that
 // start from the same copy. Otherwise one member of the first could depose the majority of the second.
-func (c *Core) skipTerms() {
-	c.term = max(c.term+minSkippedTerms+c.config.Random.Uint64N(minSkippedTerms), c.readWallClock())
+func (e *elector) skipTerms() {
+	e.term = max(e.term+minSkippedTerms+e.config.Random.Uint64N(minSkippedTerms), e.config.readWallClock())
 }
 
 // recoverySuffix describes the entries that this process appended in consecutive terms
@@ -343,8 +337,8 @@ type recoverySuffix struct {
 
 // getUncommittedRecovery returns the first entry of recoverySuffix if the log
 // ends with that suffix and none of it is committed. Otherwise it returns zero.
-func (c *Core) getUncommittedRecovery() RecoveryEntry {
-	if suffix := &c.election.recoverySuffix; c.log.commitIndex < suffix.firstEntry.Index && c.log.getLastTerm() == suffix.lastTerm {
+func (s *stallTracker) getUncommittedRecovery() RecoveryEntry {
+	if suffix := &s.recoverySuffix; s.log.commitIndex < suffix.firstEntry.Index && s.log.getLastTerm() == suffix.lastTerm {
 		return suffix.firstEntry
 	}
 	return RecoveryEntry{}
@@ -352,10 +346,10 @@ func (c *Core) getUncommittedRecovery() RecoveryEntry {
 
 // recordRecovery precedes the first entry of a leader that accepted disks elected. It extends recoverySuffix,
 // and returns that entry's configuration. promotion may be nil.
-func (c *Core) recordRecovery(promotion *Configuration) *Configuration {
-	entry := RecoveryEntry{c.leader.firstIndex, c.term, c.log.getLastTerm()}
-	c.election.recoverySuffix = recoverySuffix{cmp.Or(c.getUncommittedRecovery(), entry), c.term}
-	next := cmp.Or(promotion, c.members.getLatest().clone())
+func (s *stallTracker) recordRecovery(promotion *Configuration) *Configuration {
+	entry := RecoveryEntry{s.leadership.firstIndex, s.term, s.log.getLastTerm()}
+	s.recoverySuffix = recoverySuffix{cmp.Or(s.getUncommittedRecovery(), entry), s.term}
+	next := cmp.Or(promotion, s.members.getLatest().clone())
 	if next.RecoveryEntry.Index != 0 {
 		earlier := append(slices.Clone(next.EarlierRecoveries), next.RecoveryEntry)
 		if len(earlier) > maxEarlierRecoveries {

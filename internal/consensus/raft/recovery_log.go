@@ -28,8 +28,8 @@ func (e LogEnd) trimRecoverySuffix(first RecoveryEntry) LogEnd {
 func (l *raftLog) getEnd() LogEnd { return LogEnd{l.getLastIndex(), l.getLastTerm()} }
 
 // getWriteEnd returns the last entry that can hold an acknowledged write.
-func (c *Core) getWriteEnd() LogEnd {
-	return c.log.getEnd().trimRecoverySuffix(c.findUnacknowledgedSuffix())
+func (s *stallTracker) getWriteEnd() LogEnd {
+	return s.log.getEnd().trimRecoverySuffix(s.findUnacknowledgedSuffix())
 }
 
 // logReport is what a peer's latest poll, or answer to one, said about its log.
@@ -47,21 +47,23 @@ func newLogReport(message *Message, clock time.Duration) logReport {
 }
 
 // getReportLifetime returns for how long a report of a log shows that its member is running.
-func (c *Core) getReportLifetime() time.Duration { return declineTimeouts * c.config.ElectionTimeout }
+func (r *recoveryCoordinator) getReportLifetime() time.Duration {
+	return declineTimeouts * r.config.ElectionTimeout
+}
 
 // hasCurrentReport reports whether peer is a voter that has described its log recently, or in the
-// poll from which recoveryAction results. A member with a stalled disk starts no new poll, so that one can be of any age.
-func (c *Core) hasCurrentReport(peer *peer) bool {
-	return peer.isVoter && (c.clock-peer.logReport.time <= c.getReportLifetime() ||
-		c.election.isPolling && !c.isDiskStalled() && peer.logReport.time >= max(c.election.previousPollTime, 1))
+// poll from which action results. A member with a stalled disk starts no new poll, so that one can be of any age.
+func (r *recoveryCoordinator) hasCurrentReport(peer *peer) bool {
+	return peer.isVoter && (r.clock-peer.logReport.time <= r.getReportLifetime() ||
+		r.poll.isPolling && !r.isDiskStalled() && peer.logReport.time >= max(r.poll.previousPollTime, 1))
 }
 
 // findLongestLog returns the running voter with the longest log among those that isIncluded
 // selects, or nil if none has a write end beyond this member's log.
-func (c *Core) findLongestLog(isIncluded func(logReport) bool) (longest *peer) {
-	end := c.log.getEnd()
-	for _, peer := range c.peers {
-		if c.hasCurrentReport(peer) && isIncluded(peer.logReport) && peer.logReport.writeEnd.Compare(end) > 0 {
+func (r *recoveryCoordinator) findLongestLog(isIncluded func(logReport) bool) (longest *peer) {
+	end := r.log.getEnd()
+	for _, peer := range r.peers {
+		if r.hasCurrentReport(peer) && isIncluded(peer.logReport) && peer.logReport.writeEnd.Compare(end) > 0 {
 			longest, end = peer, peer.logReport.writeEnd
 		}
 	}
@@ -69,12 +71,12 @@ func (c *Core) findLongestLog(isIncluded func(logReport) bool) (longest *peer) {
 }
 
 // findRequiredLog returns the longest of minLog and the logs of the running voters that can lead.
-func (c *Core) findRequiredLog(minLog LogEnd) LogEnd {
+func (r *recoveryCoordinator) findRequiredLog(minLog LogEnd) LogEnd {
 	var known LogEnd
-	if longest := c.findLongestLog(func(report logReport) bool { return !report.flags.has(FlagImporting) }); longest != nil {
+	if longest := r.findLongestLog(func(report logReport) bool { return !report.flags.has(FlagImporting) }); longest != nil {
 		known = longest.logReport.writeEnd
-	} else if !c.isImporting {
-		known = c.getWriteEnd()
+	} else if !r.isImporting {
+		known = r.stall.getWriteEnd()
 	}
 	if known.Compare(minLog) > 0 {
 		return known
@@ -98,21 +100,21 @@ func (r *requiredLog) merge(other requiredLog, tolerance time.Duration) {
 
 // hasRequiredLog reports whether this member's disk may count for a candidate whose log ends at
 // end. An accepted disk helps to give up no write that a voter had when the command was run.
-func (c *Core) hasRequiredLog(end LogEnd) bool {
-	return !c.trust.hasAcceptance() || end.Compare(c.election.requiredLog.end) >= 0
+func (r *recoveryCoordinator) hasRequiredLog(end LogEnd) bool {
+	return !r.trust.hasAcceptance() || end.Compare(r.requiredLog.end) >= 0
 }
 
 // findBlockingMember returns the ID of a running voter that has the longest log and cannot lead at present, or 0.
-func (c *Core) findBlockingMember() uint64 {
-	if !c.recoveryAction.IsAcceptance() {
+func (r *recoveryCoordinator) findBlockingMember() uint64 {
+	if !r.action.IsAcceptance() {
 		return 0
 	}
-	longest := c.findLongestLog(func(logReport) bool { return true })
+	longest := r.findLongestLog(func(logReport) bool { return true })
 	if longest == nil {
 		return 0
 	}
-	for _, peer := range c.peers {
-		if !c.hasCurrentReport(peer) || peer.logReport.writeEnd != longest.logReport.writeEnd {
+	for _, peer := range r.peers {
+		if !r.hasCurrentReport(peer) || peer.logReport.writeEnd != longest.logReport.writeEnd {
 			continue
 		}
 		// A degraded member can lead, unless it only polls and hears nobody.
@@ -124,7 +126,7 @@ func (c *Core) findBlockingMember() uint64 {
 			return peer.id
 		}
 		// A stale or foreign disk can lead only after RecoveryAcceptOld. Otherwise the next voter with this log decides.
-		if !peer.cannotCampaign || c.recoveryAction == RecoveryAcceptOld {
+		if !peer.cannotCampaign || r.action == RecoveryAcceptOld {
 			return 0
 		}
 	}
@@ -133,13 +135,13 @@ func (c *Core) findBlockingMember() uint64 {
 
 // SetAccessDigest sets an opaque digest of the credentials that authorize the operator's
 // command, as of the end of this member's log. It is 0 if the command needs none.
-func (c *Core) SetAccessDigest(digest uint64) { c.election.accessDigest = digest }
+func (c *Core) SetAccessDigest(digest uint64) { c.recovery.accessDigest = digest }
 
 // FindNewerCredentials returns the ID of a running voter whose longer log requires other credentials
 // than this member's, or 0. This member then cannot authorize the operator's command.
 func (c *Core) FindNewerCredentials() uint64 {
-	longest := c.findLongestLog(func(logReport) bool { return true })
-	if longest == nil || longest.logReport.accessDigest == 0 || longest.logReport.accessDigest == c.election.accessDigest {
+	longest := c.recovery.findLongestLog(func(logReport) bool { return true })
+	if longest == nil || longest.logReport.accessDigest == 0 || longest.logReport.accessDigest == c.recovery.accessDigest {
 		return 0
 	}
 	return longest.id
@@ -148,7 +150,7 @@ func (c *Core) FindNewerCredentials() uint64 {
 // ListUnreportedVoters returns the IDs of the other voters whose logs this member does not know at present.
 func (c *Core) ListUnreportedVoters() (ids []uint64) {
 	for _, peer := range c.peers {
-		if peer.isVoter && !c.hasCurrentReport(peer) {
+		if peer.isVoter && !c.recovery.hasCurrentReport(peer) {
 			ids = append(ids, peer.id)
 		}
 	}
@@ -167,8 +169,8 @@ func MaySpanRecovery(earlierTerm, laterTerm uint64) bool {
 
 // mayHaveAbandonedEntries reports whether this follower's committed entries precede an election with
 // accepted disks, and are not known to be in the leader's log.
-func (c *Core) mayHaveAbandonedEntries() bool {
-	return c.role != RoleLeader && c.follower.receivedIndex < c.log.commitIndex && MaySpanRecovery(c.log.getTerm(c.log.commitIndex), c.term)
+func (f *followerRole) mayHaveAbandonedEntries() bool {
+	return f.role != RoleLeader && f.receivedIndex < f.log.commitIndex && MaySpanRecovery(f.log.getTerm(f.log.commitIndex), f.term)
 }
 
 // HasMatchingPrefix reports whether this leader knows that its log has every entry
@@ -183,11 +185,11 @@ func (c *Core) HasMatchingPrefix(id uint64) bool {
 
 // mayLackCommits reports whether the open poll could owe its quorum to several old copies. It does if a
 // voter has committed beyond this log. A voter gets a quarter of the poll to show that.
-func (c *Core) mayLackCommits(isFinal bool) bool {
-	votes := c.countVoters(c.trust.status, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
+func (e *elector) mayLackCommits(isFinal bool) bool {
+	votes := e.quorum.countVoters(e.trust.status, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
 	// Waiting for the end of the poll would let the polls of a faulty member postpone it for ever.
-	isWaiting := !isFinal && !c.election.isHandoff && c.clock-c.election.pollTime < c.getTimeout(0.25)
-	return votes[DiskVerified] <= c.members.voterCount/2 && slices.ContainsFunc(c.peers, func(p *peer) bool {
+	isWaiting := !isFinal && !e.isHandoff && e.clock-e.pollTime < e.getTimeout(0.25)
+	return votes[DiskVerified] <= e.members.voterCount/2 && slices.ContainsFunc(e.peers, func(p *peer) bool {
 		return p.isVoter && (p.preVote.hasLaterCommit || !p.preVote.isAnswered && isWaiting)
 	})
 }

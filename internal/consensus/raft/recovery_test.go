@@ -215,8 +215,8 @@ func TestAcceptedOldDiskYieldsToLongerLogOutsideItsConfiguration(t *testing.T) {
 
 func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
-	leader.core.leader.resizeDeadline = leader.core.clock + time.Second
-	leader.core.appendResizing(true)
+	leader.core.leader.reconfigurer.resizeDeadline = leader.core.clock + time.Second
+	leader.core.leader.reconfigurer.appendResizing(true)
 	c.runFor(20 * time.Millisecond)
 	c.crash(leader)
 	c.wipe(c.getOtherNodes(leader)[0])

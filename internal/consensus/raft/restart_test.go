@@ -121,7 +121,7 @@ func TestPromotionOfEarlierIncarnationDoesNotCount(t *testing.T) {
 func TestVoteForEarlierIncarnationDoesNotCount(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	candidate := c.getOtherNodes(leader)[0].core
-	candidate.startCampaign(false)
+	candidate.election.startCampaign(false)
 	candidate.ReportSynced(candidate.TakeOutput().WriteID)
 	vote := Message{Type: MessageVoteResponse, From: leader.id, To: candidate.config.ID, Term: candidate.term, Extension: supportedExtension}
 	vote.Extension.Generations = leader.core.trust.generations

@@ -28,18 +28,18 @@ type RevisionJump struct {
 }
 
 // readWallClock returns the Unix time in microseconds, or 0 without a clock or before 1970.
-func (c *Core) readWallClock() uint64 {
-	if c.config.ReadWallClock == nil {
+func (c *Config) readWallClock() uint64 {
+	if c.ReadWallClock == nil {
 		return 0
 	}
-	return uint64(max(0, c.config.ReadWallClock().UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and terms and revisions rise even if this one steps.
+	return uint64(max(0, c.ReadWallClock().UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and terms and revisions rise even if this one steps.
 }
 
 // findVotersClock returns the lower median of the clocks of this member and its voters that are not known to be wrong.
 // One clock in the future then cannot raise the revision for good.
-func (c *Core) findVotersClock() uint64 {
-	clocks := []uint64{c.readWallClock()}
-	for _, peer := range c.peers {
+func (r *reconfigurer) findVotersClock() uint64 {
+	clocks := []uint64{r.config.readWallClock()}
+	for _, peer := range r.peers {
 		if peer.vote.isGranted {
 			clocks = append(clocks, peer.vote.clockMicros)
 		}
@@ -53,32 +53,40 @@ func (c *Core) findVotersClock() uint64 {
 }
 
 // recordRevisionJump returns the configuration of a new leader's first entry: next, which may be nil, or one with a new RevisionJump.
-func (c *Core) recordRevisionJump(next *Configuration) *Configuration {
-	latest := c.members.getLatest()
-	isReinstated := c.config.GetReinstatementMicros != nil && c.config.GetReinstatementMicros() > latest.RevisionJump.ClockMicros
-	mayLackWrites := c.election.isRecovery || !c.hasVerifiedVotes() || isReinstated
-	if cmp.Or(next, latest).GetVersion() < version.Cluster4 || !mayLackWrites && latest != c.config.InitialConfiguration {
+func (r *reconfigurer) recordRevisionJump(next *Configuration, isRecovery bool) *Configuration {
+	latest := r.members.getLatest()
+	isReinstated := r.config.GetReinstatementMicros != nil && r.config.GetReinstatementMicros() > latest.RevisionJump.ClockMicros
+	mayLackWrites := isRecovery || !r.hasVerifiedVotes() || isReinstated
+	if cmp.Or(next, latest).GetVersion() < version.Cluster4 || !mayLackWrites && latest != r.config.InitialConfiguration {
 		return next
 	}
 	next = cmp.Or(next, latest.clone())
-	next.RevisionJump = RevisionJump{ClockMicros: c.findVotersClock()}
+	next.RevisionJump = RevisionJump{ClockMicros: r.findVotersClock()}
 	if mayLackWrites {
-		next.RevisionJump.Index = c.leader.firstIndex
+		next.RevisionJump.Index = r.leadership.firstIndex
 		clock := time.UnixMicro(int64(next.RevisionJump.ClockMicros)).UTC() //nolint:forbidigo // It is only logged.
-		c.config.Logger.Warn("skipping revisions, in case clients have seen writes that these disks lack",
-			"has_verified_majority", c.hasVerifiedVotes(), "index", c.leader.firstIndex, "voters_clock", clock)
+		r.config.Logger.Warn("skipping revisions, in case clients have seen writes that these disks lack",
+			"has_verified_majority", r.hasVerifiedVotes(), "index", r.leadership.firstIndex, "voters_clock", clock)
 	}
 	return next
 }
 
 // needsElectionForJump reports whether a majority of the voters has returned to this leader with unverified disks. While it
 // was paused or cut off, they may have committed in a later term, and then have been replaced by copies from this one.
-func (c *Core) needsElectionForJump() bool {
-	latest := c.members.getLatest()
-	hasUncommittedJump := latest.RevisionJump.Index == c.leader.firstIndex && c.log.commitIndex < c.leader.firstIndex
+func (r *reconfigurer) needsElectionForJump() bool {
+	latest := r.members.getLatest()
+	hasUncommittedJump := latest.RevisionJump.Index == r.leadership.firstIndex && r.log.commitIndex < r.leadership.firstIndex
 	if hasUncommittedJump || latest.GetVersion() < version.Cluster4 {
 		return false
 	}
-	disks := c.countVoters(DiskVerified, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), true })
-	return disks[DiskUnverified] > c.members.voterCount/2
+	disks := r.quorum.countVoters(DiskVerified, func(p *peer) (DiskStatus, bool) { return p.getQuorumStatus(), true })
+	return disks[DiskUnverified] > r.members.voterCount/2
+}
+
+// hasVerifiedVotes reports whether the votes of this member's latest campaign include a majority of verified disks,
+// whatever the operator has accepted. Otherwise the winner can lack an entry that was committed on disks since replaced by copies.
+func (r *reconfigurer) hasVerifiedVotes() bool {
+	ownStatus := r.trust.getReport().classifyDisk(r.members.namedGeneration)
+	votes := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.vote.classifyDisk(p.namedGeneration), p.vote.isGranted })
+	return votes[DiskVerified] > r.members.voterCount/2
 }

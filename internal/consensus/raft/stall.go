@@ -6,6 +6,17 @@ import "slices"
 // which an unverified voter reports NeedsOperator. The last one may have just begun.
 const stalledLeaderCount = 4
 
+// stallTracker knows which leaders have committed nothing, and so which entries hold no acknowledged write. The invariants are:
+//
+//   - An entry counts as possibly acknowledged unless its leader is known not to have committed it.
+//   - No client's request follows recoverySuffix before its first entry is committed.
+type stallTracker struct {
+	*memberState
+
+	commitStall
+	recoverySuffix recoverySuffix
+}
+
 // commitStall describes the time since this member last learned of a new commit.
 // It spans terms: members whose datagrams pass while their sequenced messages are
 // stuck can win every election in turn, and commit nothing.
@@ -21,58 +32,49 @@ type commitStall struct {
 	hasFailedToReplicate bool
 }
 
-// observeLeader records that the current term has a leader.
-func (c *Core) observeLeader(incarnation uint64) {
-	if c.stall.lastTerm.term != c.term {
-		if MaySpanRecovery(c.stall.lastTerm.term, c.term) {
-			// The former leader's commits may have been given up.
-			c.leaderCommitIndex = 0
-		}
-		if len(c.stall.earlierTerms) < maxStalledTerms {
-			c.stall.earlierTerms = append(c.stall.earlierTerms, c.stall.lastTerm)
-		}
-		c.stall.lastTerm = observedTerm{term: c.term, leaderIncarnation: incarnation}
-		c.stall.leaderCount++
-		c.election.campaignCount = 0
-		if c.changeReason != ReasonHandoff {
-			c.detector.observeElection(c.clock)
-		}
+// observeNewLeader records the leader of the current term, which is later than lastTerm.
+func (s *stallTracker) observeNewLeader(incarnation uint64) {
+	if MaySpanRecovery(s.lastTerm.term, s.term) {
+		// The former leader's commits may have been given up.
+		s.leaderCommitIndex = 0
+	}
+	if len(s.earlierTerms) < maxStalledTerms {
+		s.earlierTerms = append(s.earlierTerms, s.lastTerm)
+	}
+	s.lastTerm = observedTerm{term: s.term, leaderIncarnation: incarnation}
+	s.leaderCount++
+	if s.changeReason != ReasonHandoff {
+		s.detector.observeElection(s.clock)
 	}
 }
 
 // observeCommitIndex ends the stall if index exceeds every commit index known so far.
-func (c *Core) observeCommitIndex(index uint64) {
-	if index > max(c.log.commitIndex, c.leaderCommitIndex) {
-		c.stall = commitStall{lastTerm: c.stall.lastTerm}
+func (s *stallTracker) observeCommitIndex(index uint64) {
+	if index > max(s.log.commitIndex, s.leaderCommitIndex) {
+		s.commitStall = commitStall{lastTerm: s.lastTerm}
 	}
-}
-
-// isTermOnMajority reports whether a majority of disks, whatever their status, has synced an entry of this leader's term.
-func (c *Core) isTermOnMajority() bool {
-	votes := c.countVoters(DiskVerified, func(p *peer) (DiskStatus, bool) { return DiskVerified, p.durableIndex >= c.leader.firstIndex })
-	return votes[DiskVerified] > c.members.voterCount/2
 }
 
 // isUnverifiedInStall reports whether this member's disk status may be what makes
 // every quorum depend on the members that lead without a commit.
-func (c *Core) isUnverifiedInStall() bool {
-	hasRecentLeader := c.role == RoleLeader || c.clock-c.election.leaderContactTime < c.getTimeout(blockedCommitTimeouts)
-	return c.stall.leaderCount >= stalledLeaderCount && hasRecentLeader && c.members.isVoter && c.getOwnQuorumStatus() == DiskUnverified
+func (s *stallTracker) isUnverifiedInStall() bool {
+	hasRecentLeader := s.role == RoleLeader || s.clock-s.leaderContactTime < s.getTimeout(blockedCommitTimeouts)
+	return s.leaderCount >= stalledLeaderCount && hasRecentLeader && s.members.isVoter && s.getOwnQuorumStatus() == DiskUnverified
 }
 
 // isStallingRecovery reports whether accepted disks have elected this member or wait for its log, and a majority does not receive its
 // entries. It is then either re-elected after each demotion, or remains leader because the others are no quorum.
-func (c *Core) isStallingRecovery() bool {
-	isReelected := c.stall.leaderCount >= stalledLeaderCount && c.stall.hasFailedToReplicate
-	if c.getUncommittedRecovery().Index == 0 {
-		return c.blocksAcceptedDisks() || isReelected && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) && p.preVote.hasShorterLog })
+func (s *stallTracker) isStallingRecovery() bool {
+	isReelected := s.leaderCount >= stalledLeaderCount && s.hasFailedToReplicate
+	if s.getUncommittedRecovery().Index == 0 {
+		return s.blocksAcceptedDisks() || isReelected && slices.ContainsFunc(s.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) && p.preVote.hasShorterLog })
 	}
 	waitingCount := 0
-	for _, peer := range c.peers {
-		if c.role == RoleLeader && peer.isVoter && c.isActive(peer) && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
-			c.clock-peer.waitStartTime > c.getTimeout(blockedCommitTimeouts) {
+	for _, peer := range s.peers {
+		if s.role == RoleLeader && peer.isVoter && s.isPeerActive(peer) && !peer.flags.has(FlagImporting|FlagNeedsSnapshot) &&
+			s.clock-peer.waitStartTime > s.getTimeout(blockedCommitTimeouts) {
 			waitingCount++
 		}
 	}
-	return waitingCount > c.members.voterCount/2 || isReelected
+	return waitingCount > s.members.voterCount/2 || isReelected
 }

@@ -26,49 +26,49 @@ func (s *commitStall) observeFormerLeader(message *Message) {
 }
 
 // findCommitBound returns an index beyond which the leader of term has committed nothing, if one is known.
-func (c *Core) findCommitBound(term uint64) (index uint64, isKnown bool) {
-	observed := c.stall.lastTerm
-	if i, isFound := slices.BinarySearchFunc(c.stall.earlierTerms, term, func(t observedTerm, term uint64) int { return cmp.Compare(t.term, term) }); isFound {
-		observed = c.stall.earlierTerms[i]
+func (s *stallTracker) findCommitBound(term uint64) (index uint64, isKnown bool) {
+	observed := s.lastTerm
+	if i, isFound := slices.BinarySearchFunc(s.earlierTerms, term, func(t observedTerm, term uint64) int { return cmp.Compare(t.term, term) }); isFound {
+		observed = s.earlierTerms[i]
 	}
-	return max(observed.commitIndex, c.log.commitIndex), observed.term == term && (observed.hasEnded || observed.leaderIncarnation == c.config.Incarnation)
+	return max(observed.commitIndex, s.log.commitIndex), observed.term == term && (observed.hasEnded || observed.leaderIncarnation == s.config.Incarnation)
 }
 
 // findUnacknowledgedSuffix returns the first entry of a suffix of the log that holds no acknowledged write, or zero.
 // Without it, members that win elections in turn and cannot replicate would block a recovery with their longer logs.
-func (c *Core) findUnacknowledgedSuffix() RecoveryEntry {
-	if first := c.getUncommittedRecovery(); first.Index != 0 || c.stall.leaderCount < stalledLeaderCount {
+func (s *stallTracker) findUnacknowledgedSuffix() RecoveryEntry {
+	if first := s.getUncommittedRecovery(); first.Index != 0 || s.leaderCount < stalledLeaderCount {
 		return first
 	}
-	end := c.findLastPossibleCommit()
-	if end == c.log.getLastIndex() {
+	end := s.findLastPossibleCommit()
+	if end == s.log.getLastIndex() {
 		return RecoveryEntry{}
 	}
-	return RecoveryEntry{end + 1, c.log.getTerm(end + 1), c.log.getTerm(end)}
+	return RecoveryEntry{end + 1, s.log.getTerm(end + 1), s.log.getTerm(end)}
 }
 
 // findLastPossibleCommit returns the last index that the leader of its term may have committed.
-func (c *Core) findLastPossibleCommit() uint64 {
-	end := c.log.getLastIndex()
-	for end > c.log.commitIndex {
-		term := c.log.getTerm(end)
-		bound, isKnown := c.findCommitBound(term)
+func (s *stallTracker) findLastPossibleCommit() uint64 {
+	end := s.log.getLastIndex()
+	for end > s.log.commitIndex {
+		term := s.log.getTerm(end)
+		bound, isKnown := s.findCommitBound(term)
 		if !isKnown || bound >= end {
 			break
 		}
-		end = max(bound, c.log.findLastPossibleMatch(end, term-1))
+		end = max(bound, s.log.findLastPossibleMatch(end, term-1))
 	}
 	return end
 }
 
 // blocksAcceptedDisks reports whether this member, which has failed as leader, alone has an entry
 // that may be committed. The disks that the operator has accepted then elect no other member.
-func (c *Core) blocksAcceptedDisks() bool {
-	if !c.stall.hasFailedToReplicate || c.stall.leaderCount < 2 || !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
+func (s *stallTracker) blocksAcceptedDisks() bool {
+	if !s.hasFailedToReplicate || s.leaderCount < 2 || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
 		return false
 	}
-	index := c.findLastPossibleCommit()
-	return !slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return p.preVote.isAnswered && p.logReport.writeEnd.Compare(LogEnd{index, c.log.getTerm(index)}) >= 0
+	index := s.findLastPossibleCommit()
+	return !slices.ContainsFunc(s.peers, func(p *peer) bool {
+		return p.preVote.isAnswered && p.logReport.writeEnd.Compare(LogEnd{index, s.log.getTerm(index)}) >= 0
 	})
 }

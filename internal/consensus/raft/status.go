@@ -127,14 +127,14 @@ func (c *Core) Status() Status {
 		DurableIndex: c.log.disk.durableIndex, CommitIndex: c.log.commitIndex,
 		LogBytes: c.log.getBytesAfter(c.log.baseIndex), UnsyncedBytes: c.log.getUnsyncedBytes(), IsDiskBehindQuorum: c.isDiskBehindQuorum(),
 		Configuration: c.members.getLatest(), CommittedConfiguration: c.members.getCommitted(),
-		FeedConfiguration: c.subscriber.configuration, FeedSource: c.subscriber.sourceID, FeedRoute: c.subscriber.routeCount,
+		FeedConfiguration: c.feedConfiguration, FeedSource: c.subscriber.sourceID, FeedRoute: c.subscriber.routeCount,
 
 		IsPromoted: c.trust.isPromoted, DiskStatus: c.trust.status,
-		Recovery: c.getRecoveryAction(), IsStopped: c.isStopped(), IsRemoved: c.isRemoved, Failure: c.failure,
-		BlockingMember: c.findBlockingMember(), WriteEnd: c.getWriteEnd(), MayHaveAbandonedEntries: c.mayHaveAbandonedEntries(),
+		Recovery: c.recovery.getRecoveryAction(), IsStopped: c.stop.isStopped(), IsRemoved: c.isRemoved, Failure: c.failure,
+		BlockingMember: c.recovery.findBlockingMember(), WriteEnd: c.stall.getWriteEnd(), MayHaveAbandonedEntries: c.follower.mayHaveAbandonedEntries(),
 
-		NeedsSnapshot: c.follower.minSnapshotIndex != 0, MinSnapshotIndex: c.follower.minSnapshotIndex,
-		MinSnapshotTerm: c.follower.minSnapshotTerm, IsImporting: c.isImporting, ComparedTerm: max(c.comparedTerm, c.log.getLastTerm()),
+		NeedsSnapshot: c.minSnapshotIndex != 0, MinSnapshotIndex: c.minSnapshotIndex,
+		MinSnapshotTerm: c.minSnapshotTerm, IsImporting: c.isImporting, ComparedTerm: max(c.follower.comparedTerm, c.log.getLastTerm()),
 	}
 	if c.role == RoleLeader {
 		status.LastLeaderContact = c.now
@@ -150,7 +150,7 @@ func (c *Core) AppendProgress(destination []Progress) []Progress {
 	}
 	for _, peer := range c.peers {
 		destination = append(destination, Progress{
-			ID: peer.id, InflightBytes: peer.getInflightBytes(&c.log), IsActive: c.isActive(peer),
+			ID: peer.id, InflightBytes: peer.getInflightBytes(&c.log), IsActive: c.isPeerActive(peer),
 			NeedsSnapshot: peer.flags.has(FlagNeedsSnapshot | FlagImporting),
 		})
 	}

@@ -59,7 +59,7 @@ func (t *timing) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
 	return count*t.config.ElectionTimeout + 2*peer.link.roundTrip
 }
 
-func (t *timing) isActive(peer *peer) bool {
+func (t *timing) isPeerActive(peer *peer) bool {
 	return t.clock-peer.contactTime <= t.getPeerTimeout(peer, 1)
 }
 
@@ -93,7 +93,7 @@ func (c *Core) ObserveProbe(now time.Duration, probe Probe) {
 		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), probe.IsOneWay, c.detector.connected.now}
 	}
 	// A probe replaces lost heartbeats only briefly, because its sender may no longer lead.
-	c.detector.observeProcess(c.clock, probe.Incarnation, c.clock-c.election.leaderContactTime < c.config.ElectionTimeout/2)
+	c.detector.observeProcess(c.clock, probe.Incarnation, c.clock-c.leaderContactTime < c.config.ElectionTimeout/2)
 }
 
 // updateRoundTrip finds the round trip to a majority that excludes this
@@ -117,10 +117,10 @@ func (c *Core) updateRoundTrip() {
 }
 
 // getSilenceTimeout returns the silence after which this member helps to replace its leader.
-func (c *Core) getSilenceTimeout() time.Duration {
-	timeout := c.detector.getTimeout(c.clock)
-	if margin := c.getCongestionMargin(); margin > 0 {
-		timeout = max(timeout, c.config.ElectionTimeout+margin)
+func (e *elector) getSilenceTimeout() time.Duration {
+	timeout := e.detector.getTimeout(e.clock)
+	if margin := e.getCongestionMargin(); margin > 0 {
+		timeout = max(timeout, e.config.ElectionTimeout+margin)
 	}
-	return timeout + c.getTimeout(0)
+	return timeout + e.getTimeout(0)
 }

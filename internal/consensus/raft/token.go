@@ -13,6 +13,19 @@ const (
 	stopTimeouts = 10
 )
 
+// cleanStop runs both sides of the exchange of tokens. A member whose stop leaves no quorum gets a token from a
+// holder, and redeems it after its start to prove that its disk is no old copy. The invariants are:
+//
+//   - A stopping member neither votes nor acknowledges entries, so its disk is final when it stores the token.
+//   - A holder sends a token, or confirms its redemption, only after it has synced that change.
+//   - A token is offered only after its erasure from the disk, and is redeemed by at most one incarnation.
+type cleanStop struct {
+	*memberState
+	outbox *outbox
+
+	stopState
+}
+
 // stopState is the state of a clean stop.
 type stopState struct {
 	// isAnnounced is set by AnnounceStop, and isActive by BeginStop.
@@ -53,29 +66,33 @@ func (c *Core) BeginStop() {
 		return
 	}
 	if c.role == RoleLeader {
-		c.resign(ReasonHandoff)
+		c.election.resign(ReasonHandoff)
 	}
-	c.becomeFollower()
-	c.election.heldVote, c.recoveryAction = nil, RecoveryNone
-	c.endAcceptance()
-	canUseToken := c.members.isVoter && c.members.voterCount > 2 && c.getOwnVoteStatus() == DiskVerified && !c.isRemoved && c.failure == nil
-	c.stop = stopState{isAnnounced: true, isActive: true, startTime: c.clock, isDecided: !canUseToken}
-	c.tickStop()
+	c.election.becomeFollower()
+	c.election.heldVote, c.recovery.action = nil, RecoveryNone
+	c.recovery.endAcceptance()
+	c.stop.beginStop()
 }
 
-func (c *Core) isStopped() bool {
-	return c.stop.isDecided && (c.stop.token.Value == 0 || c.log.disk.isHardStateSynced())
+func (s *cleanStop) beginStop() {
+	canUseToken := s.members.isVoter && s.members.voterCount > 2 && s.getOwnVoteStatus() == DiskVerified && !s.isRemoved && s.failure == nil
+	s.stopState = stopState{isAnnounced: true, isActive: true, startTime: s.clock, isDecided: !canUseToken}
+	s.tickStop()
+}
+
+func (s *cleanStop) isStopped() bool {
+	return s.isDecided && (s.token.Value == 0 || s.log.disk.isHardStateSynced())
 }
 
 // tickStop polls the voters, and asks one of them for a token once the answers show the need.
-func (c *Core) tickStop() {
+func (s *cleanStop) tickStop() {
 	var holder *peer
-	timeout := min(c.getTimeout(1), maxStopPollTimeout)
-	elapsed, workingCount, silentCount := c.clock-c.stop.startTime, 0, 0
-	for _, peer := range c.peers {
+	timeout := min(s.getTimeout(1), maxStopPollTimeout)
+	elapsed, workingCount, silentCount := s.clock-s.startTime, 0, 0
+	for _, peer := range s.peers {
 		switch answer := peer.stopAnswer; {
 		case !peer.isVoter:
-		case c.clock-answer.time > timeout:
+		case s.clock-answer.time > timeout:
 			silentCount++
 		case answer.canHold:
 			if !answer.isDiskStalled {
@@ -87,70 +104,70 @@ func (c *Core) tickStop() {
 		}
 	}
 	isPollComplete := silentCount == 0 || elapsed >= timeout
-	c.stop.isDecided = c.stop.isDecided || workingCount > c.members.voterCount/2 || isPollComplete && holder == nil ||
+	s.isDecided = s.isDecided || workingCount > s.members.voterCount/2 || isPollComplete && holder == nil ||
 		elapsed > stopTimeouts*timeout
-	for _, peer := range c.peers {
-		if peer.isVoter && !c.stop.isDecided {
-			c.send(Message{Type: MessageStopRequest, To: peer.id, Flags: FlagNeedsToken.selectIf(isPollComplete && peer == holder)})
+	for _, peer := range s.peers {
+		if peer.isVoter && !s.isDecided {
+			s.outbox.send(Message{Type: MessageStopRequest, To: peer.id, Flags: FlagNeedsToken.selectIf(isPollComplete && peer == holder)})
 		}
 	}
 }
 
 // handleStopRequest draws the token on the holder, so that a delayed request cannot restore a redeemed one.
-func (c *Core) handleStopRequest(request *Message) {
-	peer := c.findPeer(request.From)
-	canHold := peer != nil && c.trust.status == DiskVerified && !c.trust.isAccepted && !c.stop.isAnnounced
+func (s *cleanStop) handleStopRequest(request *Message) {
+	peer := s.findPeer(request.From)
+	canHold := peer != nil && s.trust.status == DiskVerified && !s.trust.isAccepted && !s.isAnnounced
 	response := Message{Type: MessageStopResponse, To: request.From, ToIncarnation: request.Incarnation}
-	response.Flags = FlagRejected.selectIf(!canHold) | FlagNeedsToken.selectIf(c.isDiskStalled())
+	response.Flags = FlagRejected.selectIf(!canHold) | FlagNeedsToken.selectIf(s.isDiskStalled())
 	if canHold && request.Flags.has(FlagNeedsToken) {
 		if peer.issuedToken.incarnation != request.Incarnation {
-			peer.issuedToken = tokenReceipt{request.Incarnation, c.trust.issueToken(peer.id)}
+			peer.issuedToken = tokenReceipt{request.Incarnation, s.trust.issueToken(peer.id)}
 		}
-		if c.log.disk.isHardStateSynced() {
+		if s.log.disk.isHardStateSynced() {
 			response.Extension.Token = peer.issuedToken.value
 		}
 	}
-	c.send(response)
+	s.outbox.send(response)
 }
 
-func (c *Core) handleStopResponse(response *Message) {
-	peer := c.findPeer(response.From)
-	if peer == nil || !c.stop.isActive || c.stop.isDecided {
+func (s *cleanStop) handleStopResponse(response *Message) {
+	peer := s.findPeer(response.From)
+	if peer == nil || !s.isActive || s.isDecided {
 		return
 	}
 	canHold := !response.Flags.has(FlagRejected) && !newDiskReport(response).isForeign(peer.namedGeneration)
-	peer.stopAnswer = stopAnswer{c.clock, canHold, response.Flags.has(FlagUnhealthy), response.Flags.has(FlagNeedsToken)}
+	peer.stopAnswer = stopAnswer{s.clock, canHold, response.Flags.has(FlagUnhealthy), response.Flags.has(FlagNeedsToken)}
 	if value := response.Extension.Token; value != 0 && canHold {
-		c.config.Logger.Info("the other members have no quorum without this one; leaving a token that verifies its disk at the next start",
+		s.config.Logger.Info("the other members have no quorum without this one; leaving a token that verifies its disk at the next start",
 			"holder", formatID(peer.id))
-		c.stop.token, c.stop.isDecided = Token{peer.id, value}, true
-		c.log.disk.markHardStateChanged()
+		s.token, s.isDecided = Token{peer.id, value}, true
+		s.log.disk.markHardStateChanged()
 	}
 }
 
 // offerToken waits until the token is erased from the disk, so that no later copy of the disk has it.
-func (c *Core) offerToken() {
-	if token := c.trust.offeredToken; token.Value != 0 && c.log.disk.isHardStateSynced() {
-		c.send(Message{Type: MessageRedeemRequest, To: token.Peer, Extension: Extension{Token: token.Value}})
+func (s *cleanStop) offerToken() {
+	if token := s.trust.offeredToken; token.Value != 0 && s.log.disk.isHardStateSynced() {
+		s.outbox.send(Message{Type: MessageRedeemRequest, To: token.Peer, Extension: Extension{Token: token.Value}})
 	}
 }
 
-func (c *Core) handleRedeemRequest(request *Message) {
-	peer, receipt := c.findPeer(request.From), tokenReceipt{request.Incarnation, request.Extension.Token}
-	if peer == nil || c.trust.status != DiskVerified {
+func (s *cleanStop) handleRedeemRequest(request *Message) {
+	peer, receipt := s.findPeer(request.From), tokenReceipt{request.Incarnation, request.Extension.Token}
+	if peer == nil || s.trust.status != DiskVerified {
 		return
 	}
-	if c.trust.deleteToken(Token{peer.id, receipt.value}) {
+	if s.trust.deleteToken(Token{peer.id, receipt.value}) {
 		peer.redeemedToken = receipt
 	}
-	if peer.redeemedToken == receipt && c.log.disk.isHardStateSynced() {
-		c.send(Message{Type: MessageRedeemResponse, To: peer.id, ToIncarnation: receipt.incarnation, Extension: Extension{Token: receipt.value}})
+	if peer.redeemedToken == receipt && s.log.disk.isHardStateSynced() {
+		s.outbox.send(Message{Type: MessageRedeemResponse, To: peer.id, ToIncarnation: receipt.incarnation, Extension: Extension{Token: receipt.value}})
 	}
 }
 
-func (c *Core) handleRedeemResponse(response *Message) {
-	if c.trust.verifyByToken(Token{response.From, response.Extension.Token}) {
-		c.config.Logger.Info("the token of the last clean stop verified this member's disk", "holder", formatID(response.From))
+func (s *cleanStop) handleRedeemResponse(response *Message) {
+	if s.trust.verifyByToken(Token{response.From, response.Extension.Token}) {
+		s.config.Logger.Info("the token of the last clean stop verified this member's disk", "holder", formatID(response.From))
 	}
 }
 

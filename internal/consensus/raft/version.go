@@ -57,26 +57,28 @@ func (t *senderTable) observe(message *Message, clock time.Duration) {
 	}
 }
 
+// versionTracker knows the software of the other members. The invariants are:
+//
+//   - No protocol sees a message from a member that is limited to a version below version.MinCluster.
+//   - The first message from a cluster above version.MaxCluster stops this member.
+//   - The cluster version rises only if findRiseBlocker finds no blocker for any member.
+type versionTracker struct {
+	*memberState
+
+	senders senderTable
+}
+
 // observeSender records who sent message, and reports whether this release can work with it.
-func (c *Core) observeSender(message *Message) bool {
+func (v *versionTracker) observeSender(message *Message) bool {
 	if message.Extension.MaxVersion < version.MinCluster {
 		return false
 	}
-	c.senders.observe(message, c.clock)
+	v.senders.observe(message, v.clock)
 	if required := message.Extension.MinVersion; required > version.MaxCluster {
-		c.failure = fmt.Errorf("member %x is in cluster version %d, which is %w; install the release of the other members",
+		v.failure = fmt.Errorf("member %x is in cluster version %d, which is %w; install the release of the other members",
 			message.From, required, version.ErrUnsupported)
 	}
-	return c.failure == nil
-}
-
-func (c *Core) addExtension(message *Message) {
-	message.Flags |= FlagReadsExtension | FlagHasExtension
-	message.Extension.MinVersion, message.Extension.MaxVersion = c.members.getCommitted().GetVersion(), c.config.MaxVersion
-	message.Extension.Generations = c.trust.generations
-	if message.IsDatagram() {
-		message.Extension.Release = version.Release
-	}
+	return v.failure == nil
 }
 
 // RiseBlocker says why a member prevents the rise of the cluster version.
@@ -109,30 +111,30 @@ func (c *Core) ListMemberVersions() []MemberVersion {
 	for index := range configuration.Members {
 		member := &configuration.Members[index]
 		versions[index].ID = member.ID
-		if process := c.describeProcess(member.ID); c.clock-process.contactTime <= c.config.ElectionTimeout || c.role == RoleLeader {
+		if process := c.versions.describeProcess(member.ID); c.clock-process.contactTime <= c.config.ElectionTimeout || c.role == RoleLeader {
 			versions[index].Release = process.release
 		}
 		if c.role == RoleLeader && configuration.GetVersion() < version.MaxCluster {
-			versions[index].Blocker = c.findRiseBlocker(member, version.MaxCluster)
+			versions[index].Blocker = c.versions.findRiseBlocker(member, version.MaxCluster)
 		}
 	}
 	return versions
 }
 
 // describeProcess is senderTable.find for any member, this one included.
-func (c *Core) describeProcess(id uint64) sender {
-	if id != c.config.ID {
-		return c.senders.find(id)
+func (v *versionTracker) describeProcess(id uint64) sender {
+	if id != v.config.ID {
+		return v.senders.find(id)
 	}
-	return sender{id: id, incarnation: c.config.Incarnation, contactTime: c.clock, release: version.Release, maxVersion: c.config.MaxVersion}
+	return sender{id: id, incarnation: v.config.Incarnation, contactTime: v.clock, release: version.Release, maxVersion: v.config.MaxVersion}
 }
 
 // describeDisk returns, on a leader, the latest report of any member, this one included.
-func (c *Core) describeDisk(id uint64) diskReport {
-	if peer := c.findPeer(id); peer != nil {
+func (v *versionTracker) describeDisk(id uint64) diskReport {
+	if peer := v.findPeer(id); peer != nil {
 		return peer.diskReport
 	}
-	return c.trust.getReport()
+	return v.trust.getReport()
 }
 
 // absentLearnerTimeouts is the silence, in margin units, from which a permanent learner holds no cluster version down. It outlasts a restart.
@@ -140,21 +142,21 @@ const absentLearnerTimeouts = 25
 
 // isAbsentLearner reports whether a leader raises the cluster version without member. If that
 // returns with a release that lacks the version, observeSender stops it at the first message.
-func (c *Core) isAbsentLearner(member *Member) bool {
-	peer := c.findPeer(member.ID)
-	return peer != nil && member.IsPermanentLearner() && !c.isActive(peer) &&
-		c.clock-max(peer.contactTime, c.leader.startTime) > c.getDiskTimeout(absentLearnerTimeouts)
+func (v *versionTracker) isAbsentLearner(member *Member) bool {
+	peer := v.findPeer(member.ID)
+	return peer != nil && member.IsPermanentLearner() && !v.isPeerActive(peer) &&
+		v.clock-max(peer.contactTime, v.leadership.startTime) > v.getDiskTimeout(absentLearnerTimeouts)
 }
 
 // findRiseBlocker returns, on a leader, "" if member is ready for the cluster version target.
-func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlocker {
-	if c.isAbsentLearner(member) {
+func (v *versionTracker) findRiseBlocker(member *Member, target version.Cluster) RiseBlocker {
+	if v.isAbsentLearner(member) {
 		return ""
 	}
-	if peer := c.findPeer(member.ID); peer != nil && !c.isActive(peer) {
+	if peer := v.findPeer(member.ID); peer != nil && !v.isPeerActive(peer) {
 		return BlockerSilent
 	}
-	process, disk := c.describeProcess(member.ID), c.describeDisk(member.ID)
+	process, disk := v.describeProcess(member.ID), v.describeDisk(member.ID)
 	isPromoted := disk.incarnation == process.incarnation && disk.flags.has(FlagPromoted)
 	// A machine that was replaced and keeps running still regards itself as promoted.
 	isLatestIncarnation := member.Incarnation == process.incarnation || member.Incarnation == 0
@@ -172,27 +174,27 @@ func (c *Core) findRiseBlocker(member *Member, target version.Cluster) RiseBlock
 
 // raiseVersion appends the entry that raises the cluster version to the highest that every member
 // allows, if all are ready.
-func (c *Core) raiseVersion() {
-	current := c.members.getLatest()
-	if current.GetVersion() >= c.config.MaxVersion || c.members.countUncommitted() > 0 || c.log.commitIndex < c.leader.firstIndex {
+func (r *reconfigurer) raiseVersion() {
+	current := r.members.getLatest()
+	if current.GetVersion() >= r.config.MaxVersion || r.members.countUncommitted() > 0 || r.log.commitIndex < r.leadership.firstIndex {
 		return
 	}
-	target := c.config.MaxVersion
+	target := r.config.MaxVersion
 	for index := range current.Members {
-		if member := &current.Members[index]; !c.isAbsentLearner(member) {
-			target = min(target, c.describeProcess(member.ID).maxVersion)
+		if member := &current.Members[index]; !r.versions.isAbsentLearner(member) {
+			target = min(target, r.versions.describeProcess(member.ID).maxVersion)
 		}
 	}
 	if target <= current.GetVersion() {
 		return
 	}
 	for index := range current.Members {
-		if c.findRiseBlocker(&current.Members[index], target) != "" {
+		if r.versions.findRiseBlocker(&current.Members[index], target) != "" {
 			return
 		}
 	}
 	next := current.clone()
 	next.Version = target
-	c.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
-	c.appendConfiguration(next)
+	r.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
+	r.appendConfiguration(next)
 }

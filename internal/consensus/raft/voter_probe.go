@@ -21,7 +21,7 @@ type VoterProbe struct {
 // ones has synced an entry since the request. A member that answers heartbeats may have
 // a hung or full disk, and one that has just stopped still counts as active.
 func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
-	if err := c.checkCanAppend(); err != nil {
+	if err := c.leader.checkCanAppend(); err != nil {
 		return err
 	}
 	current := c.members.getLatest()
@@ -33,7 +33,7 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 		return c.ProposeChange(change)
 	}
 	if probe.index == 0 {
-		if err := c.checkVoterChange(change, next, 0); err != nil {
+		if err := c.leader.reconfigurer.checkVoterChange(change, next, 0); err != nil {
 			return c.ProposeChange(change)
 		}
 		c.appendEntry(EntryNoop, nil)
@@ -44,14 +44,14 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 	}
 	minDurableIndex := probe.index
 	// A sync that was in progress suffices, unless its report could come from a member that has stopped since.
-	if !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.isVoter && c.isActive(p) && p.receivedIndex < probe.index }) {
+	if !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.isVoter && c.isPeerActive(p) && p.receivedIndex < probe.index }) {
 		minDurableIndex = min(minDurableIndex, probe.firstUnsyncedIndex)
 	}
 	if c.log.disk.durableIndex < minDurableIndex {
 		// All disks may be slow. The caller's request timeout bounds this wait.
 		probe.startTime = c.clock
 	}
-	err := c.checkVoterChange(change, next, minDurableIndex)
+	err := c.leader.reconfigurer.checkVoterChange(change, next, minDurableIndex)
 	switch {
 	case err == nil:
 		return c.ProposeChange(change)
