@@ -16,7 +16,11 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/payload"
 )
 
-const progressInterval = 5 * time.Second
+const (
+	progressInterval = 5 * time.Second
+	// maxStockClientsBesideLean carry only the lists and the preparation.
+	maxStockClientsBesideLean = 32
+)
 
 // Generator owns a data set, its watches and its leases, and runs any number of
 // phases on them, one at a time.
@@ -142,15 +146,21 @@ func (g *Generator) prepare(ctx context.Context) error {
 }
 
 func (g *Generator) addLoadClients(endpointLists [][]string) error {
-	count := g.config.ClientCount
-	if !g.config.UsesLeanClient {
-		count += g.config.AgentCount + g.config.WideWatchCount
+	callClientCount, streamClientCount, leanClientCount := g.config.ClientCount, g.config.AgentCount+g.config.WideWatchCount, 0
+	if g.config.UsesLeanClient {
+		callClientCount, streamClientCount, leanClientCount = min(callClientCount, maxStockClientsBesideLean), 0, callClientCount+streamClientCount
 	}
-	clients, err := g.addClients(count, endpointLists, g.newLoadClient)
+	// A client of the Go package connects to few of its endpoints.
+	if !g.config.UsesPackage {
+		if err := CheckDescriptorLimit((callClientCount + streamClientCount + leanClientCount) * len(endpointLists[0])); err != nil {
+			return err
+		}
+	}
+	clients, err := g.addClients(callClientCount+streamClientCount, endpointLists, g.newLoadClient)
 	if err != nil {
 		return err
 	}
-	g.clients, g.streamClients = clients[:g.config.ClientCount], clients[g.config.ClientCount:]
+	g.clients, g.streamClients = clients[:callClientCount], clients[callClientCount:]
 	if g.config.UsesLeanClient {
 		return g.startLeanClients(endpointLists)
 	}
