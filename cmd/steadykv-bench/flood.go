@@ -1,6 +1,7 @@
 package main
 
 import (
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,10 @@ func newFloodCommand() *cobra.Command {
 			flood.Timing, o.testbed.UseFaults = o.timing, flood.PeerBytesPerSecond > 0
 			if err := flood.Validate(); err != nil {
 				return err
+			}
+			// Each loop of the generator keeps a processor, and the members need none of its CPUs.
+			if len(o.testbed.MemberCPUs) > 0 {
+				runtime.GOMAXPROCS(runtime.NumCPU())
 			}
 			return runAndReport(o, command, scenario.FormatFloodTable, flood.Run)
 		},

@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	// The capacity is measured for capacityDuration, after capacityWarmup.
-	capacityWarmup   = time.Second
-	capacityDuration = 3 * time.Second
+	// The flood's client offers usualShare of the capacity during the warmup, so its connections and prefixes have a history.
+	usualShare = 0.05
 	// One lease of abandonedTTL is abandoned in each second of a flood.
 	abandonedTTL = 5 * time.Second
 	topDelay     = 5 * time.Second
@@ -38,7 +37,8 @@ type Flood struct {
 	// Prefix is that of the flood's keys. With a PrefixCount above 1, the flood invents that many top-level prefixes instead.
 	Prefix      string
 	PrefixCount int
-	// Factor times the capacity is offered. The capacity is what a closed loop gets beside the workload, unless Capacity is positive.
+	// Factor times the capacity is offered. Unless Capacity is positive, that is what a closed loop gets beside the workload,
+	// on another new cluster and for as long, so that both figures include the same compactions, checkpoints and expiries.
 	Factor, Capacity float64
 	// PeerBytesPerSecond, if positive, limits what each member sends to its peers.
 	PeerBytesPerSecond int64
@@ -51,6 +51,8 @@ type FloodResult struct {
 	ConnectionCount int        `json:"connections"`
 	Capacity        float64    `json:"capacity"`
 	Rates           FloodRates `json:"rates"`
+	// ClosedLoopWrites is the latency of the workload's writes while the capacity was measured.
+	ClosedLoopWrites latency.Summary `json:"closed_loop_writes"`
 	// Protected is the workload from the first instant of the flood.
 	Protected *load.Result `json:"protected"`
 	// ExpiryDelay is the time from the end of an abandoned lease's TTL until a watch saw its key deleted.
@@ -77,7 +79,13 @@ func (f Flood) Run(ctx context.Context, target Target, addResult func(FloodResul
 	for _, kind := range f.Kinds {
 		for _, connectionCount := range f.ConnectionCounts {
 			result := FloodResult{Server: target.Label, Kind: kind, ConnectionCount: connectionCount, Capacity: f.Capacity}
-			err := RunSession(ctx, target, func(ctx context.Context, session *Session) error { return f.measure(ctx, session, &result) })
+			var err error
+			if result.Capacity <= 0 {
+				err = f.runSession(ctx, target, &result, f.measureCapacity)
+			}
+			if err == nil {
+				err = f.runSession(ctx, target, &result, f.measureFlood)
+			}
 			if err == nil {
 				err = addResult(result)
 			}
@@ -100,29 +108,53 @@ func (f Flood) listPrefixes() []string {
 	return prefixes
 }
 
-func (f Flood) measure(ctx context.Context, session *Session, result *FloodResult) error {
-	generator, kind := session.Generator, floodKinds[result.Kind]
-	traffic, err := startFloodTraffic(ctx, generator.GetClient(), kind, f.listPrefixes(), generator.GetLoadEndpoints(), result.ConnectionCount)
+// runSession calls measure with a new cluster and the idle connections of the flood of result.
+func (f Flood) runSession(ctx context.Context, target Target, result *FloodResult, measure func(context.Context, *Session, *floodTraffic, *FloodResult) error) error {
+	return RunSession(ctx, target, func(ctx context.Context, session *Session) error {
+		if err := load.CheckDescriptorLimit(result.ConnectionCount); err != nil {
+			return err
+		}
+		generator := session.Generator
+		traffic, err := startFloodTraffic(ctx, generator.GetClient(), floodKinds[result.Kind], f.listPrefixes(), generator.GetLoadEndpoints(), result.ConnectionCount)
+		if err != nil {
+			return err
+		}
+		defer traffic.close()
+		if f.PeerBytesPerSecond > 0 {
+			if err := session.setFaults(ctx, session.getAllMembers(), testbed.Fault{Link: transport.LinkFault{BytesPerSecond: f.PeerBytesPerSecond}}); err != nil {
+				return err
+			}
+		}
+		return measure(ctx, session, traffic, result)
+	})
+}
+
+func (f Flood) measureCapacity(ctx context.Context, session *Session, traffic *floodTraffic, result *FloodResult) error {
+	var rates FloodRates
+	phase := session.NewPhase("capacity", f.Timing)
+	phase.OnStart = func(ctx context.Context) error {
+		session.Generator.SetPhaseDuration(f.Duration)
+		traffic.setLoad(traffic.kind.concurrency, 0)
+		defer traffic.setLoad(0, 0)
+		getRates := traffic.startMeasurement()
+		err := wait.Sleep(ctx, f.Duration)
+		rates = getRates()
+		return err
+	}
+	protected, err := session.Generator.RunPhase(ctx, phase)
 	if err != nil {
 		return err
 	}
-	defer traffic.close()
-	if f.PeerBytesPerSecond > 0 {
-		if err := session.setFaults(ctx, session.getAllMembers(), testbed.Fault{Link: transport.LinkFault{BytesPerSecond: f.PeerBytesPerSecond}}); err != nil {
-			return err
-		}
+	if rates.Served == 0 {
+		return fmt.Errorf("no call of a closed loop succeeded in %s: %+v", f.Duration, rates)
 	}
-	if result.Capacity <= 0 {
-		phase := session.NewPhase("capacity", Timing{f.Warmup, capacityDuration})
-		phase.OnStart = func(ctx context.Context) (err error) {
-			result.Capacity, err = traffic.measureCapacity(ctx)
-			return err
-		}
-		if _, err := generator.RunPhase(ctx, phase); err != nil {
-			return err
-		}
-	}
+	result.Capacity, result.ClosedLoopWrites = rates.Served, protected.Writes
+	return nil
+}
 
+func (f Flood) measureFlood(ctx context.Context, session *Session, traffic *floodTraffic, result *FloodResult) (err error) {
+	generator := session.Generator
+	traffic.setLoad(maxFloodCalls, usualShare*result.Capacity)
 	var observers sync.WaitGroup
 	var expiryDelays latency.Histogram
 	phase := session.NewPhase(result.Kind, f.Timing)
@@ -156,22 +188,6 @@ func (f Flood) measure(ctx context.Context, session *Session, result *FloodResul
 	result.Protected, err = generator.RunPhase(ctx, phase)
 	result.ExpiryDelay = latency.Summarize(&expiryDelays)
 	return err
-}
-
-func (f *floodTraffic) measureCapacity(ctx context.Context) (float64, error) {
-	f.setLoad(f.kind.concurrency, 0)
-	defer f.setLoad(0, 0)
-	if err := wait.Sleep(ctx, capacityWarmup); err != nil {
-		return 0, err
-	}
-	getRates := f.startMeasurement()
-	if err := wait.Sleep(ctx, capacityDuration); err != nil {
-		return 0, err
-	}
-	if getRates().Served == 0 {
-		return 0, fmt.Errorf("no call of a closed loop succeeded in %s: %+v", capacityDuration, getRates())
-	}
-	return getRates().Served, nil
 }
 
 // measureExpiryDelay abandons a lease with key. The TTL counts from the answer to the grant.
@@ -216,11 +232,11 @@ func fetchTopRow(ctx context.Context, endpoint string) string {
 // FormatFloodTable has one row for each flood.
 func FormatFloodTable(results []FloodResult) string {
 	table := NewTable("Server", "Flood", "Connections", "Capacity/s", "Offered / capacity", "Served / capacity", "Flood's other errors/s", "Write p50 ms", "Write p99",
-		"Watch p99", "Read p99", "List p99", "Renewal p99", "Failed calls", "Lost leases", "Expiry delay, max", "Leader changes", "Schedule lag p99", "First row of top")
+		"Closed loop's write p99", "Watch p99", "Read p99", "List p99", "Renewal p99", "Failed calls", "Lost leases", "Expiry delay, max", "Leader changes", "Schedule lag p99", "First row of top")
 	for _, result := range results {
 		p := result.Protected
 		table.AddRow(result.Server, result.Kind, result.ConnectionCount, math.Round(result.Capacity), fmt.Sprintf("%.1f", result.Rates.Offered/result.Capacity),
-			fmt.Sprintf("%.2f", result.Rates.Served/result.Capacity), math.Round(result.Rates.Failed), p.Writes.P50, p.Writes.P99, p.WatchDelivery.P99,
+			fmt.Sprintf("%.2f", result.Rates.Served/result.Capacity), math.Round(result.Rates.Failed), p.Writes.P50, p.Writes.P99, result.ClosedLoopWrites.P99, p.WatchDelivery.P99,
 			p.Reads.P99, p.Lists.P99, p.Renewals.P99, p.CountFailedCalls(), p.LostLeases, result.ExpiryDelay.Max,
 			len(p.LeaderChanges)+p.RecoveryLeaderChanges, p.ScheduleLag.P99, result.TopRow)
 	}
