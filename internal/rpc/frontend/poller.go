@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,8 @@ type socketEvent struct {
 //
 // One goroutine wakes for all sockets, because each further one would wake a thread. Once that has worked for
 // readerTimeSlice, it starts a reader and waits again. Readers start further ones in the same way, and end when no socket is ready.
-// See journal/write-cpu.md.
+// Each yields after its time slice, or a flood that is always ready would keep the processors from consensus and
+// the admitted calls. See journal/write-cpu.md and journal/floods.md.
 //
 // Invariants:
 //
@@ -159,6 +161,7 @@ func (p *poller) handleWake() {
 	}
 	hadEvents, hasMore := p.handleEvents(wasPaced)
 	for hasMore && !p.startReader() {
+		runtime.Gosched()
 		_, hasMore = p.handleEvents(wasPaced)
 	}
 	pause := p.pacer.getPause(time.Since(pollOrigin), hadEvents)
@@ -170,9 +173,9 @@ func (p *poller) handleWake() {
 	}
 }
 
-// startReader returns false if maxReaders are running.
+// startReader returns false if maxReaders are running, or one for each processor.
 func (p *poller) startReader() bool {
-	if p.readerCount.Add(1) > maxReaders {
+	if int(p.readerCount.Add(1)) > min(maxReaders, runtime.GOMAXPROCS(0)) {
 		p.readerCount.Add(-1)
 		return false
 	}
@@ -187,6 +190,7 @@ func (p *poller) runReader() {
 			return
 		}
 		p.startReader()
+		runtime.Gosched()
 	}
 }
 
