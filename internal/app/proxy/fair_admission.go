@@ -3,6 +3,7 @@ package proxy
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -17,26 +18,52 @@ import (
 // A member tells the proxy's callers apart by user and prefix, but not by connection, and they all share one socket.
 // So the proxy has a gate of its own. A queue on the member shrinks its window, and thus moves here.
 
-const maxExplainedLatency = 200 * time.Millisecond
+const (
+	maxExplainedLatency = 200 * time.Millisecond
+	// ownDelayHoldTime is for how long the latency of calls may include a congestion of the proxy's CPU.
+	ownDelayHoldTime = 3 * time.Second
+)
 
 // remoteCluster implements fairness.Cluster. The proxy knows only the latency of its calls.
-type remoteCluster struct{}
+type remoteCluster struct {
+	// ownDelayUntil is nil until the first call of recordOwnDelay.
+	ownDelayUntil atomic.Pointer[time.Time]
+}
 
-func (remoteCluster) CheckStall() error { return nil }
+func (*remoteCluster) CheckStall() error { return nil }
 
 // GetDelays lets the cluster explain a moderate latency, so a small window of calls always reaches the member's own gate.
-func (remoteCluster) GetDelays() fairness.Delays { return fairness.Delays{Commit: maxExplainedLatency} }
+// It explains no delay of the proxy. With that as its base, the window would pass a whole flood,
+// and the member would refuse the proxy's connection with the calls of all its clients.
+func (c *remoteCluster) GetDelays() fairness.Delays {
+	if until := c.ownDelayUntil.Load(); until != nil && time.Now().Before(*until) {
+		return fairness.Delays{}
+	}
+	return fairness.Delays{Commit: maxExplainedLatency}
+}
+
+func (c *remoteCluster) recordOwnDelay(now time.Time) {
+	c.ownDelayUntil.Store(new(now.Add(ownDelayHoldTime)))
+}
 
 // admitCall implements grpcserver.Config.Admit.
 func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcserver.Metadata) error {
 	if s.gate.CountWaiting() == 0 {
 		return nil
 	}
+	now, pressure := time.Now(), fairness.PressureNone
+	congestion := s.monitor.GetCongestion(now)
+	if congestion.IsCurrent {
+		s.remote.recordOwnDelay(now)
+	}
+	if congestion.IsSustained {
+		pressure = fairness.PressureCongested
+	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
 	isWrite := class == admission.CallWorking && fairness.MayWrite(fullMethodName)
-	if isWrite && s.gate.ShouldRefuse(&account.Source, time.Now(), fairness.PressureNone) {
+	if isWrite && s.gate.ShouldRefuse(&account.Source, now, pressure) {
 		s.shedCount.Add(1)
-		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(&account.Source, time.Now()), CountRepetitions: func(callCount int) {
+		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
 			account.Source.CountRefusals(callCount)
 			s.shedCount.Add(uint64(callCount))
 		}}

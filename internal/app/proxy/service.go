@@ -17,6 +17,7 @@ import (
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/fairness"
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -31,6 +32,8 @@ type service struct {
 	collector  *serving.MethodCollector
 	clients    *admission.Clients
 	gate       *fairness.Gate
+	monitor    *processors.Monitor
+	remote     remoteCluster
 	priorities priorities
 	// shedCount counts the calls that gate has refused.
 	shedCount atomic.Uint64
@@ -72,10 +75,12 @@ type callerKey struct{}
 func newService(settings *config.Config, limits admission.Limits, descriptors *admission.Descriptors) *service {
 	s := &service{
 		settings: settings, methods: make(map[string]*method), collector: serving.NewMethodCollector(settings.EnableLatencyHistograms),
-		clients: admission.NewClients(limits, descriptors, runtime.GOMAXPROCS(0)), gate: fairness.NewGate(remoteCluster{}),
+		clients: admission.NewClients(limits, descriptors, runtime.GOMAXPROCS(0)),
+		monitor: processors.NewMonitor(processors.NewMeter().TakeSample),
 		// A proxy queues no events, so watches get that share too.
 		watchBudget: admission.NewByteBudget(limits.WatcherBytes + limits.WatchBytes),
 	}
+	s.gate = fairness.NewGate(&s.remote)
 	s.stopping, s.beginStop = context.WithCancelCause(context.Background())
 	streamHandlers := map[string]func(*call) error{
 		"Watch": (*call).serveWatch, "LeaseKeepAlive": (*call).serveKeepAlive, "RangeStream": (*call).serveRangeStream, "Snapshot": (*call).serveSnapshot,
