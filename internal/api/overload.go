@@ -129,11 +129,7 @@ func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time
 	if !g.gate.IsOverloaded(now) {
 		return pressure == fairness.PressureExcessive && !account.IsLight()
 	}
-	isRefused := g.gate.ShouldRefuse(&account.Source, now, pressure)
-	if isRefused && g.monitor.GetCongestion(now).IsCurrent {
-		g.gate.ReportCongestion(now)
-	}
-	return isRefused
+	return g.gate.ShouldRefuse(&account.Source, now, pressure)
 }
 
 // hasUsualBacklog reports whether the calls in flight are those of a short delay, as after a failover, and will end by themselves.
@@ -144,6 +140,11 @@ func (g *overloadGuard) hasUsualBacklog(now time.Time) bool {
 func (s *Server) isServing() bool {
 	decision, _ := s.member.GetDecision()
 	return decision.Mode == routing.ModeServe
+}
+
+func (s *Server) isLeader() bool {
+	view := s.reader.GetView()
+	return view.Leader == view.ID
 }
 
 // countsAsLoad excludes the calls that may wait for long without using the CPU, such as Lock.
@@ -165,19 +166,31 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	if conn := getConnection(ctx); conn != nil {
 		account = &conn.Account
 	}
-	if now := time.Now(); !s.overload.shouldShedFrom(account, now) || s.overload.hasUsualBacklog(now) && s.isServing() {
+	now, gate := time.Now(), s.overload.gate
+	// A flood would keep a member that lags from catching up, even with redirects, and those would add to the load of its peers.
+	isFlooding := gate.IsInLastingFlood(&account.Source, now)
+	isRefused := isFlooding && !s.isServing() || s.overload.shouldShedFrom(account, now) && (!s.overload.hasUsualBacklog(now) || !s.isServing())
+	if !isRefused {
 		s.overload.callCount.Add(1)
 		return nil
 	}
+	if s.isLeader() && gate.IsOverloaded(now) && s.overload.monitor.GetCongestion(now).IsCurrent {
+		gate.ReportCongestion(now)
+	}
 	refused := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
-	err := refused.shed()
+	var err error
+	if isFlooding {
+		err = refused.countShed()
+	} else {
+		err = refused.shed()
+	}
 	refused.sampleRefusals(err, 1)
 	s.counters.countRedirect(err)
 	m.counters.CountRefusals(status.Code(err), 1)
 	if errors.Is(err, apierror.ErrRedirect) {
 		return err
 	}
-	return &grpcserver.FloodRefusal{ReadDelay: s.overload.gate.GetReadDelay(&account.Source, time.Now()), CountRepetitions: func(callCount int) {
+	return &grpcserver.FloodRefusal{ReadDelay: gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
 		account.Source.CountRefusals(callCount)
 		refused.countShedCalls(callCount)
 		refused.sampleRefusals(err, callCount)

@@ -15,6 +15,9 @@ const (
 	// A delay below minReadDelay saves less than its timer costs. maxReadDelay bounds the wait of a renewal on such a connection.
 	minReadDelay = 2 * time.Millisecond
 	maxReadDelay = 200 * time.Millisecond
+	// A series of refusals ends with a gap of maxRefusalGap. That of the backlog after a pause is shorter than minLastingFloodDuration.
+	maxRefusalGap           = maxReadDelay
+	minLastingFloodDuration = 400 * time.Millisecond
 )
 
 // Source is a client connection. The zero value is ready for use. Its times are offsets from Gate.startTime, or 0 for never.
@@ -26,6 +29,8 @@ type Source struct {
 	refusedCount atomic.Int32
 	// mixedAt is when a usual call last overtook a waiting one, and floodedAt the last evidence of a flood.
 	mixedAt, floodedAt atomic.Int64
+	// lastingFloodAt is the last refusal in a series that has lasted for minLastingFloodDuration.
+	lastingFloodAt atomic.Int64
 }
 
 // CountRefusals takes the calls that were refused because of an earlier result of ShouldRefuse.
@@ -48,8 +53,18 @@ func (g *Gate) detectFlood(added *waiter, now time.Time) {
 }
 
 func (g *Gate) recordRefusal(source *Source, now time.Time) {
-	g.refusedAt.Store(int64(now.Sub(g.startTime)))
-	source.floodedAt.Store(int64(now.Sub(g.startTime)))
+	offset := int64(now.Sub(g.startTime))
+	if previous := g.refusedAt.Swap(offset); previous == 0 || offset-previous > int64(maxRefusalGap) {
+		g.firstRefusedAt.Store(offset)
+	} else if offset-g.firstRefusedAt.Load() >= int64(minLastingFloodDuration) {
+		source.lastingFloodAt.Store(offset)
+	}
+	source.floodedAt.Store(offset)
+}
+
+// IsInLastingFlood reports whether source, which has no usual load, was recently refused in a long series of refusals. It takes no lock.
+func (g *Gate) IsInLastingFlood(source *Source, now time.Time) bool {
+	return g.isRecent(source.lastingFloodAt.Load(), now) && !g.isRecent(source.mixedAt.Load(), now)
 }
 
 // Pressure is the state of the CPU before a Gate.
@@ -83,7 +98,7 @@ func (g *Gate) ShrinkWindow() {
 	}
 }
 
-// ReportCongestion follows a refusal while goroutines wait for a processor. A leader's own calls skip the
+// ReportCongestion follows a refusal on a leader whose goroutines wait for a processor. Its own calls skip the
 // peer messages that such waits delay, so by latency alone it would keep its window and squeeze its followers'.
 func (g *Gate) ReportCongestion(now time.Time) {
 	g.congestedUntil.Store(int64(now.Sub(g.startTime) + congestionLifetime))

@@ -73,3 +73,58 @@ func TestBacklogInALightFlowIsNoFlood(t *testing.T) {
 		t.Error("expected a refusal of the connection with 4 calls of the flood, and none of that with 100 calls of another prefix")
 	}
 }
+
+func TestSparseConnectionsBeginAFloodWithFewUsualCalls(t *testing.T) {
+	const connectionCount, callsPerConnection, maxUsualCount = 2000, 8, 200
+	h, now, waiting := history{entries: map[uint64]*usage{}}, time.Now(), new(queue)
+	protected := NewFlow(Class{Key: []byte("/registry/key")})
+	h.addSample(&protected, 4000*CallCost)
+	flows := make([]Flow, connectionCount)
+	for index := range flows {
+		flows[index] = NewFlow(Class{Key: []byte("/flood/key"), Connection: uint64(1 + index)})
+		h.addSample(&flows[index], CallCost/4)
+	}
+	h.clock += minUsualAge
+	usualCount := 0
+	for index := range connectionCount * callsPerConnection {
+		if h.checkUsual(&flows[index%connectionCount], CallCost, now, waiting) {
+			usualCount++
+		}
+	}
+	if usualCount > maxUsualCount {
+		t.Errorf("%d calls of the flood were usual, expected at most %d", usualCount, maxUsualCount)
+	}
+	if !h.checkUsual(&protected, CallCost, now, waiting) {
+		t.Error("the call of another prefix was not usual")
+	}
+	if !h.checkUsual(&flows[0], CallCost, now.Add(time.Second), waiting) {
+		t.Error("the next call of a sparse connection, a second later, was not usual")
+	}
+}
+
+func TestOnlyALongSeriesOfRefusalsIsALastingFlood(t *testing.T) {
+	const interval = 10 * time.Millisecond
+	gate, source := NewGate(nil), new(Source)
+	now := time.Now()
+	refuseFor := func(duration time.Duration) {
+		for range duration / interval {
+			now = now.Add(interval)
+			gate.recordRefusal(source, now)
+		}
+	}
+	for range 5 {
+		refuseFor(minLastingFloodDuration / 2)
+		if gate.IsInLastingFlood(source, now) {
+			t.Fatal("the backlogs of repeated pauses counted as a lasting flood")
+		}
+		now = now.Add(2 * maxRefusalGap)
+	}
+	refuseFor(2 * minLastingFloodDuration)
+	if !gate.IsInLastingFlood(source, now) || gate.IsInLastingFlood(new(Source), now) || gate.IsInLastingFlood(source, now.Add(2*maxQueueDelay)) {
+		t.Error("expected a lasting flood only of the refused source, and only until its refusals are old")
+	}
+	source.mixedAt.Store(int64(now.Sub(gate.startTime)))
+	if gate.IsInLastingFlood(source, now) {
+		t.Error("a source with usual load was in a lasting flood")
+	}
+}

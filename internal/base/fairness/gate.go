@@ -84,6 +84,8 @@ type Gate struct {
 	unqueuedCount atomic.Int64
 	// refusedAt is the time of the last refusal, or of the last timeout after a long wait, as an offset from startTime, or 0.
 	refusedAt atomic.Int64
+	// firstRefusedAt is the start of the last series of refusals.
+	firstRefusedAt atomic.Int64
 
 	mutex        sync.Mutex
 	window       window

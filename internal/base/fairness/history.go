@@ -22,6 +22,10 @@ const (
 	minUsualRate       = 2 * CallCost
 	usualBurstDuration = 50 * time.Millisecond
 	minUsualBurst      = 8 * CallCost
+	// The flows below a node that are usual only by those minimums share its usual rate,
+	// and may exceed that by sharedBurstDuration of it, and minSharedBurst.
+	sharedBurstDuration = 100 * time.Millisecond
+	minSharedBurst      = 64 * CallCost
 	// minUsualAge excludes the flows of a flood's first calls, which precede its detection.
 	minUsualAge = time.Second
 )
@@ -40,9 +44,20 @@ type usage struct {
 	rate float64
 	// createdAt and sampledAt are on history.clock.
 	createdAt, sampledAt time.Duration
-	// spent is the cost beyond the usual rate, as of spentAt.
-	spent   float64
-	spentAt time.Time
+	// offered has all calls below the node, and shared those that have passed by the minimums of a descendant.
+	offered, shared leakyBucket
+}
+
+// leakyBucket has the cost beyond a rate, as of updatedAt.
+type leakyBucket struct {
+	cost      float64
+	updatedAt time.Time
+}
+
+// drain returns the cost that remains at now.
+func (b *leakyBucket) drain(now time.Time, rate float64) float64 {
+	b.cost, b.updatedAt = max(b.cost-rate*now.Sub(b.updatedAt).Seconds(), 0), now
+	return b.cost
 }
 
 func (u *usage) getRate(clock time.Duration) float64 {
@@ -55,11 +70,34 @@ func (u *usage) addSample(clock time.Duration, cost float64) {
 
 // spend reports whether a call is within the usual rate. It counts the other calls too, so a flood has no usual part.
 func (u *usage) spend(clock time.Duration, now time.Time, cost float64) bool {
-	rate := max(usualFactor*u.getRate(clock), minUsualRate)
+	rate := u.getUsualRate(clock)
 	burst := rate*usualBurstDuration.Seconds() + minUsualBurst
-	u.spent = min(max(u.spent-rate*now.Sub(u.spentAt).Seconds(), 0)+cost, 2*burst)
-	u.spentAt = now
-	return u.spent <= burst
+	u.offered.cost = min(u.offered.drain(now, rate)+cost, 2*burst)
+	return u.offered.cost <= burst
+}
+
+func (u *usage) getUsualRate(clock time.Duration) float64 {
+	return max(usualFactor*u.getRate(clock), minUsualRate)
+}
+
+// isSparse reports whether minUsualBurst is most of the burst of u.
+func (u *usage) isSparse(clock time.Duration) bool {
+	return u.getUsualRate(clock)*usualBurstDuration.Seconds() < minUsualBurst
+}
+
+// spendShared charges ancestors for a call of a sparse flow, unless one of them has no room for it.
+// Otherwise 2,000 known connections could begin a flood with 16,000 usual calls.
+func (h *history) spendShared(ancestors []*usage, now time.Time, cost float64) bool {
+	for _, ancestor := range ancestors {
+		rate := ancestor.getUsualRate(h.clock)
+		if ancestor.shared.drain(now, rate)+cost > rate*sharedBurstDuration.Seconds()+minSharedBurst {
+			return false
+		}
+	}
+	for _, ancestor := range ancestors {
+		ancestor.shared.cost += cost
+	}
+	return true
 }
 
 // drawSample returns the cost for which a call stands in the history, which is 0 for most.
@@ -124,13 +162,15 @@ func (h *history) setShares(flow *Flow) {
 // A client with a fixed number of calls in flight never exceeds the rate at which it is served, but it has a backlog.
 func (h *history) checkUsual(flow *Flow, cost int64, now time.Time, waiting *queue) bool {
 	isUsual := h.total.spend(h.clock, now, float64(cost)) && waiting.getNext() == nil
-	for _, id := range flow.ids {
+	path := [1 + levelCount]*usage{&h.total}
+	for level, id := range flow.ids {
 		entry := h.findEstablished(id)
 		if entry == nil {
 			break
 		}
-		if entry.spend(h.clock, now, float64(cost)) && !waiting.hasBacklog(id) {
-			isUsual = true
+		path[1+level] = entry
+		if entry.spend(h.clock, now, float64(cost)) && !isUsual && !waiting.hasBacklog(id) {
+			isUsual = !entry.isSparse(h.clock) || h.spendShared(path[:1+level], now, float64(cost))
 		}
 	}
 	return isUsual
