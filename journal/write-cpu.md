@@ -47,7 +47,8 @@ The target's rates ran on 500,000 keys and 100,000 watches, and the reference lo
 | Change | Gain by itself | Cost |
 |---|---|---|
 | One poller with a timerfd reads all sockets, and starts up to eight readers while it is behind (`frontend/poller.go`) | With the encoder of puts: 0.205-0.216 to 0.186-0.199 ms at the target, and 0.47-0.62 to 0.44-0.45 at the reference load | It is now paced at the reference load too, which added 0.5 ms there |
-| A follower sends its batch when the handlers of a period's reads have begun (`member/bursts.go`) | No CPU time. p50 8.0-8.1 ms against 8.1-8.5, in two runs on a busy machine | |
+| A follower sends its batch when the handlers of a period's reads have begun (`member/bursts.go`) | No CPU time. At the reference load p99 11.0-11.4 ms against 11.4-12.0 | |
+| The adaptive count allows 85% utilization in its busiest sample, not 70% | 0.176-0.185 to 0.158-0.162 ms at the target, with a p99 of 13.2-14.6 ms against 13.3-14.8 | **Not measured with faults or 10 million keys** |
 | A member that needs under 0.7 cores runs on one processor (`processors/quiet.go`) | 1,000 writes/s: 1.98-2.50 to 1.52-1.88 ms. On a busy machine 1.44-1.52 to 1.11-1.17 | See below |
 | Workers take jobs from a queue, with one wake-up for 16 | None beyond noise. The queue's order is what the end of a burst needs | |
 | Puts, renewals and watch events are encoded by hand (`base/etcdwire`) | They were 3% of the profile at the target. A put's response takes 0.4 µs, not 1.0 | |
@@ -79,8 +80,25 @@ These were run-time switches of prototypes that are not in the history. The base
 | Huge pages for the executable | Nothing |
 | A poll period and a batch delay of 2 ms | 0.165-0.176 ms at the target, 0.36-0.38 at the reference load and 1.30-1.48 at 1,000 writes/s. **Rejected:** p50 rose by 0.5-1.5 ms, and p99 by 2 ms at the reference load. |
 | `GOMAXPROCS=4` instead of 6 at the target | 0.169-0.177 ms, with the same latency. The adaptive count takes part of this; a fixed count turns it off. |
+| Two processors at the reference load | 0.42, 0.57 and 0.38 ms against 0.45, 0.45 and 0.41, with a p99 of 16.9 ms in the second run |
 | Unary writes without a goroutine | Not built. Channels and the scheduler are 13% at the target, of which it could save about half, and routing, the gate, auth and the budgets can each wait. |
 
 ## The generator
 
 Each tick of a lean loop visited every client and stream, which was a tenth of the loop's time. It now visits a tenth of them.
+At the target it used 0.078, 0.068 and 0.069 ms per write, against 0.073, 0.071 and 0.073, beside members with `GOMAXPROCS=6`; the first pair had 3% CPU steal.
+Beside members with their defaults it uses 0.063-0.065 ms (goal 0.06), and for 140,000 plain writes/s 0.018-0.019 ms (goal 0.02).
+
+## Result
+
+**All three goals are missed.** The baseline is `2f6e49e6`, and the other side adds only these changes. The method is that of the table above.
+
+| Load | CPU per write before, ms | After | Write p99 before, ms | After |
+|---|---|---|---|---|
+| 1,000 writes/s, after 8 s | 1.99, 1.92, 2.05 | 1.39, 1.38, 1.43 | 10.1, 9.6, 9.6 | 10.0, 9.9, 9.9 |
+| Reference, 4 KB | 0.471, 0.454, 0.456 | 0.453, 0.451, 0.411 | 11.6, 10.8, 11.1 | 11.4, 11.0, 11.0 |
+| Target, `GOMAXPROCS=6` | 0.219, 0.203, 0.202 | 0.205, 0.188, 0.189 | 25.3, 13.2, 12.4 | 28.2, 12.7, 13.3 |
+| Target, the default count | Not run | 0.158, 0.159, 0.162 | | 13.2, 13.2, 14.6 |
+
+The first two rows precede the change to 85%. The first runs with `GOMAXPROCS=6` had 3% CPU steal. What is left at the reference load is mostly a cost per message and
+wake-up, which only longer batches lowered.

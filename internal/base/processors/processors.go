@@ -28,7 +28,9 @@ const (
 	// The count is the smallest at which none of the last windowLength samples
 	// exceeds maxUtilization.
 	windowLength   = 20
-	maxUtilization = 0.7
+	maxUtilization = 0.85
+	// maxSoleUtilization applies to one processor, whose queue no other one takes over.
+	maxSoleUtilization = 0.7
 )
 
 // policy selects the processor count from recent samples.
@@ -42,6 +44,9 @@ type policy struct {
 
 func (p *policy) selectCount(s Sample) int {
 	demand := int(math.Ceil(s.CoreCount / maxUtilization))
+	if s.CoreCount > maxSoleUtilization {
+		demand = max(demand, 2)
+	}
 	// Congestion covers bursts, and a machine that withholds CPU time so that utilization looks low.
 	if s.IsCongested {
 		demand = p.limit

@@ -12,7 +12,7 @@ func TestSelectCount(t *testing.T) {
 		repeatCount, expectedCount int
 	}{
 		{Sample{CoreCount: 0.1}, 1, MemberMinCount},
-		{Sample{CoreCount: 3}, 1, 5},
+		{Sample{CoreCount: 3.5}, 1, 5},
 		{Sample{CoreCount: 0.1}, windowLength - 1, 5},
 		{Sample{CoreCount: 0.1}, 1, MemberMinCount},
 		{Sample{CoreCount: 0.1, IsCongested: true, Duration: 2 * samplePeriod}, 1, MemberMinCount},
