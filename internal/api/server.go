@@ -13,7 +13,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +30,7 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -156,7 +156,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	}
 	limits := admission.ReadLimits()
 	limits.RequestBytes, limits.ResponseBytes = settings.MaxInflightBytes, settings.MaxInflightResponseBytes
-	s.clients = admission.NewClients(limits, &descriptors, runtime.GOMAXPROCS(0))
+	s.clients = admission.NewClients(limits, &descriptors, processors.GetSizingCount())
 	s.internalAccount.Initialize(s.clients, nil)
 	s.clientServer = s.newGRPCServer(originClient)
 	loading, endLoading := context.WithCancel(context.Background())

@@ -7,11 +7,13 @@
 package processors
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,7 +23,7 @@ const (
 	MemberMinCount = 3
 	// ProxyMinCount avoids most wake-ups. A proxy only copies bytes.
 	ProxyMinCount = 1
-	// initialCount applies for the first window, in which the server sizes its semaphores.
+	// initialCount applies for the first window, and to GetSizingCount.
 	initialCount = 8
 	// maxCount is beyond what the sequential consensus loop and applier can feed.
 	maxCount = 16
@@ -70,6 +72,13 @@ func (p *policy) selectCount(s Sample) int {
 // isQuiet reports whether one processor would have sufficed for the whole window.
 func (p *policy) isQuiet() bool { return slices.Max(p.demands[:]) <= 1 }
 
+// sizingCount is the policy's first count, or 0 without a policy.
+var sizingCount atomic.Int64
+
+// GetSizingCount returns the processor count for the size of a semaphore. Unlike GOMAXPROCS it does not
+// follow the load, so a member that restarts within an idle process gets the same sizes.
+func GetSizingCount() int { return cmp.Or(int(sizingCount.Load()), runtime.GOMAXPROCS(0)) }
+
 // Start adjusts GOMAXPROCS, from minCount to its current value, until ctx ends. A quiet process gets 1; see quiet.go.
 func Start(ctx context.Context, minCount int) {
 	limit := runtime.GOMAXPROCS(0)
@@ -78,6 +87,7 @@ func Start(ctx context.Context, minCount int) {
 	}
 	p := &policy{count: min(limit, initialCount), minCount: minCount, limit: limit}
 	p.demands[windowLength-1] = p.count
+	sizingCount.Store(int64(p.count))
 	runtime.GOMAXPROCS(p.count)
 	go p.run(ctx)
 }

@@ -1,6 +1,8 @@
 package processors
 
 import (
+	"context"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -42,4 +44,17 @@ func TestLongWorkEndsTheQuietStateAtOnce(t *testing.T) {
 	q.applyCount(now.Add(2*stallHoldDuration), 8, false)
 	q.requireParallelUntil(now.Add(3 * stallHoldDuration))
 	checkCount("long work after a busy sample", 8)
+}
+
+func TestSizingCountIgnoresTheQuietState(t *testing.T) {
+	const limit = 6
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(limit))
+	defer sizingCount.Store(0)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	Start(ctx, MemberMinCount)
+	setCount(1)
+	if count := GetSizingCount(); count != limit {
+		t.Errorf("GetSizingCount()=%d on one processor, expected %d", count, limit)
+	}
 }

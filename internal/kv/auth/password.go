@@ -3,7 +3,6 @@ package auth
 import (
 	"context"
 	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +10,8 @@ import (
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 // Passwords hashes and verifies passwords on at most a quarter of the CPUs, so
@@ -49,7 +50,7 @@ type groupKey struct {
 // A cost below bcrypt's minimum selects its default.
 func NewPasswords(cost int) *Passwords {
 	return &Passwords{
-		cost: cost, queue: bcryptQueue{freeSlotCount: max(1, runtime.GOMAXPROCS(0)/4)},
+		cost: cost, queue: bcryptQueue{freeSlotCount: max(1, processors.GetSizingCount()/4)},
 		digestKey: GenerateKey(), groups: map[groupKey]*loginGroup{},
 	}
 }

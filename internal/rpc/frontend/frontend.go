@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/url"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -131,7 +130,7 @@ func New(config Config) *Frontend {
 		timing:         defaultDrainTiming,
 		httpQueue:      newConnectionQueue(),
 		metricsQueue:   newConnectionQueue(),
-		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, runtime.GOMAXPROCS(0)/2)),
+		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
 		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
 		disconnections: disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
 		connections:    make(map[*Connection]struct{}),
