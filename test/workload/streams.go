@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/test/harness"
 	"steadykv.example/steadykv/test/history"
 )
 
@@ -104,19 +105,35 @@ func (w *Workload) watchPrefix(ctx context.Context, stream watchStream, prefix s
 	}
 }
 
-// holdLease renews the one lease that must never expire, or grants it.
-func (w *worker) holdLease() {
-	var held *history.Lease
-	w.workload.updateRecord(func(h *history.History) {
+// findHeldLease returns the one lease that must never expire, or nil.
+func (w *Workload) findHeldLease() (held *history.Lease) {
+	w.updateRecord(func(h *history.History) {
 		if index := slices.IndexFunc(h.Leases, func(lease *history.Lease) bool { return lease.IsHeld }); index >= 0 {
 			held = h.Leases[index]
 		}
 	})
-	if held == nil {
+	return held
+}
+
+// holdLease renews the held lease, or grants it.
+func (w *worker) holdLease() {
+	if held := w.workload.findHeldLease(); held == nil {
 		w.grantLease(heldPrefix, w.workload.options.HeldTTL)
 	} else {
 		w.renewLease(held)
 	}
+}
+
+// keepHeldLeaseAlive renews the held lease between two windows, because the check of a long history can outlast its TTL.
+func (w *Workload) keepHeldLeaseAlive(members []*harness.Member) (stop func()) {
+	held := w.findHeldLease()
+	if held == nil {
+		return func() {}
+	}
+	client := w.newClient(members...)
+	_, err := client.KeepAlive(client.Ctx(), clientv3.LeaseID(held.ID))
+	harness.RequireNoError(w.t, err)
+	return func() { client.Close() }
 }
 
 // cycleLease grants a lease, renews it for a while and abandons it.

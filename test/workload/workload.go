@@ -263,6 +263,7 @@ func (w *Workload) Check(members ...*harness.Member) *history.History {
 	if len(members) == 0 {
 		members = w.cluster.Members
 	}
+	defer w.keepHeldLeaseAlive(members)()
 	w.stopRequests()
 	w.requestWorkers.Wait()
 	collectErr := errors.Join(w.checkLockLeases(), w.collectFinalState(members))
