@@ -17,9 +17,15 @@ A model reduced public charts, operators and entry points to their steps, and ra
 
 A sole voter without a marker waits for listed peers that it does not know, because its directory may be a copy from before they joined. Those peers wait for their `member add`.
 
-Such a call says that the peer has no data. Once the voter and those peers are a majority of the list, it serves: if its directory is an old copy nevertheless, most disks are lost.
-A timeout, or the age of the last clean stop, would prove nothing. With auth the wait remains, because the caller cannot be checked yet. So it does for a script that first needs
-a linearizable `member list`, or that adds one of four peers and waits for it. The [Helm chart](helm-chart.md) has none of these problems, because its empty pods answer.
+| Option | Result |
+|---|---|
+| Serve once the voter and the peers with a `member add` are a majority of the list (f2c20e43) | Removed. A testing model rolled the voter back after the growth to three. One `member add` made it answer that an acknowledged key did not exist, while both other disks had it. |
+| Require the call for every listed peer | Rejected. The call does not prove that the peer is empty, and a script that adds one peer at a time still waits. |
+| A timeout, or the age of the last clean stop | Rejected. Neither proves anything. |
+| **Wait, unless `--initial-disk-copies` or `member disk-copies` is 0** | The model's case "from 1 voter, 2 changes" has no copies and no such wait. |
+
+No rule serves that script by default and is safe. Take a copy of the stopped voter, let the cluster grow, and return the copy to a new pod while the second member is replaced and the third
+is unreachable. The voter then has the same files, flags and messages as in the script. The [Helm chart](helm-chart.md) does not wait, because its empty pods answer.
 
 ## Flags without effect
 

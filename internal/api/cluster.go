@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
@@ -165,15 +164,4 @@ func (s clusterService) applyChange(ctx context.Context, change raft.Change) ([]
 	}
 	// No etcd error could carry the reason, such as which members are inactive.
 	return nil, status.Errorf(codes.FailedPrecondition, "steadykv: membership change refused: %v", err)
-}
-
-// noteAddition passes a MemberAdd that finds no route to the member, whose start may wait for that very peer.
-func (c *call) noteAddition() {
-	if c.method.fullName != pb.Cluster_MemberAdd_FullMethodName {
-		return
-	}
-	request := &pb.MemberAddRequest{}
-	if proto.Unmarshal(c.getRequest(), request) == nil {
-		c.server.member.NoteAddition(request.PeerURLs)
-	}
 }

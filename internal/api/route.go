@@ -202,7 +202,6 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 	}
 	if w.startTime.IsZero() {
 		w.startTime = time.Now()
-		c.noteAddition()
 	}
 	var repeatTimeout, finalTimeout <-chan time.Time
 	if !state.isBlocked() {

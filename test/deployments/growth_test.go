@@ -10,15 +10,59 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// startReplacedPod returns a sole voter that restarts without its marker and host record, and lists peerCount members that are not added yet.
-func startReplacedPod(t *testing.T, peerCount int, prepare func(*harness.Cluster)) (*harness.Cluster, []*harness.Member) {
+func TestSoleVoterWithoutDiskCopiesAddsTheListedPeers(t *testing.T) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	first := cluster.Members[0]
-	prepare(cluster)
+	cluster.SetDiskCopies("0")
+	_, err := cluster.NewClient().Put(harness.NewContext(t), "key", "kept")
+	harness.RequireNoError(t, err)
 	harness.RequireNoError(t, first.Terminate(harness.Timeout))
-	cluster.DeleteMarkers(first)
-	first.HostRecordDirectory = t.TempDir()
-	var peers []*harness.Member
+	cluster.ReinstallMachine(first)
+	peers := listNewPeers(t, cluster, 2)
+	harness.RequireNoError(t, first.Start())
+	for _, peer := range peers {
+		harness.WaitUntil(t, "the addition succeeds", func() bool { return addMember(t, cluster, peer) == nil })
+		cluster.StartMembers(peer)
+		response, err := cluster.NewClient(peer).Get(harness.NewContext(t), "key")
+		harness.RequireNoError(t, err)
+		if response.Count != 1 {
+			t.Errorf("%s has %d keys, expected 1", peer.Name, response.Count)
+		}
+	}
+}
+
+// The first member has the files, flags and calls of a sole voter whose cluster is about to grow.
+func TestOldCopyOfSoleVoterKeepsWaitingAfterAnAddition(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	first := cluster.Members[0]
+	harness.RequireNoError(t, first.Terminate(harness.Timeout))
+	cluster.CopyData(first)
+	cluster.StartMembers(first)
+	for _, peer := range listNewPeers(t, cluster, 2) {
+		harness.WaitUntil(t, "the addition succeeds", func() bool { return addMember(t, cluster, peer) == nil })
+		cluster.StartMembers(peer)
+	}
+	_, err := cluster.NewClient(first).Put(harness.NewContext(t), "key", "kept")
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, cluster.Terminate(harness.Timeout))
+	cluster.RollBackData(first)
+	cluster.ReinstallMachine(first)
+	harness.RequireNoError(t, first.Start())
+	cluster.WaitForError(first, "lacks members of --initial-cluster")
+
+	for _, peer := range cluster.ListOthers(first) {
+		if addMember(t, cluster, peer) == nil {
+			response, err := cluster.NewClient(first).Get(harness.NewContext(t), "key")
+			t.Fatalf("the old copy added %s, and answers a get of an acknowledged key with %v, error %v", peer.Name, response, err)
+		}
+	}
+}
+
+// listNewPeers adds peerCount members to the first member's --initial-cluster, and not to the cluster.
+func listNewPeers(t *testing.T, cluster *harness.Cluster, peerCount int) (peers []*harness.Member) {
+	first := cluster.Members[0]
 	for range peerCount {
 		peer, err := cluster.NewMember()
 		harness.RequireNoError(t, err)
@@ -26,55 +70,12 @@ func startReplacedPod(t *testing.T, peerCount int, prepare func(*harness.Cluster
 		peer.InitialCluster, peer.InitialClusterState = first.InitialCluster, "existing"
 		peers = append(peers, peer)
 	}
-	harness.RequireNoError(t, first.Start())
-	cluster.WaitForError(first, "lacks members of --initial-cluster")
-	return cluster, peers
+	return peers
 }
 
-func addLearner(t *testing.T, cluster *harness.Cluster, peer *harness.Member) error {
+func addMember(t *testing.T, cluster *harness.Cluster, peer *harness.Member) error {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	_, err := cluster.NewClient(cluster.Members[0]).MemberAddAsLearner(ctx, []string{peer.PeerURL})
+	_, err := cluster.NewClient(cluster.Members[0]).MemberAdd(ctx, []string{peer.PeerURL})
 	return err
-}
-
-func TestSoleVoterServesOnceMostListedPeersAskToBeAdded(t *testing.T) {
-	t.Parallel()
-	cluster, peers := startReplacedPod(t, 2, func(cluster *harness.Cluster) {
-		_, err := cluster.NewClient().Put(harness.NewContext(t), "key", "kept")
-		harness.RequireNoError(t, err)
-	})
-	harness.WaitUntil(t, "the addition succeeds", func() bool { return addLearner(t, cluster, peers[0]) == nil })
-	cluster.StartMembers(peers[0])
-	response, err := cluster.NewClient(peers[0]).Get(harness.NewContext(t), "key")
-	harness.RequireNoError(t, err)
-	if response.Count != 1 {
-		t.Errorf("the added member has %d keys, expected 1", response.Count)
-	}
-}
-
-func TestSoleVoterKeepsWaitingAfterAnAdditionThatProvesNothing(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		peerCount   int
-		enablesAuth bool
-	}{"a minority": {4, false}, "an unchecked caller": {2, true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster, peers := startReplacedPod(t, test.peerCount, func(cluster *harness.Cluster) {
-				if test.enablesAuth {
-					harness.RunCommand(t, cluster.NewEtcdctl("user", "add", "root:secret"))
-					harness.RunCommand(t, cluster.NewEtcdctl("auth", "enable"))
-				}
-			})
-			for range 2 {
-				if addLearner(t, cluster, peers[0]) == nil {
-					t.Fatal("the addition succeeded")
-				}
-			}
-			if phase := cluster.ReadStatus(cluster.Members[0]).Phase; phase == "running" {
-				t.Errorf("the phase is %q, expected the member to wait for its peers", phase)
-			}
-		})
-	}
 }

@@ -195,18 +195,6 @@ func (d Directory) MayBeOutdated(answers []Identity, recordedURLs []string) bool
 	return d.IsSoleVoter() && len(unexplained) > 0
 }
 
-// HasMajorityOfNewPeers reports whether this member and the listed peers that ask to be added are a majority of the list.
-// Only a peer without data asks. If the directory is an old copy nevertheless, most disks of its cluster are lost.
-func (d Directory) HasMajorityOfNewPeers(isAdditionRequested func(Peer) bool) bool {
-	count := 1
-	for _, peer := range d.Others {
-		if !d.knowsURLs(peer.PeerURLs) && isAdditionRequested(peer) {
-			count++
-		}
-	}
-	return count > (len(d.Others)+1)/2
-}
-
 // exceedsRemovedMembers reports whether some of peers cannot be former members.
 // Names and peer URLs are known only for those of the directory's first configuration.
 func (d Directory) exceedsRemovedMembers(peers []Peer) bool {

@@ -44,18 +44,20 @@ func (n *node) confirmDirectory(recordedURLs []string) error {
 	ignoresFlags := n.config.HasOutdatedInitialCluster && n.config.FormationError != nil
 	// A stale disk cannot elect itself, and catches up with any leader that dials it.
 	mayHaveGrown := n.canElectItself(status) && (isUnverified || n.config.JoinsExistingCluster)
+	// A MemberAdd for a listed peer does not end the wait, because an old copy gets the same call. See journal/etcd-habits.md.
+	mayBeCopy := status.Configuration.GetCopyLimit().GetCount() > 0
 	for {
 		answers, err := n.checkDirectoryWithPeers(n.ctx)
 		if err != nil || ignoresFlags {
 			return err
 		}
 		mayBeForeign := !n.config.HasOutdatedInitialCluster && (directory.MayBeForeign(answers) || n.config.JoinsExistingCluster && directory.MayBeOfOtherMember(n.config.Name, answers))
-		mayBeOutdated := mayHaveGrown && (directory.MayBeOutdated(answers, recordedURLs) && !directory.HasMajorityOfNewPeers(n.isAdditionRequested) || isUnverified && directory.HasSilentLearner(answers))
+		mayBeOutdated := mayHaveGrown && (mayBeCopy && directory.MayBeOutdated(answers, recordedURLs) || isUnverified && directory.HasSilentLearner(answers))
 		if !mayBeForeign && !mayBeOutdated {
 			return nil
 		}
 		n.disk.setRetriedError(fmt.Errorf("data directory %q of cluster %x lacks members of --initial-cluster or has them only as learners, so it may be an old copy or another cluster's; "+
-			"start those members, or correct --initial-cluster", n.config.DataDirectory, n.identity.ClusterID))
+			"start those members, or correct --initial-cluster, which must not list a member before its addition", n.config.DataDirectory, n.identity.ClusterID))
 		if err := wait.Sleep(n.ctx, directoryCheckInterval); err != nil {
 			return err
 		}

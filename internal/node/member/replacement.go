@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +33,6 @@ type identityGuard struct {
 	formationWait atomic.Pointer[string]
 	// rollbackWait, unless nil, is why the host record has made the disk stale.
 	rollbackWait atomic.Pointer[string]
-	// requestedAdditions has the first peer URL of each entry of --initial-cluster that a client has asked to add.
-	requestedAdditions sync.Map
 }
 
 // GetSuccession returns how the member's cluster relates to earlier ones.
