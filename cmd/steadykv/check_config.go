@@ -28,7 +28,8 @@ func newCheckConfigCommand() *cobra.Command {
 		Long: `Check a member's flags, ETCD_* variables or --config-file, and the keys and certificates that they name.
 --pid takes the flags, variables and working directory of a running etcd instead.
 
-It writes nothing and opens no port. The exit status is 1 if a setting would stop start-up.`,
+It writes nothing and opens no port, so it does not find a listen address or a path that cannot be used.
+The exit status is 1 if another setting would stop start-up.`,
 		Example:            "  steadykv check-config --pid $(pidof etcd)\n  steadykv check-config --config-file /etc/etcd/etcd.yaml",
 		DisableFlagParsing: true,
 		RunE: func(command *cobra.Command, arguments []string) error {

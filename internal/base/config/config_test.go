@@ -89,7 +89,10 @@ func TestConfigFile(t *testing.T) {
 
 func TestRejectedFilesNameTheKey(t *testing.T) {
 	for content, expected := range map[string]string{
-		"data_dir: a": `"data-dir"`,
+		"peerClientCertAuth: true":                             "security setting",
+		"peer-transport-security:\nallowed-cn: a":              "security setting",
+		"etcd:\n  config:\n    data-dir: a":                    `"data-dir"`,
+		"data_dir: a":                                          `"data-dir"`,
 		"peer-transport-securty:\n  client-cert-auth: true":    `"peer-transport-securty"`,
 		"etcd:\n  data-dir: a":                                 `"etcd"`,
 		"name: a\nname: b":                                     `"name"`,
