@@ -13,13 +13,18 @@ A StatefulSet changes its pods, and not the membership. Public charts close that
 | Remove each stopping member, and add it at its start | A rollout copies all data, and a stop of all pods leaves one voter |
 | A Job before each Helm upgrade | `kubectl scale` from three to one loses the quorum |
 | An operator | Another program, and rights on the whole cluster |
-| **Each pod reads its StatefulSet's scale** | Needs one permission. Without the API, only scaling stops. |
+| **Each pod reads its StatefulSet's scale** | Needs two permissions. Without the API, only scaling stops. |
 
 `internal/app/statefulset` has the invariants. An empty pod starts the server with every pod as a founder, and adds itself meanwhile if a cluster answers. One start therefore serves
 the installation, growth and a lost volume, and no flag says which it is. `whenScaled: Delete` would delete all data at a count of 0, so a removed member empties its own volume.
 
 The marker is in the pod's memory volume, because a host path needs privileges. Every new pod is thus an unverified disk, which a verified majority promotes.
 A durable host record would make a reinstalled release wait for the pods of the former one.
+
+## An empty first pod
+
+A testing model lost the first of three volumes and scaled to one pod, which then served an empty cluster. The first pod now founds none while a claim beyond the count is older than its own.
+Any claim beyond the count would be simpler, but would block an installation that is scaled down because its last pods stay pending. A volume that is emptied under the same claim is not detected.
 
 ## Tests
 

@@ -262,3 +262,29 @@ func (r *release) enableAuth() {
 	_, err = client.AuthEnable(ctx)
 	harness.RequireNoError(r.t, err)
 }
+
+// deleteClaim removes the finalizer too, because its controller does not run.
+func (r *release) deleteClaim(ordinal int) {
+	name := fmt.Sprintf("data-%s-%d", releaseName, ordinal)
+	r.runKubectl("patched", "patch", "pvc", name, "--type=merge", `--patch={"metadata":{"finalizers":null}}`)
+	r.runKubectl("deleted", "delete", "pvc", name)
+	harness.RequireNoError(r.t, os.RemoveAll(r.getClaimDirectory(name)))
+}
+
+func TestChartFoundsNoClusterBesideOlderClaims(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=3")
+		r.requireCluster(3)
+		r.changeUnderLoad("an idle period", 3, func() { time.Sleep(time.Second) })
+		r.scaleWithKubectl(0)
+		r.waitForPods(0)
+		r.deleteClaim(0)
+		r.scaleWithKubectl(1)
+		time.Sleep(5 * time.Second) // A new cluster would be ready.
+		if addresses := r.listReadyAddresses(); len(addresses) > 0 {
+			t.Fatalf("the empty pod at %s is ready", addresses)
+		}
+		r.scaleWithKubectl(3)
+		r.requireCluster(3)
+	})
+}

@@ -14,8 +14,10 @@ import (
 // callTimeout bounds the calls to one endpoint in one attempt.
 const callTimeout = 5 * time.Second
 
+type clusterCall func(context.Context, *clientv3.Client, *clientv3.MemberListResponse) error
+
 // callCluster calls use with the first of replicaCount pods and this one that has a quorum, and with the members that it lists.
-func (p *pod) callCluster(ctx context.Context, replicaCount int, use func(context.Context, *clientv3.Client, []*pb.Member) error) error {
+func (p *pod) callCluster(ctx context.Context, replicaCount int, use clusterCall) error {
 	var failures []error
 	for ordinal := range max(replicaCount, p.ordinal+1) {
 		endpoint := p.formatURL(p.clientURL, ordinal)
@@ -28,7 +30,7 @@ func (p *pod) callCluster(ctx context.Context, replicaCount int, use func(contex
 	return errors.Join(failures...)
 }
 
-func (p *pod) callEndpoint(ctx context.Context, endpoint string, use func(context.Context, *clientv3.Client, []*pb.Member) error) (isListed bool, err error) {
+func (p *pod) callEndpoint(ctx context.Context, endpoint string, use clusterCall) (isListed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	client, err := p.NewClient(ctx, endpoint)
@@ -40,14 +42,19 @@ func (p *pod) callEndpoint(ctx context.Context, endpoint string, use func(contex
 	if err != nil {
 		return false, err
 	}
-	return true, use(ctx, client, listed.Members)
+	// A stale DNS record can lead to a pod of another StatefulSet.
+	if !slices.ContainsFunc(listed.Members, func(member *pb.Member) bool { return p.findOrdinal(member.PeerURLs) >= 0 }) {
+		return false, fmt.Errorf("cluster %x has no pod of the StatefulSet %q", listed.Header.ClusterId, p.setName)
+	}
+	return true, use(ctx, client, listed)
 }
 
 func (p *pod) isOwnMember(member *pb.Member) bool { return p.findOrdinal(member.PeerURLs) == p.ordinal }
 
 // reconcileMembers removes the pods beyond the replica count, and adds this one if it has no cluster. It returns that count.
 func (p *pod) reconcileMembers(ctx context.Context, lastCount int) (replicaCount int, err error) {
-	err = p.callCluster(ctx, lastCount, func(ctx context.Context, client *clientv3.Client, members []*pb.Member) error {
+	err = p.callCluster(ctx, lastCount, func(ctx context.Context, client *clientv3.Client, listed *clientv3.MemberListResponse) error {
+		members := listed.Members
 		// A count that is read after the list covers every pod that has added itself to it.
 		replicaCount, err = p.scale.readReplicaCount(ctx)
 		if err != nil || replicaCount == 0 {

@@ -2,14 +2,17 @@
 // The invariants are:
 //
 //   - An empty pod lists every pod as a founder, so it forms no cluster while another has data or does not answer.
+//     Nor does it while a claim beyond the replica count is older than the first pod's.
 //   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
-//   - A pod deletes its state only after its removal, and while the cluster has a quorum without it.
+//   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it.
 //   - A pod with data starts without the Kubernetes API.
 package statefulset
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -17,11 +20,11 @@ import (
 	"sync"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/app/server"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/node/member"
@@ -40,7 +43,7 @@ const (
 	removedDirectoryName = "removed"
 )
 
-var errRescaled = errors.New("the replica count changed before this member had a cluster")
+var errRescaled = errors.New("the replica count or the claims changed before this member had a cluster")
 
 // Options configures Run.
 type Options struct {
@@ -63,6 +66,9 @@ func Run(ctx context.Context, options Options) error {
 	podNames, err := parseNames(options.Settings)
 	if err != nil {
 		return err
+	}
+	if options.Settings.ForcesNewCluster && podNames.ordinal != 0 {
+		return errors.New("--force-new-cluster would make each pod a cluster of its own; use it only with a replica count of 1")
 	}
 	scale, err := newScaleReader(podNames.setName)
 	if err != nil {
@@ -106,19 +112,23 @@ func (p *pod) retryUntilSuccess(ctx context.Context, attempt func() error) bool 
 
 // runMember runs the server once, and reconciles the membership meanwhile.
 func (p *pod) runMember(ctx context.Context) error {
-	replicaCount := 0
+	var plan startPlan
 	isStarting := p.retryUntilSuccess(ctx, func() (err error) {
-		replicaCount, err = p.scale.readReplicaCount(ctx)
+		plan, err = p.readStartPlan(ctx)
 		if !p.needsJoin() {
 			return nil
 		}
-		return err
+		return cmp.Or(err, plan.checkEmptyStart(p.ordinal))
 	})
 	if !isStarting {
 		return nil
 	}
 	settings := *p.Settings
-	settings.InitialCluster, settings.HasOutdatedInitialCluster, settings.FormationError = p.listPeers(replicaCount), false, nil
+	settings.InitialCluster, settings.HasOutdatedInitialCluster, settings.FormationError = p.listPeers(plan.replicaCount), false, nil
+	if plan.olderClaim != "" {
+		p.Logger.Warn("this pod only joins a running cluster", "reason", plan.describeOlderClaim())
+		settings.JoinsExistingCluster = true
+	}
 
 	serverCtx, stopServer := context.WithCancelCause(context.WithoutCancel(ctx))
 	var reconciler sync.WaitGroup
@@ -126,7 +136,7 @@ func (p *pod) runMember(ctx context.Context) error {
 		followCtx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		context.AfterFunc(serverCtx, cancel)
-		err := p.followScale(followCtx, replicaCount)
+		err := p.followScale(followCtx, plan)
 		if err == nil {
 			p.leaveIfSurplus(serverCtx)
 		}
@@ -141,16 +151,16 @@ func (p *pod) runMember(ctx context.Context) error {
 	return err
 }
 
-// followScale returns nil when ctx ends, or errRescaled. The server was started with initialCount founders.
-func (p *pod) followScale(ctx context.Context, initialCount int) error {
+// followScale returns nil when ctx ends, or errRescaled. The server was started with initialPlan.
+func (p *pod) followScale(ctx context.Context, initialPlan startPlan) error {
 	reconciledCount, isRescaled := -1, false
 	attempt := func() error {
-		replicaCount, err := p.scale.readReplicaCount(ctx)
-		isRescaled = err == nil && replicaCount != initialCount && p.needsJoin()
-		if err != nil || isRescaled || replicaCount == reconciledCount {
+		plan, err := p.readStartPlan(ctx)
+		isRescaled = err == nil && plan != initialPlan && p.needsJoin()
+		if err != nil || isRescaled || plan.replicaCount == reconciledCount {
 			return err
 		}
-		replicaCount, err = p.reconcileMembers(ctx, replicaCount)
+		replicaCount, err := p.reconcileMembers(ctx, plan.replicaCount)
 		if err == nil {
 			reconciledCount = replicaCount
 		}
@@ -183,14 +193,26 @@ func (p *pod) leaveIfSurplus(ctx context.Context) {
 
 // discardRemovedState waits until the replica count includes this pod again, or ctx ends.
 func (p *pod) discardRemovedState(ctx context.Context) error {
+	encoded, err := storage.PeekIdentity(vfs.OS{}, p.Settings.DataDirectory)
+	if err != nil {
+		return err
+	}
+	identity, err := formation.DecodeIdentity(encoded)
+	if err != nil {
+		return err
+	}
 	isConfirmed := ctx.Err() == nil && p.retryUntilSuccess(ctx, func() error {
 		replicaCount, err := p.scale.readReplicaCount(ctx)
 		if err != nil {
 			return err
 		}
-		return p.callCluster(ctx, replicaCount, func(_ context.Context, _ *clientv3.Client, members []*pb.Member) error {
-			index := slices.IndexFunc(members, p.isOwnMember)
-			if p.ordinal >= replicaCount || index >= 0 && members[index].Name != "" {
+		return p.callCluster(ctx, replicaCount, func(_ context.Context, _ *clientv3.Client, listed *clientv3.MemberListResponse) error {
+			if listed.Header.ClusterId != identity.ClusterID {
+				return fmt.Errorf("this pod may have the last data of cluster %x, and the other pods run cluster %x; delete its claim to let it join",
+					identity.ClusterID, listed.Header.ClusterId)
+			}
+			index := slices.IndexFunc(listed.Members, p.isOwnMember)
+			if p.ordinal >= replicaCount || index >= 0 && listed.Members[index].Name != "" {
 				return errors.New("this removed member is beyond the replica count, or the cluster still lists it")
 			}
 			return nil

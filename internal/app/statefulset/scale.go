@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,13 +21,13 @@ import (
 const (
 	serviceAccountDirectory = "/var/run/secrets/kubernetes.io/serviceaccount"
 	scaleTimeout            = 3 * time.Second
-	maxScaleBytes           = 64 << 10
+	maxResponseBytes        = 1 << 20
 )
 
-// scaleReader reads one StatefulSet's scale subresource with the pod's service account.
+// scaleReader reads one StatefulSet's scale subresource and claims with the pod's service account.
 type scaleReader struct {
-	client *http.Client
-	url    string
+	client              *http.Client
+	scaleURL, claimsURL string
 }
 
 func newScaleReader(setName string) (*scaleReader, error) {
@@ -36,36 +37,65 @@ func newScaleReader(setName string) (*scaleReader, error) {
 		return nil, fmt.Errorf("this command runs only in a Kubernetes pod with a service account: %w", err)
 	}
 	host := net.JoinHostPort(os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT"))
+	namespacePath := "namespaces/" + strings.TrimSpace(string(namespace))
 	return &scaleReader{
-		client: &http.Client{Timeout: scaleTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
-		url:    fmt.Sprintf("https://%s/apis/apps/v1/namespaces/%s/statefulsets/%s/scale", host, strings.TrimSpace(string(namespace)), setName),
+		client:    &http.Client{Timeout: scaleTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
+		scaleURL:  fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s/scale", host, namespacePath, setName),
+		claimsURL: fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
 	}, nil
 }
 
+type scale struct {
+	Spec   struct{ Replicas int }
+	Status struct{ Selector string }
+}
+
+type claim struct {
+	Metadata struct {
+		Name              string
+		CreationTimestamp time.Time
+	}
+}
+
 func (r *scaleReader) readReplicaCount(ctx context.Context) (int, error) {
+	var current scale
+	err := r.getJSON(ctx, r.scaleURL, &current)
+	return current.Spec.Replicas, err
+}
+
+// listClaims returns the PersistentVolumeClaims of the StatefulSet, which have the labels of its selector.
+func (r *scaleReader) listClaims(ctx context.Context) ([]claim, error) {
+	var current scale
+	if err := r.getJSON(ctx, r.scaleURL, &current); err != nil {
+		return nil, err
+	}
+	var list struct{ Items []claim }
+	err := r.getJSON(ctx, r.claimsURL+"?labelSelector="+url.QueryEscape(current.Status.Selector), &list)
+	return list.Items, err
+}
+
+func (r *scaleReader) getJSON(ctx context.Context, address string, result any) error {
 	// The kubelet rotates the token.
 	token, err := os.ReadFile(filepath.Join(serviceAccountDirectory, "token"))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	response, err := r.client.Do(request)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxScaleBytes))
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("GET %s: status %s: %s", r.url, response.Status, body)
+		return fmt.Errorf("GET %s: status %s: %s", address, response.Status, body)
 	}
-	var scale struct{ Spec struct{ Replicas int } }
-	err = json.Unmarshal(body, &scale)
-	return scale.Spec.Replicas, err
+	return json.Unmarshal(body, result)
 }

@@ -13,6 +13,10 @@ rules:
     resources: [statefulsets/scale]
     resourceNames: [{{ include "steadykv.name" . }}]
     verbs: [get]
+  # An empty first pod founds no cluster beside an older claim.
+  - apiGroups: [""]
+    resources: [persistentvolumeclaims]
+    verbs: [list]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
