@@ -59,3 +59,64 @@ etcd's validation misses when `range_end` is `"\x00"`. The generator now avoids 
   `etcd_request_errors_total` stays at zero.
 
 The three packages took 138 s and 119 s on 2 CPUs of a loaded machine, without compilation; the second run shared them with two busy loops.
+
+## Rules and limits at 0cbe9992
+
+| Case | steadykv | etcd |
+|---|---|---|
+| `serializable` Range | Linearizable, so it needs a quorum | Answered locally, possibly stale |
+| Revisions after a power loss, a reboot of the only member, or a restore | [Jump](../docs/operations.md#revision-gaps), so that none is reused | Consecutive |
+| `lease` in a `keys_only` Range | Present, as in 3.5 and 3.6 | Absent |
+| `prev_kv` of an event at exactly the compacted revision | Present, except in a PUT for a watch that was created after the compaction, or if etcd compacted before an import | Absent |
+| A Txn that deletes a key and then puts it with `ignore_value` or `ignore_lease` | Puts an empty value, or no lease | Crashes |
+| `RangeStream` with a `sort_target` other than the key and no `sort_order` | The result of Range, in one chunk | Sorts each chunk, and can return a wrong `count` |
+| Compaction at a revision that deleted a key and put it again | Keeps the key | Loses the value, and crashes when it is read |
+| Chunk boundaries of `RangeStream`; grouping of revisions in watch responses | May differ | |
+| Progress request while a watch of the stream lags or has ended as compacted | Answered once the remaining watches have caught up | Dropped |
+| A watch without a start revision | Is created after a quorum round, like a read | Starts at the member's revision, which may be stale |
+| Requested progress on a stream of clientv3 after any cancellation | One response for each watch, because clientv3 could panic otherwise | One response for the stream |
+| A watch stream that a member or a stopping proxy ends | `Unavailable`. Before it, clientv3 gets progress for a watch with `progress_notify`, and for one that would otherwise get the write just before its creation | The connection closes |
+| A watch of clientv3 from a compacted revision | Is served if the same user had a watch of that range and filters without an event since then, so idle watches outlast restarts and moves | Ends as compacted |
+| A lagging watch that a compaction overtakes | Continues while the member has the history, which is 10 to 20 s in a cluster with a proxy | Ends as compacted |
+| A call of clientv3 or the JSON gateway whose deadline passes on the server first | `Unavailable` with `request timed out`, because clientv3 would repeat a write after `DeadlineExceeded` | `DeadlineExceeded` |
+| clientv3's `Grant` or `Revoke` with an unknown outcome | `request timed out` with the code `Unknown`, so that the client does not repeat it | `Unavailable`; the retry can apply it twice |
+| `--max-request-bytes` | Limits the request | Limits the request plus an internal header |
+| Text of the error for a message that cannot be decoded | Differs; the code is the same | |
+| `Compact` with `physical` | Returns once the history is unreadable; space is reclaimed in the background | Waits for the removal |
+| A member that lags or is cut off | [Redirects clientv3](../docs/clients.md); forwards other calls, or lets them wait | Waits or times out |
+| A writing Txn whose compares and ranges [read too many keys](../docs/clients.md#overload) | `InvalidArgument` | Blocks all writes meanwhile |
+| Congested CPU, or exhausted client memory | Fails calls with `too many requests`, delays large messages, and closes stalled connections; see [overload](../docs/clients.md#overload) | Fails writes with `too many requests` only while applying lags; no bound on responses |
+| Text of an error | At most 2,048 bytes | Not limited |
+| `Hash`, `HashKV` | Comparable only between steadykv members | |
+| `Defragment` | Does nothing; space is reclaimed after each compaction | Rewrites the database file |
+| A membership change that would endanger the quorum | `FailedPrecondition` with the reason | `unhealthy cluster` or `not enough started members` |
+| A [learner](../docs/replicas.md) | Serves every call, and passes `/readyz` | `rpc not supported for learner` |
+| Range under a `CORRUPT` alarm that a client raised | Fails; leases still expire | Served; leases stay |
+| `Downgrade` | `Unimplemented` | Served |
+| A waiting `Lock` or `Campaign`, or an `Observe`, on a member that stops, or reaches no quorum for 3 s | Ends with `Unavailable`; a waiter's key is deleted if possible | Keeps waiting |
+| A `Lock` or `Campaign` that is repeated with the same lease | Writes the key again if it has had to wait, or its revision is compacted, so that a failed call cannot delete it | Writes nothing; a failed call can delete the key that its retry holds |
+| Header of a repeated `Campaign`, or of replayed watch events | Can have a later revision, or an earlier one, respectively | |
+| A request with two errors, such as an invalid one without permission | Can report the other one | |
+| `Unavailable`, `too many requests`, and missing or insufficient credentials in the Lock and Election services | Keep their codes | `Unknown`, like other errors |
+| `Campaign` with an unknown lease, whose key exists with another value | Fails | Fails, and deletes that key |
+| `Proclaim` that names no lease | The key keeps its lease | The key gets a new lease of 60 s |
+| `Campaign` whose key is deleted while it waits | `mutex: session is expired` | Succeeds without the key |
+| JSON gateway and HTTP endpoints other than probes, for a client that offers only HTTP/2, on a port that serves gRPC | Status 415; use HTTP/1.1 | Served with TLS |
+| JSON gateway over WebSocket, or with `OPTIONS` | Not served | Served |
+
+
+In these cases steadykv follows 3.7.
+
+| Case | steadykv | etcd 3.5 and 3.6 |
+|---|---|---|
+| `RangeStream` | Served | `Unimplemented` |
+| A Txn with several errors | Reports the first operation's; a missing lease precedes a missing key | A missing key precedes a missing lease; in 3.5, Puts precede Ranges |
+| An undefined sort option | `invalid sort option` | 3.5 accepts it or crashes |
+| A field with a wrong wire type | Ignored | `Internal` |
+| `AuthStatus` | Needs no user | Needs the role `root` |
+| `RoleGet` of `root` | Lists one permission for all keys | 3.5 lists none |
+| A denied `Snapshot`, `Defragment`, `Hash` or `HashKV` | `PermissionDenied` | `Unknown` in 3.5 |
+
+clientv3 up to 3.5.7, and Debian's etcdctl 3.4, resume a watch *at* a progress revision instead of after it. As on etcd, a reconnection can
+therefore repeat an event if they *requested* progress, and can give a watch without a start revision the change just before its creation.
+Later versions can get that change too if the watch has received nothing and its member or proxy is killed.

@@ -69,3 +69,30 @@ both also hit a cluster that has lost all the disks it can tolerate.
 - A restart repeats a failed *directory* sync. That relies on the file system refusing further writes after a failed journal commit.
 - Dropping the page cache is tested against `vfs.Memory`, not against a failing device.
 - Unauthenticated connections to a peer port can take 256 descriptors, more than the peers' share of 128. The resulting errors are transient.
+
+## Rules and limits at 0cbe9992
+
+Log frames, checkpoints and values have checksums, and members compare state hashes every 5 s while there are writes. A
+member never gives up a data directory that opens. Its log or status names the cause and your step.
+
+| Finding | The member | Do |
+|---|---|---|
+| No descriptors, memory or space | Retries | Free the resource. |
+| A damaged value, or a missing or short segment of values | [Fetches the values](../docs/internals/storage.md#corruption) from its peers, and keeps serving | Check the device. |
+| A damaged checkpoint, while it runs | Writes a new one | Check the device. |
+| A failed write or sync | Hands off, and restarts on its own data until the device works. It exits if the file system is read-only. | Check the device. If reads keep failing, [replace the member](../docs/operations.md#replacing-a-member). |
+| A damaged checkpoint or log at start | Moves its files to `member/quarantine/`, copies the peers' state and history, and deletes them once it lacks no value | Check the device, and leave space for both copies. Without a quorum, [export](../docs/backup.md#after-the-quorum-is-lost-for-good) them. |
+| An unsupported version or command | Exits. It only drops and logs a received batch of an unknown version. | Start a later release. |
+| An entry that fails to apply | Exits | If the others serve, replace it. Otherwise export and restore. |
+| An outvoted hash, or a conflict with a committed entry | Exits, and refuses to start while the file `member/diverged` exists | The same |
+
+The only voter of a cluster exits after a quarantine. A corrupt member never forms a new cluster. If its `--initial-cluster` names only
+itself, as on kubeadm's first node, it starts only while another member is running.
+
+### A lost value
+
+If every member's copy is damaged, the reads, writes and backups that need the value fail with `DataLoss`, and such watches are
+canceled. While a member is down, they fail with `Unavailable`, and the watches wait. Status names the key and the next step: put or delete the
+key, then compact past that revision. Backups work again after the first step, without the earlier history. With auth enabled, only the log names the key.
+If no member can apply a [committed compare](../docs/internals/storage.md#corruption) of the value although all are running, [export and restore](../docs/backup.md#after-the-quorum-is-lost-for-good) one of them.
+The export takes an operand with the value's CRC32C for equal and says so, and ends before any other such compare.

@@ -88,3 +88,17 @@ Three members with one processor each were offered 70,000 writes/s. Sending each
 5.9% copies; one at a time makes 0.6-1.0%. They then completed 36,200 and 31,300 writes/s, against 39,500 and 35,900 through proxies
 that never copy. So few copies cannot cost that much themselves. The members' load was less even (63-136% against 87-115%), so
 either suspicion moves calls off a saturated member, or the machine's noise did. That is not resolved.
+
+## Rules and limits at 0cbe9992
+
+The proxy connects to two members, and follows membership changes. It prefers, in this order:
+
+1. The member on its machine, if exactly one URL has that address or host name. That masks packet loss on the machine's links.
+2. Replicas (permanent learners), once there are as many as voters. Until then all members share the clients.
+3. The members of its `--zone`.
+4. A random order of its own, which spreads a fleet evenly.
+
+Its watches leave a connection that is over 500 ms behind, if the other is faster.
+
+Keep `--endpoints` current for its next start. It follows a restore once no old member answers, if most of `--endpoints` or one old member's URL
+reach the restored cluster. For any other cluster, restart it, unless you have [returned to that](../docs/backup.md#the-replaced-cluster).

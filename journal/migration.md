@@ -40,3 +40,29 @@ An unrestricted 0.4.0 and a 0.5.0 with `--max-cluster-version=3` report the same
 - `raft.TestInterruptedMigrationKeepsCommittedEntries` converts diverged disks of 1, 2, 3 and 5 voters and a learner, and kills all members within 7 ms of each of four elections, in 240 seeds.
 - `test/upgrade/migration_test.go` runs real clusters of 0.2.0, 0.3.0, and 0.4.0 at versions 1 and 2. It compares the keys at every retained revision, events, leases, users, roles, alarms, members and the cluster ID.
 - The simulator cannot write old data any more, so it does not run the migration. It and the core's tests form at version 3, and cover the rise to 4.
+
+## Rules and limits at 0cbe9992
+
+- A member that finds a peer on the old release exits after 10 s and says so. The old release still opens its directory. A member that reaches no peer waits.
+- From version 2, a majority of the voters suffices. From version 1, every voter must start, because its disks cannot prove that they are current, and status names the missing ones.
+  As after a power loss, the revision then jumps ahead, and no history is lost. If a voter is gone for good, is empty or has never started, run [`steadykv member accept-unverified-disks`](../docs/runbooks.md#steadykvnoleader).
+- Empty the directory of a member that has been down since an `accept-unverified-disks` under the old release. It may hold writes that the others gave up.
+
+
+
+The cluster version selects the formats of entries and files, the result of each command, and the state hash. It
+rises by itself to the highest version that every member allows, once all voters have caught up. A learner counts unless it has been silent for 5 s. Status names
+each member that prevents a rise. Remove one that is gone with `etcdctl member remove`.
+
+| Version | Highest version of | Runs with |
+|---|---|---|
+| 1 | 0.2.0 (commit `1ec615f`) | 0.2.0 to 0.4.0 |
+| 2 | 0.3.0 (commit `04687cf`, which reports `0.3.0-dev`) | 0.3.0 and 0.4.0 |
+| 3 | 0.4.0 (commit `ce72930`) | 0.4.0 and 0.5.0 |
+| 4 | 0.5.0, whose [changelog](../CHANGELOG.md#format-versions) lists what it adds | 0.5.0 |
+
+A new or restored cluster starts at the highest version that all members allow. A member that meets a version it lacks
+stops, names the version and leaves its files unchanged.
+
+Within a second of the rise to version 4, each member moves its state into [`DATA_DIRECTORY/member`](../docs/internals/storage.md#data-directory) while it serves.
+Until then, scripts that delete or replace that directory do not work: the restore or the start fails, and says why.

@@ -48,3 +48,16 @@ Handlers read `mvcc` under its read lock, in
 bounded batches at a pinned revision, or leave a point read to the lock's writer. They reach the consensus loop through a queue. A large response is decompressed
 on several processors. A watch event is encoded once. One with over 256 watches on a member is spread over up to 400 ms,
 except on a stream that has another response to send.
+
+A `Replica` drives the Raft core and these parts, each of which owns its state:
+
+| Part | Owns |
+|---|---|
+| `proposals` | This member's batches, until they are applied |
+| `queries` | Its reads, renewals and membership changes, until the leader answers |
+| `leaderRole` | A leader's backlog, confirmation rounds and membership changes |
+| `feedRelay` | The reads and renewals of the [learners that it feeds](../docs/replicas.md) |
+| `forwardingPlanner`, `entryForwarder`, `entryResolver` | The entries that followers [forward](../docs/internals/routing.md#peer-transport), their copies, and the appends that await one |
+| `leaseDeadlines` | Lease deadlines and expiry |
+| `links`, `dispatcher`, `outbox`, `peerClocks` | Routes to the peers, incoming and outgoing frames, and samples of the peers' clocks |
+| `apply.Applier` | Committed entries and the waiters for an index. It does not use the Raft core. |

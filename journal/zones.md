@@ -65,3 +65,10 @@ The hold-down was the suspected cause, and was one of four. The table has the si
 
 **The promise of 100 ms does not hold under this fault.** Each delay of the leader costs about 0.4 s: 0.14 s to detect it, and 0.2 s for the handoff to cross it. Followers could depose a leader
 sooner only with a timeout that pauses would trigger too. Each handoff also restarts every TTL, so the exception ends while a lease is a minute overdue.
+
+## Rules and limits at 0cbe9992
+
+- The healthy voter with the highest priority leads. After a fault there or in its zone, leadership returns 30 s after the verdict clears. Each recurrence triples that, up to 40 minutes.
+  `etcdctl move-leader ID` overrides priorities until one changes or that leader leaves.
+- A cordoned member votes, but gives up leadership and [drains](../docs/clients.md), also after a restart. Only a minority can be cordoned. It serves again while the healthy others are no majority.
+- `can-stop` exits with 0 if the other healthy voters are a majority. It reserves nothing.
