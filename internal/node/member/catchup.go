@@ -27,12 +27,8 @@ type catchUp struct {
 // history in between.
 func (n *node) runCatchUp(ctx context.Context) error {
 	client := &snapshot.Client{
-		Receiver: snapshot.NewReceiver(snapshot.ReceiverConfig{
-			Machine:         n.machine,
-			ApplyTransfer:   func(record []byte) error { return n.storage.ApplyTransferWithinSpace(ctx, record) },
-			GetMinTerm:      func() uint64 { return n.replica.GetRaftStatus().MinSnapshotTerm },
-			GetComparedTerm: func() uint64 { return n.replica.GetRaftStatus().ComparedTerm },
-			IsAbandoned:     n.replica.IsAbandoned,
+		Receiver: n.steps.NewReceiver(snapshot.ReceiverConfig{
+			ApplyTransfer: func(record []byte) error { return n.storage.ApplyTransferWithinSpace(ctx, record) },
 		}),
 		ListSources:      n.replica.ListSources,
 		Dial:             n.dialCatchUp,
@@ -120,12 +116,10 @@ func (n *node) describeCatchUp() string {
 
 // runLogReader loads the entries that the consensus core sends to lagging members from the disk.
 func (n *node) runLogReader(ctx context.Context) error {
-	diskLog := n.storage.GetDiskLog()
 	for ctx.Err() == nil {
-		if diskLog.ReadNext() {
-			n.replica.RequestStep()
-		} else {
-			waitForSignal(ctx, diskLog.ReadNeeded())
+		didRead := n.steps.ReadLog()
+		if !didRead {
+			waitForSignal(ctx, n.storage.GetDiskLog().ReadNeeded())
 		}
 	}
 	return nil

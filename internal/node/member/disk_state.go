@@ -58,23 +58,21 @@ func (d *diskState) addRemedy(err error) error {
 	return err
 }
 
-// setRetriedError publishes the result of an operation that is repeated until it
-// succeeds, and reports whether it differs from the last one. One goroutine at a time calls it.
-func (d *diskState) setRetriedError(err error) (hasChanged bool) {
+// setRetriedError publishes the result of an operation that is repeated until it succeeds.
+func (d *diskState) setRetriedError(err error) {
 	previous := d.retriedError.Load()
 	if err == nil {
 		if previous != nil {
 			d.retriedError.Store(nil)
 			d.config.Logger.Info("the data directory works again")
 		}
-		return previous != nil
+		return
 	}
 	d.retriedError.Store(new(err))
 	if previous != nil && vfs.IsNoSpace(*previous) == vfs.IsNoSpace(err) {
-		return false
+		return
 	}
 	d.config.Logger.Warn("an operation on the data directory failed and is being repeated", "error", err)
-	return true
 }
 
 // describeErrors returns the elements of Status.Errors about failing operations.

@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 
 	"steadykv.example/steadykv/internal/peer/transport"
 )
@@ -15,13 +14,7 @@ func (n *node) serveHistory(ctx context.Context) error {
 // newHistoryFetcher returns the client of serveHistory.
 func (n *node) newHistoryFetcher() func(context.Context, []byte) ([]byte, error) {
 	client := n.newPeerClient(transport.ServiceHistory, peerCallTimeout)
-	return func(ctx context.Context, request []byte) (response []byte, err error) {
-		err = errors.New("no reachable peer serves history")
-		for _, peer := range n.replica.ListHistorySources() {
-			if response, err = client.call(ctx, peer, request); err == nil {
-				break
-			}
-		}
-		return response, err
+	return func(ctx context.Context, request []byte) ([]byte, error) {
+		return n.steps.FetchHistory(func(peer uint64) ([]byte, error) { return client.call(ctx, peer, request) })
 	}
 }

@@ -46,7 +46,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			removedCount = len(applied.RemovedIDs)
 			time.AfterFunc(removalGracePeriod, func() { n.network.removePeers(applied.RemovedIDs) })
 		}
-		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.ObserveHistory(store) })
+		n.steps.ReportHistory()
 		if err := n.storage.DiscardQuarantinesIfRepaired(status); err != nil {
 			discardLog.Do(func() { n.logger.Warn("cannot delete the quarantined data", "error", err) })
 		}
@@ -85,10 +85,7 @@ func (n *node) proposeInternal(ctx context.Context, command state.Command) (isAp
 // handleHashOutcome publishes this member's state hash, and returns an error if
 // a majority has reported another one.
 func (n *node) handleHashOutcome(outcome state.Outcome) error {
-	// Only the voters' hashes outvote a member, so a fed learner compares without reporting.
-	if outcome.Hash != nil && !n.machine.Applied().Configuration.IsFedLearner(n.identity.ID) {
-		n.replica.Propose(state.NewHashReportCommand(*outcome.Hash), func(state.Result, error) {})
-	}
+	n.steps.ReportHash(outcome)
 	mismatch := outcome.Mismatch
 	if mismatch == nil {
 		return nil

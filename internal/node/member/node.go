@@ -20,6 +20,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/watch"
 	"steadykv.example/steadykv/internal/node/apply"
 	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/node/worker"
 	"steadykv.example/steadykv/internal/peer/tunnel"
 	"steadykv.example/steadykv/internal/storage"
 )
@@ -50,6 +51,7 @@ type node struct {
 	replica *replica.Replica
 	hub     *watch.Hub
 	network *network
+	steps   worker.Steps
 
 	stepper stepper
 	// batchAlarm is nil until the consensus loop starts.
@@ -99,6 +101,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints,
 		TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep,
 	}, restored, 0)
+	n.steps = worker.Steps{ID: identity.ID, Storage: store, Replica: n.replica}
 	n.stepper = stepper{getTime: n.getTime, step: n.replica.Step, mayRunInline: n.mayStepInline, wakeLoop: n.replica.RequestStep}
 	n.startStatus = n.replica.GetRaftStatus()
 	n.machine.Store().SetPeers(n.newValuePeers())
@@ -226,14 +229,11 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}) {
 func (n *node) runLogWriter(ctx context.Context) error {
 	for ctx.Err() == nil {
 		n.priorityGate.WaitUntilOpen(ctx.Done())
-		hasBatch, err := n.storage.WriteBatch()
+		hasBatch, err := n.steps.WriteBatch()
 		if err != nil && !vfs.IsTransient(err) {
 			return err
 		}
-		if n.disk.setRetriedError(err) {
-			isFull := vfs.IsNoSpace(err)
-			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
-		}
+		n.disk.setRetriedError(err)
 		switch {
 		case err != nil:
 			_ = wait.Sleep(ctx, writeRetryInterval)

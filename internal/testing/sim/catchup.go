@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/vfs"
-	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/storage/snapshot"
 )
@@ -45,12 +44,7 @@ type transfer struct {
 }
 
 func (p *process) initializeCatchUp() {
-	p.catchUp.receiver = snapshot.NewReceiver(snapshot.ReceiverConfig{
-		Machine: p.machine, ApplyTransfer: p.storage.ApplyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes,
-		GetMinTerm:      func() uint64 { return p.replica.GetRaftStatus().MinSnapshotTerm },
-		GetComparedTerm: func() uint64 { return p.replica.GetRaftStatus().ComparedTerm },
-		IsAbandoned:     func(entry raft.LogEnd) bool { return p.replica.IsAbandoned(entry) },
-	})
+	p.catchUp.receiver = p.steps.NewReceiver(snapshot.ReceiverConfig{ApplyTransfer: p.storage.ApplyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes})
 }
 
 // stepReceiver imports state whenever the replica needs it, and backfills history in between.

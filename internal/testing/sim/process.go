@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -17,6 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/watch"
 	"steadykv.example/steadykv/internal/node/apply"
 	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/node/worker"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -35,6 +35,7 @@ type process struct {
 	machine     *state.Machine
 	replica     *replica.Replica
 	hub         *watch.Hub
+	steps       worker.Steps
 	// status is the core's after the last step.
 	status raft.Status
 	// clockOffset is the process's monotonic clock minus the simulation's.
@@ -53,7 +54,6 @@ type process struct {
 	hasToken bool
 	// hasWrittenBatch is set between WriteBatch and SyncBatch.
 	hasWrittenBatch bool
-	isDiskFull      bool
 	unsyncedWrites  []loggedWrite
 	unapplied       []*appendedEntry
 	catchUp         catchUp
@@ -66,7 +66,7 @@ type process struct {
 	clockGaps          []clockGap
 	stats              storage.Stats
 	repairedValueCount int64
-	importRecoveries   []raft.RecoveryEntry
+	recoveryRecord     worker.RecoveryRecord
 }
 
 func (h *host) startProcess(founders *raft.Configuration) error {
@@ -81,7 +81,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		return err
 	}
 	p := &process{host: h, incarnation: h.random.Uint64() | 1, storage: store, machine: store.Machine(), clockOffset: -h.now, lastStepAt: h.now}
-	h.process, p.importRecoveries = p, restored.ImportRecoveries
+	h.process, p.recoveryRecord.Entries = p, restored.ImportRecoveries
 	p.checkRestored(restored)
 	p.plantRestartDefect(&restored)
 	p.SetConfiguration(initial)
@@ -101,6 +101,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 		EnableLeaseCheckpoints: p.hasCheckpointGate,
 		Name:                   fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
+	p.steps = worker.Steps{ID: h.id, Storage: store, Replica: p.replica}
 	p.status = p.replica.GetRaftStatus()
 	p.machine.Store().SetPeers(valuePeers{p})
 	p.machine.Store().SetTimedValues(timedValues{p})
@@ -201,9 +202,7 @@ func (p *process) stepApplier() bool {
 	}
 	p.checkApplied(entry)
 	p.dispatcher.wake()
-	if outcome.Hash != nil {
-		p.replica.Propose(state.NewHashReportCommand(*outcome.Hash), func(state.Result, error) {})
-	}
+	p.steps.ReportHash(outcome)
 	if outcome.Mismatch != nil {
 		p.fail("equal state", "member %d reports %+v", p.id, *outcome.Mismatch)
 	}
@@ -226,12 +225,8 @@ func (p *process) stepWriter() bool {
 		return true
 	}
 	var err error
-	p.hasWrittenBatch, err = p.storage.WriteBatch()
-	if isFull := vfs.IsNoSpace(err); isFull != p.isDiskFull {
-		p.isDiskFull = isFull
-		p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsDiskFull = isFull })
-	}
-	if p.isDiskFull {
+	p.hasWrittenBatch, err = p.steps.WriteBatch()
+	if vfs.IsNoSpace(err) {
 		p.count("write to a full disk")
 	}
 	if vfs.IsTransient(err) {
@@ -257,10 +252,9 @@ func (p *process) stepMaintenance() bool {
 }
 
 func (p *process) stepLogReader() bool {
-	didRead := p.storage.GetDiskLog().ReadNext()
+	didRead := p.steps.ReadLog()
 	if didRead {
 		p.count("entries read from the disk")
-		p.replica.RequestStep()
 	}
 	return didRead
 }
@@ -283,15 +277,17 @@ func (p *process) stepReplayer() bool {
 
 // fetchHistory implements watch.Config.FetchRemote.
 func (p *process) fetchHistory(_ context.Context, request []byte) ([]byte, error) {
-	for _, id := range p.replica.ListHistorySources() {
-		if h := p.getHost(id); p.canCall(h) {
-			if response, err := h.process.hub.ServeRemote(request); err == nil {
-				p.count("watch history from a peer")
-				return response, nil
-			}
+	return p.steps.FetchHistory(func(id uint64) ([]byte, error) {
+		h := p.getHost(id)
+		if !p.canCall(h) {
+			return nil, errors.New("the peer is unreachable")
 		}
-	}
-	return nil, errors.New("no reachable peer has the history")
+		response, err := h.process.hub.ServeRemote(request)
+		if err == nil {
+			p.count("watch history from a peer")
+		}
+		return response, err
+	})
 }
 
 func (p *process) runHousekeeping() {
@@ -304,11 +300,11 @@ func (p *process) runHousekeeping() {
 		p.stopGracefully()
 		return
 	}
-	p.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.ObserveHistory(p.machine.Store()) })
+	p.steps.ReportHistory()
 	p.observeLostHistory()
 	if p.now >= p.stalledUntil {
 		_ = p.storage.DiscardQuarantinesIfRepaired(p.status) // The next call repeats it.
-		p.recordRecoveries()
+		p.recoveryRecord = p.steps.RecordImportRecoveries(p.recoveryRecord)
 	}
 	stats := p.storage.Stats()
 	p.counters["checkpoint"] += int(stats.CheckpointCount - p.stats.CheckpointCount)
@@ -318,12 +314,6 @@ func (p *process) runHousekeeping() {
 	p.checkValueDamage()
 	p.reportClients()
 	p.maintenance.wake()
-}
-
-func (p *process) recordRecoveries() {
-	if current := p.replica.ListImportRecoveries(); !slices.Equal(current, p.importRecoveries) && p.storage.WriteRecoveries(storage.ImportRecoveryFile, current) == nil {
-		p.importRecoveries = current
-	}
 }
 
 // stopGracefully is the last step of a clean stop.
