@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
 )
 
 // maxReportBytes bounds a list of limits or of prefixes.
@@ -66,4 +68,16 @@ func (f *clientFlags) requestJSON(ctx context.Context, client *http.Client, endp
 	}
 	err = json.Unmarshal(body, answer)
 	return err == nil, err
+}
+
+// showReport decodes the result of request into report, and prints it as JSON or with printTable.
+func (f *clientFlags) showReport(command *cobra.Command, format outputFormat, request jsonRequest, report any, printTable func(io.Writer) error) error {
+	err := f.requestFromAny(command.Context(), request, report)
+	if err != nil {
+		return err
+	}
+	if format.isJSON {
+		return json.NewEncoder(command.OutOrStdout()).Encode(report)
+	}
+	return printTable(command.OutOrStdout())
 }

@@ -69,13 +69,7 @@ func (f *limitFlags) commitChange(command *cobra.Command, _ []string) error {
 
 func (f *limitFlags) requestLimits(command *cobra.Command, request jsonRequest) error {
 	var limits []member.LimitStatus
-	if err := f.requestFromAny(command.Context(), request, &limits); err != nil {
-		return err
-	}
-	if f.format.isJSON {
-		return json.NewEncoder(command.OutOrStdout()).Encode(limits)
-	}
-	return printLimits(command.OutOrStdout(), limits)
+	return f.showReport(command, f.format, request, &limits, func(output io.Writer) error { return printLimits(output, limits) })
 }
 
 func newLimitSetCommand() *cobra.Command {

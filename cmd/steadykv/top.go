@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -39,13 +38,7 @@ Calls without a key, and calls that were shed before they were read, are listed 
 			query := url.Values{api.ByParameter: {by}, api.PrefixParameter: {prefix}, api.DepthParameter: {strconv.Itoa(depth)}, api.TopParameter: {strconv.Itoa(top)}}
 			var report load.Report
 			request := jsonRequest{method: http.MethodGet, path: api.TopPath + "?" + query.Encode(), minTimeout: minTopTimeout}
-			if err := flags.requestFromAny(command.Context(), request, &report); err != nil {
-				return err
-			}
-			if format.isJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(report)
-			}
-			return printLoad(command.OutOrStdout(), by, &report)
+			return flags.showReport(command, format, request, &report, func(output io.Writer) error { return printLoad(output, by, &report) })
 		},
 	}
 	flags.register(command)

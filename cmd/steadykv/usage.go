@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -37,13 +36,7 @@ new versions, over the last minute or since the last compaction.`,
 			query := url.Values{api.PrefixParameter: {prefix}, api.DepthParameter: {strconv.Itoa(depth)}, api.TopParameter: {strconv.Itoa(top)}}
 			var usage member.Usage
 			request := jsonRequest{method: http.MethodGet, path: api.UsagePath + "?" + query.Encode(), minTimeout: minUsageTimeout}
-			if err := flags.requestFromAny(command.Context(), request, &usage); err != nil {
-				return err
-			}
-			if format.isJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(usage)
-			}
-			return printUsage(command.OutOrStdout(), &usage)
+			return flags.showReport(command, format, request, &usage, func(output io.Writer) error { return printUsage(output, &usage) })
 		},
 	}
 	flags.register(command)

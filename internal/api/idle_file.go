@@ -76,7 +76,7 @@ func (s *Server) handOverIdleRecords(ctx context.Context) {
 		}
 	}()
 	s.idleExchange.announceRecords(ctx)
-	waitForClose(ctx, saved)
+	wait.ForSignal(ctx, saved)
 }
 
 func (s *Server) saveIdleRecords() (fileBytes int, err error) {
@@ -90,12 +90,4 @@ func (s *Server) saveIdleRecords() (fileBytes int, err error) {
 		return 0, nil
 	}
 	return len(data), s.member.ReplaceStateFile(storage.IdleRecordsName, data)
-}
-
-// waitForClose returns once channel is closed or ctx ends.
-func waitForClose(ctx context.Context, channel <-chan struct{}) {
-	select {
-	case <-channel:
-	case <-ctx.Done():
-	}
 }

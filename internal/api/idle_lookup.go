@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
@@ -39,13 +40,13 @@ func (x *idleExchange) findRecord(ctx context.Context, lookup resume.Lookup) boo
 		}
 		return records.Has(lookup)
 	})
-	waitForClose(ctx, x.fileLoaded)
+	wait.ForSignal(ctx, x.fileLoaded)
 	return records.Has(lookup)
 }
 
 // collectRecord makes a holder fetch from its peers until it has the record of lookup, whose announcement may be late.
 func (x *idleExchange) collectRecord(ctx context.Context, lookup resume.Lookup) {
-	waitForClose(ctx, x.fileLoaded)
+	wait.ForSignal(ctx, x.fileLoaded)
 	if records := x.getRecords(); !records.Has(lookup) {
 		visitMembers(ctx, x.listPeers(), func(ctx context.Context, id uint64) bool {
 			return x.fetchRecords(ctx, id) == nil && records.Has(lookup)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/failover"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -26,12 +27,12 @@ func TestStreamsMoveAfterTheirTokenHasExpired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{MemberCount: 3, Arguments: []string{flag}})
 			ctx := harness.NewContext(t)
-			addUsers(ctx, cluster.NewClient())
+			harness.EnableAuth(ctx, cluster.NewClient())
 			login := clientv3.Config{Username: "agent", Password: "agent"}
 			client, writer := newClient(t, cluster, login), newClient(t, cluster, login)
 			responses, created := startWatch(ctx, client, "agent/")
-			lease := requireValue(client.Grant(ctx, 12))
-			renewals := requireValue(client.KeepAlive(ctx, lease.ID))
+			lease := require.Value(client.Grant(ctx, 12))
+			renewals := require.Value(client.KeepAlive(ctx, lease.ID))
 			var victim *harness.Member
 			for _, member := range cluster.Members {
 				if cluster.ReadStatus(member).ID == created.MemberId {
@@ -40,7 +41,7 @@ func TestStreamsMoveAfterTheirTokenHasExpired(t *testing.T) {
 			}
 			time.Sleep(3500 * time.Millisecond)
 			victim.Kill()
-			last := requireValue(writer.Put(ctx, "agent/key", ""))
+			last := require.Value(writer.Put(ctx, "agent/key", ""))
 			requireRevisions(t, responses, created.Revision+1, last.Header.Revision)
 			for renewal := range renewals {
 				if renewal.MemberId != created.MemberId {
@@ -62,9 +63,9 @@ func TestCallsActAsTheConfiguredUser(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Arguments: []string{formatJWTFlag(t, "1h")}})
 	ctx := harness.NewContext(t)
 	early := newClient(t, cluster, clientv3.Config{Username: "agent", Password: "agent"})
-	addUsers(ctx, cluster.NewClient())
+	harness.EnableAuth(ctx, cluster.NewClient())
 	anonymous := newClient(t, cluster, clientv3.Config{})
-	token := requireValue(anonymous.Authenticate(ctx, "agent", "agent")).Token
+	token := require.Value(anonymous.Authenticate(ctx, "agent", "agent")).Token
 	bundle := credentials.NewPerRPCCredentialBundle()
 	bundle.UpdateAuthToken(token)
 	for name, caller := range map[string]struct {
@@ -78,7 +79,7 @@ func TestCallsActAsTheConfiguredUser(t *testing.T) {
 			DialOptions: []grpc.DialOption{grpc.WithDefaultCallOptions(grpc.PerRPCCredentials(bundle.PerRPCCredentials()))},
 		}), ctx},
 	} {
-		requireValue(caller.client.Authenticate(ctx, "root", "root"))
+		require.Value(caller.client.Authenticate(ctx, "root", "root"))
 		_, permittedErr := caller.client.Put(caller.ctx, "agent/key", "")
 		if _, err := caller.client.Put(caller.ctx, "other", ""); permittedErr != nil || !errors.Is(err, rpctypes.ErrPermissionDenied) {
 			t.Errorf("%s: the writes returned %v and %v, expected nil and %v", name, permittedErr, err, rpctypes.ErrPermissionDenied)

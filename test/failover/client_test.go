@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"steadykv.example/steadykv/failover"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -26,11 +27,11 @@ import (
 func TestOutsideModuleLinksNoServerPackage(t *testing.T) {
 	t.Parallel()
 	const module = "steadykv.example/steadykv"
-	root, directory := requireValue(filepath.Abs("../..")), t.TempDir()
-	requirements := strings.Replace(string(requireValue(os.ReadFile(root+"/go.mod"))), "module "+module, "module example.com/agent", 1)
+	root, directory := require.Value(filepath.Abs("../..")), t.TempDir()
+	requirements := strings.Replace(string(require.Value(os.ReadFile(root+"/go.mod"))), "module "+module, "module example.com/agent", 1)
 	for name, content := range map[string]string{
 		"go.mod":  fmt.Sprintf("%s\nrequire %s v0.0.0\nreplace %[2]s => %s\n", requirements, module, root),
-		"go.sum":  string(requireValue(os.ReadFile(root + "/go.sum"))),
+		"go.sum":  string(require.Value(os.ReadFile(root + "/go.sum"))),
 		"main.go": "package main\nimport \"" + module + "/failover\"\nfunc main() { println(failover.New) }\n",
 	} {
 		harness.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
@@ -55,7 +56,7 @@ func TestOutsideModuleLinksNoServerPackage(t *testing.T) {
 
 // countResources returns the goroutines and the descriptors of this process.
 func countResources() [2]int {
-	return [2]int{runtime.NumGoroutine(), len(requireValue(os.ReadDir("/dev/fd")))}
+	return [2]int{runtime.NumGoroutine(), len(require.Value(os.ReadDir("/dev/fd")))}
 }
 
 // The test is not parallel, because it counts the resources of the process.
@@ -67,9 +68,9 @@ func TestCloseReleasesGoroutinesAndConnections(t *testing.T) {
 		client := newClient(t, cluster, clientv3.Config{Context: configCtx})
 		cancel() // As in clientv3, that does not close the client.
 		startWatch(ctx, client, "key")
-		<-requireValue(client.KeepAlive(ctx, requireValue(client.Grant(ctx, 60)).ID))
-		requireValue(client.Put(ctx, "key", strings.Repeat("v", 100<<10)))
-		unread := requireValue(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))
+		<-require.Value(client.KeepAlive(ctx, require.Value(client.Grant(ctx, 60)).ID))
+		require.Value(client.Put(ctx, "key", strings.Repeat("v", 100<<10)))
+		unread := require.Value(pb.NewWatchClient(client.ActiveConnection()).Watch(ctx))
 		harness.RequireNoError(t, unread.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 1}}}))
 		harness.RequireNoError(t, client.Close())
 	}
@@ -82,17 +83,17 @@ func TestCloseReleasesGoroutinesAndConnections(t *testing.T) {
 func TestSetEndpointsSelectsAnotherCluster(t *testing.T) {
 	first, second := startCluster(t, harness.Options{}), harness.StartCluster(t, harness.Options{MemberCount: 3})
 	ctx, client := harness.NewContext(t), newClient(t, first, clientv3.Config{})
-	requireValue(client.Put(ctx, "key", "first"))
+	require.Value(client.Put(ctx, "key", "first"))
 	client.SetEndpoints(second.Members[0].ClientURL)
-	requireValue(client.Put(ctx, "key", "second"))
+	require.Value(client.Put(ctx, "key", "second"))
 	harness.RequireNoError(t, client.Sync(ctx))
 	for cluster, expected := range map[*harness.Cluster]string{first: "first", second: "second"} {
-		if response := requireValue(cluster.NewClient().Get(ctx, "key")); len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected {
+		if response := require.Value(cluster.NewClient().Get(ctx, "key")); len(response.Kvs) != 1 || string(response.Kvs[0].Value) != expected {
 			t.Errorf("the %s cluster has %v", expected, response.Kvs)
 		}
 	}
 	for _, member := range second.Members {
-		if id := requireValue(client.Status(ctx, member.ClientURL)).Header.MemberId; id != second.GetMemberID(member) {
+		if id := require.Value(client.Status(ctx, member.ClientURL)).Header.MemberId; id != second.GetMemberID(member) {
 			t.Errorf("Status of %s came from the member %x", member.Name, id)
 		}
 	}
@@ -101,11 +102,11 @@ func TestSetEndpointsSelectsAnotherCluster(t *testing.T) {
 func TestSetEndpointsSelectsAnotherClusterAfterAListOfBoth(t *testing.T) {
 	first, second := startCluster(t, harness.Options{}), harness.StartCluster(t, harness.Options{})
 	ctx, client := harness.NewContext(t), newClient(t, first, clientv3.Config{})
-	firstID := requireValue(client.Put(ctx, "key", "")).Header.ClusterId
+	firstID := require.Value(client.Put(ctx, "key", "")).Header.ClusterId
 	client.SetEndpoints(append(first.Endpoints(), second.Endpoints()...)...)
-	requireValue(client.Put(ctx, "key", ""))
+	require.Value(client.Put(ctx, "key", ""))
 	client.SetEndpoints(second.Endpoints()...)
-	if requireValue(client.Put(ctx, "key", "")).Header.ClusterId == firstID {
+	if require.Value(client.Put(ctx, "key", "")).Header.ClusterId == firstID {
 		t.Error("a write reached the cluster that SetEndpoints has removed")
 	}
 }
@@ -127,7 +128,7 @@ func TestWaitingCallFollowsSetEndpoints(t *testing.T) {
 		<-dialed
 		client.SetEndpoints(cluster.Endpoints()...)
 	}()
-	requireValue(client.Put(harness.NewContext(t), "key", ""))
+	require.Value(client.Put(harness.NewContext(t), "key", ""))
 }
 
 func TestDialOptionsApply(t *testing.T) {
@@ -143,7 +144,7 @@ func TestDialOptionsApply(t *testing.T) {
 			return invoke(ctx, method, request, response, conn, options...)
 		}),
 	}})
-	requireValue(client.Put(harness.NewContext(t), "key", ""))
+	require.Value(client.Put(harness.NewContext(t), "key", ""))
 	if callCount.Load() != 1 {
 		t.Errorf("the interceptor saw %d calls, expected 1", callCount.Load())
 	}
@@ -161,7 +162,7 @@ func TestNewRefusesInvalidEndpoints(t *testing.T) {
 func TestRequestsAreAcceptedWhileResponsesAreUnread(t *testing.T) {
 	const watchCount = 10_000
 	cluster := startCluster(t, harness.Options{})
-	stream := requireValue(pb.NewWatchClient(newClient(t, cluster, clientv3.Config{}).ActiveConnection()).Watch(harness.NewContext(t)))
+	stream := require.Value(pb.NewWatchClient(newClient(t, cluster, clientv3.Config{}).ActiveConnection()).Watch(harness.NewContext(t)))
 	for id := range int64(watchCount) {
 		harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key"), WatchId: id + 1}}}))
 	}
@@ -169,7 +170,7 @@ func TestRequestsAreAcceptedWhileResponsesAreUnread(t *testing.T) {
 		harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id + 1}}}))
 	}
 	for i := range int64(2 * watchCount) {
-		if response := requireValue(stream.Recv()); response.WatchId != i%watchCount+1 || response.Canceled != (i >= watchCount) {
+		if response := require.Value(stream.Recv()); response.WatchId != i%watchCount+1 || response.Canceled != (i >= watchCount) {
 			t.Fatalf("response %d is %v", i, response)
 		}
 	}

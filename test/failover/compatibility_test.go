@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -29,8 +30,8 @@ func listOutcomes(ctx context.Context, client *clientv3.Client) (outcomes []stri
 	cancel()
 	expiredCtx, cancel := context.WithTimeout(ctx, -time.Second)
 	defer cancel()
-	revision := requireValue(client.Put(ctx, "key", strings.Repeat("v", 1<<20))).Header.Revision
-	requireValue(client.Put(ctx, "key2", strings.Repeat("v", 1<<20)))
+	revision := require.Value(client.Put(ctx, "key", strings.Repeat("v", 1<<20))).Header.Revision
+	require.Value(client.Put(ctx, "key2", strings.Repeat("v", 1<<20)))
 	record("compact", discardValue(client.Compact(ctx, revision+1)))
 	record("compacted read", discardValue(client.Get(ctx, "key", clientv3.WithRev(revision))))
 	compacted := <-client.Watch(ctx, "key", clientv3.WithRev(revision))
@@ -39,7 +40,7 @@ func listOutcomes(ctx context.Context, client *clientv3.Client) (outcomes []stri
 	record("empty key", discardValue(client.Put(ctx, "", "")))
 	record("unknown lease", discardValue(client.Put(ctx, "key", "", clientv3.WithLease(7))))
 	record("unknown renewal", discardValue(client.KeepAliveOnce(ctx, 7)))
-	record("renewal", discardValue(client.KeepAliveOnce(ctx, requireValue(client.Grant(ctx, 60)).ID)))
+	record("renewal", discardValue(client.KeepAliveOnce(ctx, require.Value(client.Grant(ctx, 60)).ID)))
 	record("duplicate key", discardValue(client.Txn(ctx).Then(clientv3.OpPut("a", ""), clientv3.OpPut("a", "")).Commit()))
 	record("above the server's limit", discardValue(client.Put(ctx, "key", strings.Repeat("v", 1600<<10))))
 	record("above the client's limit", discardValue(client.Put(ctx, "key", strings.Repeat("v", 3<<20))))
@@ -50,13 +51,13 @@ func listOutcomes(ctx context.Context, client *clientv3.Client) (outcomes []stri
 	record("unknown member", discardValue(client.MemberRemove(ctx, 7)))
 	record("alarms", discardValue(client.AlarmList(ctx)))
 	record("defragment", discardValue(client.Defragment(ctx, client.Endpoints()[0])))
-	record("snapshot", discardValue(io.Copy(io.Discard, requireValue(client.SnapshotWithVersion(ctx)).Snapshot)))
+	record("snapshot", discardValue(io.Copy(io.Discard, require.Value(client.SnapshotWithVersion(ctx)).Snapshot)))
 	record("sync", client.Sync(ctx))
 	record("transaction", discardValue(concurrency.NewSTM(client, func(stm concurrency.STM) error {
 		stm.Put("copy", stm.Get("key2")[:1])
 		return nil
 	})))
-	election := concurrency.NewElection(requireValue(concurrency.NewSession(client)), "election")
+	election := concurrency.NewElection(require.Value(concurrency.NewSession(client)), "election")
 	record("campaign", errors.Join(election.Campaign(ctx, "value"), election.Resign(ctx)))
 	responses, _ := startWatch(ctx, client, "key")
 	record("progress", client.RequestProgress(ctx))
@@ -92,7 +93,7 @@ func TestOutcomesEqualThoseOfClientV3(t *testing.T) {
 func TestCallsOnAFrozenClusterEndWithTheErrorOfTheirContext(t *testing.T) {
 	cluster := startCluster(t, harness.Options{})
 	client := newClient(t, cluster, clientv3.Config{})
-	requireValue(client.Put(harness.NewContext(t), "key", ""))
+	require.Value(client.Put(harness.NewContext(t), "key", ""))
 	harness.RequireNoError(t, cluster.Members[0].Pause())
 	for name, call := range map[string]func(context.Context) error{
 		"Put":           func(ctx context.Context) error { return discardValue(client.Put(ctx, "key", "")) },
@@ -143,11 +144,11 @@ func TestWriteWhoseResponseIsLostAppliesOnce(t *testing.T) {
 			}{
 				"Put": {
 					func() error { return discardValue(client.Put(ctx, "key", "")) },
-					func() int { return int(requireValue(observer.Get(ctx, "key")).Header.Revision) },
+					func() int { return int(require.Value(observer.Get(ctx, "key")).Header.Revision) },
 				},
 				"Grant": {
 					func() error { return discardValue(client.Grant(ctx, 600)) },
-					func() int { return len(requireValue(observer.Leases(ctx)).Leases) },
+					func() int { return len(require.Value(observer.Leases(ctx)).Leases) },
 				},
 			} {
 				harness.RequireNoError(t, write.call())
@@ -172,8 +173,8 @@ func TestReadsAndWatchesOutlastAFrozenEtcdMember(t *testing.T) {
 	victim := findMember(t, cluster, created)
 	selectRole(t, cluster, victim, false)
 	harness.RequireNoError(t, victim.Pause())
-	requireValue(client.Get(ctx, "key"))
-	last := requireValue(cluster.NewClient(cluster.ListOthers(victim)...).Put(ctx, "key", ""))
+	require.Value(client.Get(ctx, "key"))
+	last := require.Value(cluster.NewClient(cluster.ListOthers(victim)...).Put(ctx, "key", ""))
 	requireRevisions(t, responses, created.Revision+1, last.Header.Revision)
 }
 
@@ -181,12 +182,12 @@ func TestReadsAndWatchesOutlastAFrozenEtcdMember(t *testing.T) {
 func TestClientFollowsEtcdToANewClusterID(t *testing.T) {
 	cluster := startCluster(t, harness.Options{UseEtcd: true})
 	ctx, client, member := harness.NewContext(t), newClient(t, cluster, clientv3.Config{}), cluster.Members[0]
-	formerID := requireValue(client.Put(ctx, "key", "")).Header.ClusterId
+	formerID := require.Value(client.Put(ctx, "key", "")).Header.ClusterId
 	member.Kill()
 	harness.RequireNoError(t, os.RemoveAll(member.DataDirectory))
 	member.Arguments = append(member.Arguments, "--initial-cluster-token=restored")
 	cluster.StartMembers(member)
-	if clusterID := requireValue(client.Put(ctx, "key", "")).Header.ClusterId; clusterID == formerID {
+	if clusterID := require.Value(client.Put(ctx, "key", "")).Header.ClusterId; clusterID == formerID {
 		t.Errorf("the cluster ID is still %x", clusterID)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -69,10 +70,10 @@ func TestFaultOfTheUsedMemberCostsNoCallEventOrLock(t *testing.T) {
 			}
 			cluster := startCluster(t, options)
 			ctx := harness.NewContext(t)
-			addUsers(ctx, cluster.NewClient())
+			harness.EnableAuth(ctx, cluster.NewClient())
 			client := newClient(t, cluster, clientv3.Config{Username: "agent", Password: "agent"})
 			client.KV, client.Watcher, client.Lease = namespace.NewKV(client.KV, "agent/"), namespace.NewWatcher(client.Watcher, "agent/"), namespace.NewLease(client.Lease, "agent/")
-			session := requireValue(concurrency.NewSession(client, concurrency.WithTTL(4)))
+			session := require.Value(concurrency.NewSession(client, concurrency.WithTTL(4)))
 			lock := concurrency.NewMutex(session, "lock")
 			harness.RequireNoError(t, lock.Lock(ctx))
 			responses, created := startWatch(ctx, client, "data/")
@@ -85,11 +86,11 @@ func TestFaultOfTheUsedMemberCostsNoCallEventOrLock(t *testing.T) {
 				writeCount, err = writeUntil(ctx, client, time.Now().Add(6*time.Second))
 				return err
 			})
-			requireValue(client.Get(ctx, "data/"))
+			require.Value(client.Get(ctx, "data/"))
 			harness.RequireNoError(t, test.inject(cluster, victim))
 			harness.RequireNoError(t, writers.Wait())
 
-			last := requireValue(client.Txn(ctx).If(lock.IsOwner()).Commit())
+			last := require.Value(client.Txn(ctx).If(lock.IsOwner()).Commit())
 			if !last.Succeeded || session.Ctx().Err() != nil {
 				t.Errorf("the lock is held: %t; the session has ended with %v", last.Succeeded, session.Ctx().Err())
 			}
@@ -107,13 +108,13 @@ func selectRole(t *testing.T, cluster *harness.Cluster, member *harness.Member, 
 	if !isLeader {
 		successor = cluster.ListOthers(member)[0]
 	}
-	requireValue(cluster.NewClient(leader).MoveLeader(harness.NewContext(t), cluster.GetMemberID(successor)))
+	require.Value(cluster.NewClient(leader).MoveLeader(harness.NewContext(t), cluster.GetMemberID(successor)))
 }
 
 func TestPeerCutFailsNoWrite(t *testing.T) {
 	cluster := startCluster(t, harness.NewFaultOptions(3))
 	ctx, client := harness.NewContext(t), newClient(t, cluster, clientv3.Config{})
-	victim := findMember(t, cluster, requireValue(client.Put(ctx, "key", "")).Header)
+	victim := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
 	selectRole(t, cluster, victim, false)
 	cluster.SetFault(victim, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{0}}})
 	var writers errgroup.Group
@@ -126,7 +127,7 @@ func TestPeerCutFailsNoWrite(t *testing.T) {
 		})
 	}
 	harness.RequireNoError(t, writers.Wait())
-	if version := requireValue(client.Get(ctx, "key")).Kvs[0].Version; version != 41 {
+	if version := require.Value(client.Get(ctx, "key")).Kvs[0].Version; version != 41 {
 		t.Errorf("the key has version %d, expected 41", version)
 	}
 }
@@ -136,11 +137,11 @@ func TestRangeStreamContinuesAfterAKill(t *testing.T) {
 	cluster := startCluster(t, harness.Options{MemberCount: 3})
 	ctx, client := harness.NewContext(t), newClient(t, cluster, clientv3.Config{})
 	for i := range keyCount {
-		requireValue(client.Put(ctx, fmt.Sprintf("key/%03d", i), strings.Repeat("v", 100<<10)))
+		require.Value(client.Put(ctx, fmt.Sprintf("key/%03d", i), strings.Repeat("v", 100<<10)))
 	}
 	_, created := startWatch(ctx, client, "unused")
-	stream := requireValue(pb.NewKVClient(client.ActiveConnection()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0")}))
-	keyValues := requireValue(stream.Recv()).RangeResponse.Kvs
+	stream := require.Value(pb.NewKVClient(client.ActiveConnection()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0")}))
+	keyValues := require.Value(stream.Recv()).RangeResponse.Kvs
 	findMember(t, cluster, created).Kill()
 	for {
 		chunk, err := stream.Recv()

@@ -13,6 +13,7 @@ import (
 
 	"steadykv.example/steadykv/failover"
 	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -42,10 +43,10 @@ func BenchmarkIdleAgent(b *testing.B) {
 				cluster := harness.StartCluster(b, harness.Options{MemberCount: 5, Authority: testcert.NewAuthority(b)})
 				ctx, initialBytes, initial := b.Context(), readMemoryBytes(), countResources()
 				harness.RequireNoError(b, load.RunParallel(ctx, agentCount, 64, func(context.Context, int) error {
-					client := requireValue(newClient(clientv3.Config{Endpoints: cluster.Endpoints(), TLS: cluster.ClientTLS, Logger: zap.NewNop()}))
+					client := require.Value(newClient(clientv3.Config{Endpoints: cluster.Endpoints(), TLS: cluster.ClientTLS, Logger: zap.NewNop()}))
 					b.Cleanup(func() { client.Close() })
 					startWatch(ctx, client, "key")
-					<-requireValue(client.KeepAlive(ctx, requireValue(client.Grant(ctx, 30)).ID))
+					<-require.Value(client.KeepAlive(ctx, require.Value(client.Grant(ctx, 30)).ID))
 					return nil
 				}))
 				time.Sleep(2 * time.Second) // Each client learns the final number of its member's streams.

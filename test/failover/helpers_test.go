@@ -13,15 +13,9 @@ import (
 	"go.uber.org/zap"
 
 	"steadykv.example/steadykv/failover"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // startCluster makes t parallel.
 func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
@@ -46,7 +40,7 @@ func newClient(t *testing.T, cluster *harness.Cluster, config clientv3.Config, o
 // findMember returns the member that has sent header.
 func findMember(t *testing.T, cluster *harness.Cluster, header *pb.ResponseHeader) *harness.Member {
 	t.Helper()
-	for _, listed := range requireValue(cluster.NewClient(cluster.WaitForLeader()).MemberList(harness.NewContext(t))).Members {
+	for _, listed := range require.Value(cluster.NewClient(cluster.WaitForLeader()).MemberList(harness.NewContext(t))).Members {
 		for _, member := range cluster.Members {
 			if listed.ID == header.MemberId && listed.Name == member.Name {
 				return member
@@ -55,17 +49,6 @@ func findMember(t *testing.T, cluster *harness.Cluster, header *pb.ResponseHeade
 	}
 	t.Fatalf("no member has sent the header %v", header)
 	return nil
-}
-
-// addUsers adds "root" and "agent", who may use the prefix "agent/", and enables auth. Each has its name as its password.
-func addUsers(ctx context.Context, client *clientv3.Client) {
-	for _, name := range []string{"root", "agent"} {
-		requireValue(client.RoleAdd(ctx, name))
-		requireValue(client.UserAdd(ctx, name, name))
-		requireValue(client.UserGrantRole(ctx, name, name))
-	}
-	requireValue(client.RoleGrantPermission(ctx, "agent", "agent/", "agent0", clientv3.PermissionType(clientv3.PermReadWrite)))
-	requireValue(client.AuthEnable(ctx))
 }
 
 func formatJWTFlag(t *testing.T, ttl string) string {
@@ -78,7 +61,7 @@ func formatJWTFlag(t *testing.T, ttl string) string {
 func startWatch(ctx context.Context, watcher clientv3.Watcher, key string) (clientv3.WatchChan, *pb.ResponseHeader) {
 	responses := watcher.Watch(ctx, key, clientv3.WithPrefix(), clientv3.WithCreatedNotify())
 	created := <-responses
-	return responses, requireValue(created.Header, created.Err())
+	return responses, require.Value(created.Header, created.Err())
 }
 
 // requireRevisions fails unless the next events of responses are one for each revision from firstRevision to lastRevision.

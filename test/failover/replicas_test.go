@@ -11,20 +11,21 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"steadykv.example/steadykv/failover"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
 // addLearner starts a permanent learner with arguments.
 func addLearner(t *testing.T, cluster *harness.Cluster, arguments ...string) *harness.Member {
 	client := cluster.NewClient(cluster.Members[0])
-	member := requireValue(cluster.NewMember())
+	member := require.Value(cluster.NewMember())
 	member.Arguments = append(member.Arguments, arguments...)
 	harness.WaitUntil(t, "the learner is added", func() bool {
 		return discardValue(client.MemberAddAsLearner(t.Context(), []string{member.PeerURL})) == nil
 	})
 	harness.RequireNoError(t, member.Start())
 	harness.WaitUntil(t, "the learner has published its URL", func() bool {
-		for _, listed := range requireValue(client.MemberList(t.Context())).Members {
+		for _, listed := range require.Value(client.MemberList(t.Context())).Members {
 			if slices.Contains(listed.ClientURLs, member.ClientURL) {
 				return true
 			}
@@ -54,10 +55,10 @@ func TestClientsUseTheReplicasOfTheirZoneAndOutlastThem(t *testing.T) {
 	var watches []clientv3.WatchChan
 	for _, client := range clients {
 		harness.WaitUntil(t, "the client uses a replica of its zone", func() bool {
-			return slices.Contains(localIDs, requireValue(client.Get(ctx, "key")).Header.MemberId)
+			return slices.Contains(localIDs, require.Value(client.Get(ctx, "key")).Header.MemberId)
 		})
 		responses, _ := startWatch(ctx, client, "data/")
-		sessions, watches = append(sessions, requireValue(concurrency.NewSession(client, concurrency.WithTTL(6)))), append(watches, responses)
+		sessions, watches = append(sessions, require.Value(concurrency.NewSession(client, concurrency.WithTTL(6)))), append(watches, responses)
 	}
 	for _, replica := range local {
 		harness.RequireNoError(t, replica.Pause())
@@ -71,7 +72,7 @@ func TestClientsUseTheReplicasOfTheirZoneAndOutlastThem(t *testing.T) {
 		})
 	}
 	harness.RequireNoError(t, writers.Wait())
-	lastRevision := requireValue(cluster.NewClient(voter).Get(ctx, "key")).Header.Revision
+	lastRevision := require.Value(cluster.NewClient(voter).Get(ctx, "key")).Header.Revision
 	expectedRevision := int64(1)
 	for i, session := range sessions {
 		expectedRevision += writeCounts[i]

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -42,7 +43,7 @@ func TestWideWatchLeavesASlowPath(t *testing.T) {
 	slowAddress.Store(strings.TrimPrefix(findMember(t, cluster, created).ClientURL, "http://"))
 	writer := cluster.NewClient()
 	for range writeCount {
-		requireValue(writer.Put(ctx, "key", strings.Repeat("v", valueBytes)))
+		require.Value(writer.Put(ctx, "key", strings.Repeat("v", valueBytes)))
 	}
 	defer time.AfterFunc(timeout, cancel).Stop()
 	for eventCount := 0; eventCount < writeCount; {

@@ -50,7 +50,7 @@ func TestTransferOfQueueFasterThanLinkUsesBoundedDisk(t *testing.T) {
 		for range keysPerCompaction {
 			advanceQueue()
 		}
-		peakBytes = max(peakBytes, getDiskBytes(receiver))
+		peakBytes = max(peakBytes, harness.CountDataBytes(receiver))
 	}
 	t.Logf("peak of %d bytes after %d keys: %s", peakBytes, keyCount, cluster.ReadStatus(receiver).CatchUp)
 	if peakBytes > maxDiskBytes {

@@ -27,13 +27,6 @@ func TestWatchSurvivesStateTransfer(t *testing.T) {
 	load.Finish()
 }
 
-func getDiskBytes(member *harness.Member) (total int64) {
-	for _, size := range harness.ListDataFiles(member) {
-		total += size
-	}
-	return total
-}
-
 func getTransferredBytes(status harness.Status) uint64 {
 	for _, member := range status.Members {
 		if member.ID == status.ID {
@@ -76,7 +69,7 @@ func TestInterruptedTransferResumesInBoundedDisk(t *testing.T) {
 		status := cluster.WaitForStatus(receiver, "makes progress", func(status harness.Status) bool {
 			return !status.IsLearner || getTransferredBytes(status) >= bytesPerStart
 		})
-		if actual, limit := getDiskBytes(receiver), getDiskBytes(sources[0])*5/4+slackBytes; actual > limit {
+		if actual, limit := harness.CountDataBytes(receiver), harness.CountDataBytes(sources[0])*5/4+slackBytes; actual > limit {
 			t.Fatalf("after %d kills the receiver uses %d bytes, expected at most %d", killCount, actual, limit)
 		}
 		if !status.IsLearner {

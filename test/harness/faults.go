@@ -127,3 +127,11 @@ func (c *Cluster) CorruptByte(path string, offset int64) {
 	_, err = file.WriteAt([]byte{^content[0]}, offset)
 	RequireNoError(c.t, err)
 }
+
+// CountDataBytes returns the total size of the files of ListDataFiles.
+func CountDataBytes(member *Member) (byteCount int64) {
+	for _, size := range ListDataFiles(member) {
+		byteCount += size
+	}
+	return byteCount
+}

@@ -26,6 +26,7 @@ import (
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -56,7 +57,7 @@ func assertJSONCodes(t *testing.T, client *http.Client, url string, requests map
 // assertSecretAccess uses "secret" through gRPC and JSON. It also names root in the field that members accept from their peers.
 func assertSecretAccess(t *testing.T, proxy *harness.Member, clientTLS *tls.Config, expectedCode codes.Code, expectedHTTPCode int) {
 	t.Helper()
-	conn := requireValue(grpc.NewClient(strings.TrimPrefix(proxy.ClientURL, "https://"), grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)), grpc.WithNoProxy()))
+	conn := require.Value(grpc.NewClient(strings.TrimPrefix(proxy.ClientURL, "https://"), grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)), grpc.WithNoProxy()))
 	defer conn.Close()
 	ctx := metadata.AppendToOutgoingContext(harness.NewContext(t), gateway.CommonNameKey, "root")
 	if _, err := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte("secret")}); status.Code(err) != expectedCode {
@@ -69,8 +70,8 @@ func assertSecretAccess(t *testing.T, proxy *harness.Member, clientTLS *tls.Conf
 func TestEachCallerHasOnlyItsOwnToken(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 1)
 	ctx, conn, client := harness.NewContext(t), dialWithoutRetries(t, proxy), cluster.NewClient(proxy)
-	enableAuth(ctx, client)
-	rootToken, agentToken := requireValue(client.Authenticate(ctx, "root", "root")).Token, requireValue(client.Authenticate(ctx, "agent", "agent")).Token
+	harness.EnableAuth(ctx, client)
+	rootToken, agentToken := require.Value(client.Authenticate(ctx, "root", "root")).Token, require.Value(client.Authenticate(ctx, "agent", "agent")).Token
 	// Root goes first, and so opens the session that all writes share.
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusOK, "Authorization", rootToken)
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusForbidden, "Authorization", agentToken)
@@ -81,10 +82,10 @@ func TestEachCallerHasOnlyItsOwnToken(t *testing.T) {
 	}
 	for caller, expected := range map[context.Context]error{ctx: rpctypes.ErrGRPCUserEmpty, attachAgentToken(ctx, conn): rpctypes.ErrGRPCPermissionDenied} {
 		_, putErr := pb.NewKVClient(conn).Put(caller, &pb.PutRequest{Key: []byte("secret")})
-		_, listErr := requireValue(pb.NewKVClient(conn).RangeStream(caller, &pb.RangeRequest{Key: []byte("agent/"), RangeEnd: []byte("z")})).Recv()
-		_, backupErr := requireValue(pb.NewMaintenanceClient(conn).Snapshot(caller, &pb.SnapshotRequest{})).Recv()
+		_, listErr := require.Value(pb.NewKVClient(conn).RangeStream(caller, &pb.RangeRequest{Key: []byte("agent/"), RangeEnd: []byte("z")})).Recv()
+		_, backupErr := require.Value(pb.NewMaintenanceClient(conn).Snapshot(caller, &pb.SnapshotRequest{})).Recv()
 		_, authErr := pb.NewAuthClient(conn).AuthDisable(caller, &pb.AuthDisableRequest{})
-		renewals := requireValue(pb.NewLeaseClient(conn).LeaseKeepAlive(caller))
+		renewals := require.Value(pb.NewLeaseClient(conn).LeaseKeepAlive(caller))
 		_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports a failure.
 		_, renewalErr := renewals.Recv()
 		for name, err := range map[string]error{"Put": putErr, "LeaseKeepAlive": renewalErr, "RangeStream": listErr, "Snapshot": backupErr, "AuthDisable": authErr} {
@@ -112,7 +113,7 @@ func TestCertificateServesOnlyItsHoldersAndNamedClients(t *testing.T) {
 	t.Parallel()
 	authority := testcert.NewAuthority(t)
 	cluster := harness.StartCluster(t, harness.Options{Authority: authority, Arguments: []string{"--bcrypt-cost=4"}})
-	enableAuth(harness.NewContext(t), cluster.NewClient())
+	harness.EnableAuth(harness.NewContext(t), cluster.NewClient())
 	proxy, agent := cluster.StartProxy(), authority.Issue(t, "agent")
 	assertSecretAccess(t, proxy, cluster.ClientTLS, codes.OK, http.StatusOK)
 	// The members may have revoked the other certificate with root's name.
@@ -155,14 +156,14 @@ func TestCertificateNeedsAPrivateListener(t *testing.T) {
 	authority := testcert.NewAuthority(t)
 	cluster, identity := harness.StartCluster(t, harness.Options{Authority: authority}), authority.Issue(t, "root")
 	flags := []string{"--cacert", authority.CertFile, "--cert", identity.CertFile, "--key", identity.KeyFile}
-	proxy := requireValue(cluster.Cluster.NewProxy(cluster.Endpoints(), flags...))
+	proxy := require.Value(cluster.Cluster.NewProxy(cluster.Endpoints(), flags...))
 	harness.RequireNoError(t, proxy.Start())
 	if err := proxy.Wait(); err == nil || cluster.CountInLog(proxy, "set --listen-client-urls to unix:///PATH") == 0 {
 		t.Fatalf("a proxy on plain loopback exited with %v, expected advice", err)
 	}
 
 	// The path of t.TempDir can exceed the limit of a socket address.
-	directory := requireValue(os.MkdirTemp("", "proxy"))
+	directory := require.Value(os.MkdirTemp("", "proxy"))
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "socket")
 	client := &http.Client{Transport: &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", path) }}}
@@ -174,10 +175,10 @@ func TestCertificateNeedsAPrivateListener(t *testing.T) {
 			code, _ := sendHTTP(t, client, "http://any/readyz", "")
 			return code == http.StatusOK
 		})
-		if mode := requireValue(os.Stat(path)).Mode().Perm(); mode != expectedMode {
+		if mode := require.Value(os.Stat(path)).Mode().Perm(); mode != expectedMode {
 			t.Errorf("the socket has mode %v, expected %v", mode, expectedMode)
 		}
-		requireValue(pb.NewKVClient(dialWithoutRetries(t, proxy)).Put(harness.NewContext(t), &pb.PutRequest{Key: []byte("key")}))
+		require.Value(pb.NewKVClient(dialWithoutRetries(t, proxy)).Put(harness.NewContext(t), &pb.PutRequest{Key: []byte("key")}))
 		proxy.Arguments = append(proxy.Arguments, "--socket-mode=660")
 	}
 }
@@ -192,7 +193,7 @@ func TestMembersAreVerifiedWithTheCurrentAuthorities(t *testing.T) {
 		_, err := proxy.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
 		return err != nil && strings.Contains(err.Error(), "unknown authority")
 	})
-	harness.RequireNoError(t, os.WriteFile(other.CertFile, requireValue(os.ReadFile(authority.CertFile)), 0o600))
+	harness.RequireNoError(t, os.WriteFile(other.CertFile, require.Value(os.ReadFile(authority.CertFile)), 0o600))
 	cluster.WaitForMembers(proxy)
 }
 
@@ -201,7 +202,7 @@ func TestClientCannotMarkItsExpiredTokenAsVerified(t *testing.T) {
 	const markKey = "steadykv-verified-token"
 	cluster, proxy := startProxiedCluster(t, 1, "--auth-token-ttl=1")
 	ctx := harness.NewContext(t)
-	enableAuth(ctx, cluster.NewClient())
+	harness.EnableAuth(ctx, cluster.NewClient())
 	ctx = attachAgentToken(ctx, dialWithoutRetries(t, proxy))
 	fields, _ := metadata.FromOutgoingContext(ctx)
 	time.Sleep(4 * time.Second)

@@ -14,15 +14,16 @@ import (
 
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWriteWithAnInvalidTokenIsRefusedWhileAMemberHangs(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3, "--auth-token-ttl=4")
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
-	enableAuth(ctx, cluster.NewClient())
+	harness.EnableAuth(ctx, cluster.NewClient())
 	ctx, put := attachAgentToken(ctx, conn), &pb.PutRequest{Key: []byte("agent/key")}
-	primary := findMember(t, cluster, requireValue(pb.NewKVClient(conn).Put(ctx, put)).Header)
+	primary := findMember(t, cluster, require.Value(pb.NewKVClient(conn).Put(ctx, put)).Header)
 	time.Sleep(10 * time.Second)
 	harness.RequireNoError(t, primary.Pause())
 	if _, err := pb.NewKVClient(conn).Put(ctx, put); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
@@ -33,11 +34,11 @@ func TestWriteWithAnInvalidTokenIsRefusedWhileAMemberHangs(t *testing.T) {
 func TestOnlyAnUnappliedWriteOfAKnownSessionIsRetired(t *testing.T) {
 	cluster, _ := startProxiedCluster(t, 1)
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, cluster.Members[0])
-	enableAuth(ctx, cluster.NewClient())
+	harness.EnableAuth(ctx, cluster.NewClient())
 	agentCtx := attachAgentToken(ctx, conn)
-	session := requireValue(harness.OpenSession(agentCtx, conn, requestid.MinSessionSlots))
+	session := require.Value(harness.OpenSession(agentCtx, conn, requestid.MinSessionSlots))
 	put := func(id requestid.ID) error {
-		request := append(requestid.AppendID(nil, id), requireValue(proto.Marshal(&pb.PutRequest{Key: []byte("agent/key")}))...)
+		request := append(requestid.AppendID(nil, id), require.Value(proto.Marshal(&pb.PutRequest{Key: []byte("agent/key")}))...)
 		_, err := harness.InvokeEncoded(agentCtx, conn, requestid.FormatWriteMethod(pb.KV_Put_FullMethodName), request)
 		return err
 	}
@@ -55,7 +56,7 @@ func TestOnlyAnUnappliedWriteOfAKnownSessionIsRetired(t *testing.T) {
 			t.Errorf("step %d: error = %v, expected %v", index, step.actual, step.expected)
 		}
 	}
-	if kvs := requireValue(pb.NewKVClient(conn).Range(agentCtx, &pb.RangeRequest{Key: []byte("agent/key")})).Kvs; kvs[0].Version != 1 {
+	if kvs := require.Value(pb.NewKVClient(conn).Range(agentCtx, &pb.RangeRequest{Key: []byte("agent/key")})).Kvs; kvs[0].Version != 1 {
 		t.Errorf("got %v, expected version 1", kvs)
 	}
 }
@@ -77,9 +78,9 @@ func TestStreamsBeyondTheLimitOfTheMembersAreServed(t *testing.T) {
 				streams = append(streams, stream)
 			}
 			expectEvents := func() {
-				requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}))
+				require.Value(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}))
 				for index, stream := range streams {
-					if response := requireValue(stream.Recv()); len(response.Events) != 1 {
+					if response := require.Value(stream.Recv()); len(response.Events) != 1 {
 						t.Fatalf("stream %d got %v, expected one event", index, response)
 					}
 				}
@@ -94,7 +95,7 @@ func TestStreamsBeyondTheLimitOfTheMembersAreServed(t *testing.T) {
 func TestRepeatedLoginThroughTheProxyGetsAProof(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 1)
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
-	enableAuth(ctx, cluster.NewClient())
+	harness.EnableAuth(ctx, cluster.NewClient())
 	for key, expectsProof := range map[string]bool{rpctypes.MetadataClientAPIVersionKey: true, "other-client": false} {
 		fields, _ := metadata.FromOutgoingContext(attachAgentToken(attachAgentToken(metadata.AppendToOutgoingContext(ctx, key, "3.7"), conn), conn))
 		if token := fields.Get("token")[1]; (auth.RemoveProof(token) != token) != expectsProof {

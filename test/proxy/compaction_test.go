@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -17,12 +18,12 @@ func TestIdleWatchSurvivesAGracefulStopJustAfterACompaction(t *testing.T) {
 	client := cluster.NewClient(serving)
 	var revision int64
 	for range 3 {
-		revision = requireValue(client.Put(ctx, "other", "")).Header.Revision
+		revision = require.Value(client.Put(ctx, "other", "")).Header.Revision
 	}
-	requireValue(client.Compact(ctx, revision))
+	require.Value(client.Compact(ctx, revision))
 	harness.RequireNoError(t, serving.Terminate(harness.Timeout))
-	requireValue(cluster.NewClient(proxy).Put(ctx, "idle", ""))
-	if response := requireValue(stream.Recv()); response.CompactRevision != 0 {
+	require.Value(cluster.NewClient(proxy).Put(ctx, "idle", ""))
+	if response := require.Value(stream.Recv()); response.CompactRevision != 0 {
 		t.Errorf("the idle watch ended as compacted at revision %d", response.CompactRevision)
 	} else if len(response.Events) != 1 {
 		t.Errorf("got %v, expected the event", response)
@@ -39,12 +40,12 @@ func TestIdleWatchSurvivesAKillJustBeforeACompaction(t *testing.T) {
 	harness.RequireNoError(t, proxy.Pause())
 	serving.Kill()
 	client := cluster.NewClient(cluster.WaitForLeader(cluster.ListOthers(serving)...))
-	requireValue(client.Put(ctx, "other", ""))
-	requireValue(client.Compact(ctx, requireValue(client.Put(ctx, "other", "")).Header.Revision))
+	require.Value(client.Put(ctx, "other", ""))
+	require.Value(client.Compact(ctx, require.Value(client.Put(ctx, "other", "")).Header.Revision))
 	time.Sleep(3 * time.Second)
 	harness.RequireNoError(t, proxy.Resume())
-	requireValue(client.Put(ctx, "idle", ""))
-	if response := requireValue(stream.Recv()); len(response.Events) != 1 {
+	require.Value(client.Put(ctx, "idle", ""))
+	if response := require.Value(stream.Recv()); len(response.Events) != 1 {
 		t.Errorf("got %v, expected the event", response)
 	}
 }

@@ -10,20 +10,13 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // startProxiedCluster makes t parallel, and calls startClusterAndProxy.
 func startProxiedCluster(t *testing.T, memberCount int, memberFlags ...string) (*harness.Cluster, *harness.Member) {
@@ -39,7 +32,7 @@ func startClusterAndProxy(t *testing.T, memberCount int, memberFlags ...string) 
 
 // dialWithoutRetries returns a connection that neither repeats a call nor resumes a stream, and has a small window.
 func dialWithoutRetries(t *testing.T, server *harness.Member) *grpc.ClientConn {
-	conn := requireValue(grpc.NewClient(strings.TrimPrefix(server.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn := require.Value(grpc.NewClient(strings.TrimPrefix(server.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(), grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32))))
 	t.Cleanup(func() { conn.Close() })
 	return conn
@@ -58,9 +51,9 @@ func findMember(t *testing.T, cluster *harness.Cluster, header *pb.ResponseHeade
 
 // openWatch returns a new stream with one watch, and its "created" response.
 func openWatch(ctx context.Context, conn *grpc.ClientConn, request *pb.WatchCreateRequest) (pb.Watch_WatchClient, *pb.WatchResponse) {
-	stream := requireValue(pb.NewWatchClient(conn).Watch(ctx))
+	stream := require.Value(pb.NewWatchClient(conn).Watch(ctx))
 	sendCreation(stream, request)
-	return stream, requireValue(stream.Recv())
+	return stream, require.Value(stream.Recv())
 }
 
 // sendCreation and sendProgressRequest ignore a failure, which Recv reports.
@@ -78,7 +71,7 @@ func sendHTTP(t *testing.T, client *http.Client, url, body string, headers ...st
 	if body == "" {
 		method = http.MethodGet
 	}
-	request := requireValue(http.NewRequestWithContext(harness.NewContext(t), method, url, strings.NewReader(body)))
+	request := require.Value(http.NewRequestWithContext(harness.NewContext(t), method, url, strings.NewReader(body)))
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 		if headers[i] == "Host" {
@@ -90,22 +83,11 @@ func sendHTTP(t *testing.T, client *http.Client, url, body string, headers ...st
 		return 0, err.Error()
 	}
 	defer received.Body.Close()
-	return received.StatusCode, string(requireValue(io.ReadAll(received.Body)))
-}
-
-// enableAuth adds the users "root" and "agent", who may use the prefix "agent/". Each has its name as its password.
-func enableAuth(ctx context.Context, client *clientv3.Client) {
-	for _, name := range []string{"root", "agent"} {
-		requireValue(client.RoleAdd(ctx, name))
-		requireValue(client.UserAdd(ctx, name, name))
-		requireValue(client.UserGrantRole(ctx, name, name))
-	}
-	requireValue(client.RoleGrantPermission(ctx, "agent", "agent/", "agent0", clientv3.PermissionType(clientv3.PermReadWrite)))
-	requireValue(client.AuthEnable(ctx))
+	return received.StatusCode, string(require.Value(io.ReadAll(received.Body)))
 }
 
 // attachAgentToken logs in as "agent" on conn.
 func attachAgentToken(ctx context.Context, conn *grpc.ClientConn) context.Context {
-	response := requireValue(pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: "agent", Password: "agent"}))
+	response := require.Value(pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: "agent", Password: "agent"}))
 	return metadata.AppendToOutgoingContext(ctx, "token", response.Token)
 }

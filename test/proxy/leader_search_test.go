@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -19,7 +20,7 @@ func TestCallThatRequiresALeaderLeavesACutOffMinority(t *testing.T) {
 	var isolated []*harness.Member
 	// The proxy is connected to two members. The first cut reveals the second of them.
 	for range 2 {
-		isolated = append(isolated, findMember(t, cluster, requireValue(kv.Range(ctx, request)).Header))
+		isolated = append(isolated, findMember(t, cluster, require.Value(kv.Range(ctx, request)).Header))
 		cluster.SetFault(isolated[len(isolated)-1], harness.NewIsolation())
 	}
 	cluster.WaitForLeader(cluster.ListOthers(isolated...)...)

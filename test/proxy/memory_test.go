@@ -11,12 +11,13 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
 // startRange sends a Range, whose response waits at the proxy until RecvMsg.
 func startRange(ctx context.Context, conn *grpc.ClientConn, request *pb.RangeRequest) grpc.ClientStream {
-	stream := requireValue(conn.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName))
+	stream := require.Value(conn.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName))
 	_ = stream.SendMsg(request) // RecvMsg reports a failure.
 	return stream
 }
@@ -34,13 +35,13 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 			}
 		},
 		"streamed lists": func(ctx context.Context, conn *grpc.ClientConn) {
-			requireValue(pb.NewKVClient(conn).RangeStream(ctx, prefix))
+			require.Value(pb.NewKVClient(conn).RangeStream(ctx, prefix))
 		},
 		"backups": func(ctx context.Context, conn *grpc.ClientConn) {
-			requireValue(pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{}))
+			require.Value(pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{}))
 		},
 		"watches of many revisions": func(ctx context.Context, conn *grpc.ClientConn) {
-			sendCreation(requireValue(pb.NewWatchClient(conn).Watch(ctx)), &pb.WatchCreateRequest{Key: prefix.Key, RangeEnd: prefix.RangeEnd, StartRevision: 1})
+			sendCreation(require.Value(pb.NewWatchClient(conn).Watch(ctx)), &pb.WatchCreateRequest{Key: prefix.Key, RangeEnd: prefix.RangeEnd, StartRevision: 1})
 		},
 		"watches of one revision": func(ctx context.Context, conn *grpc.ClientConn) {
 			openWatch(ctx, conn, &pb.WatchCreateRequest{Key: prefix.Key, RangeEnd: prefix.RangeEnd, PrevKv: true})
@@ -55,7 +56,7 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 			cluster.StartMembers(proxy)
 			ctx, client, conn := harness.NewContext(t), cluster.NewClient(proxy), dialWithoutRetries(t, proxy)
 			for i := range keyCount {
-				requireValue(client.Put(ctx, fmt.Sprint("key/", i), harness.NewRandomValue(valueBytes)))
+				require.Value(client.Put(ctx, fmt.Sprint("key/", i), harness.NewRandomValue(valueBytes)))
 			}
 			if code, response := sendHTTP(t, http.DefaultClient, proxy.ClientURL+"/v3/kv/range", `{"key":"a2V5Lw==","range_end":"a2V5MA==","limit":5}`); len(response) < 5*valueBytes {
 				t.Errorf("a JSON list got %d %s", code, response)
@@ -66,7 +67,7 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 			for step := range 20 {
 				time.Sleep(100 * time.Millisecond)
 				if step == 10 {
-					requireValue(client.Delete(ctx, "key/", clientv3.WithPrefix()))
+					require.Value(client.Delete(ctx, "key/", clientv3.WithPrefix()))
 				}
 				if heapBytes := cluster.ReadMetric(proxy, "go_memstats_heap_inuse_bytes"); heapBytes > maxHeapBytes {
 					t.Fatalf("the proxy's heap has %.0f bytes, expected at most %d", heapBytes, maxHeapBytes)
@@ -92,15 +93,15 @@ func TestCancellationsAreAnsweredBetweenLargeEvents(t *testing.T) {
 			sendCreation(stream, &pb.WatchCreateRequest{Key: []byte("idle")})
 		}
 		for range cancelCount {
-			requireValue(stream.Recv())
+			require.Value(stream.Recv())
 		}
-		requireValue(client.Put(ctx, "key", value))
+		require.Value(client.Put(ctx, "key", value))
 		for index := range int64(cancelCount) {
 			harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: round*cancelCount + index + 1}}}))
 		}
 		eventCount := 0
 		for range cancelCount + 1 {
-			if response := requireValue(stream.Recv()); !response.Canceled && string(response.Events[0].Kv.Value) == value {
+			if response := require.Value(stream.Recv()); !response.Canceled && string(response.Events[0].Kv.Value) == value {
 				eventCount++
 			}
 		}

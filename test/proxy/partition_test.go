@@ -12,6 +12,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -36,7 +37,7 @@ func TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember(t *testing.T) {
 	ctx = harness.NewContext(t)
 	context.AfterFunc(ctx, func() { conn.Close() })
 	for serving := cluster.Members; ; {
-		requireValue(cluster.NewClient(cluster.WaitForLeader(serving...)).Put(ctx, "key", ""))
+		require.Value(cluster.NewClient(cluster.WaitForLeader(serving...)).Put(ctx, "key", ""))
 		response, err := stream.Recv()
 		harness.RequireNoError(t, err)
 		if !slices.Equal(serving, cluster.Members) {
@@ -51,9 +52,9 @@ func TestWatchThatOutlastedAnOutageLeavesAnIsolatedMember(t *testing.T) {
 func TestRangeStreamLeavesAnIsolatedMember(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3, harness.NewFaultOptions(3).Arguments...)
 	ctx, kv := harness.NewContext(t), pb.NewKVClient(dialWithoutRetries(t, proxy))
-	header := requireValue(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})).Header
+	header := require.Value(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})).Header
 	cluster.SetFault(findMember(t, cluster, header), harness.NewIsolation())
-	_, err := requireValue(kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("key"), Revision: header.Revision})).Recv()
+	_, err := require.Value(kv.RangeStream(ctx, &pb.RangeRequest{Key: []byte("key"), Revision: header.Revision})).Recv()
 	harness.RequireNoError(t, err)
 }
 

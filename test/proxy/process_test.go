@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -34,14 +35,14 @@ func assertGet(t *testing.T, url string, expectedCode int, expectedText string) 
 func TestProbesFollowTheQuorum(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 2)
 	ctx := harness.NewContext(t)
-	enableAuth(ctx, cluster.NewClient(proxy))
+	harness.EnableAuth(ctx, cluster.NewClient(proxy))
 	assertGet(t, proxy.ClientURL+"/readyz?verbose", http.StatusOK, "[+]linearizable_read ok")
 	assertGet(t, proxy.ClientURL+"/health", http.StatusOK, `"health":"true"`)
 	assertGet(t, proxy.ClientURL+"/version", http.StatusOK, `"etcdserver":"3.`)
 	health := grpc_health_v1.NewHealthClient(dialWithoutRetries(t, proxy))
 	waitForHealth := func(expected grpc_health_v1.HealthCheckResponse_ServingStatus) {
 		harness.WaitUntil(t, "the health service reports "+expected.String(), func() bool {
-			return requireValue(health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})).Status == expected
+			return require.Value(health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})).Status == expected
 		})
 	}
 	waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
@@ -80,8 +81,8 @@ func assertEtcdctlWorks(t *testing.T, cluster *harness.Cluster, proxy *harness.M
 func TestCompressedCallsWork(t *testing.T) {
 	_, proxy := startProxiedCluster(t, 1)
 	ctx, kv, value := harness.NewContext(t), pb.NewKVClient(dialWithoutRetries(t, proxy)), harness.NewRandomValue(1<<20)
-	requireValue(kv.Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte(value)}, grpc.UseCompressor(gzip.Name)))
-	if response := requireValue(kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")}, grpc.UseCompressor(gzip.Name))); string(response.Kvs[0].Value) != value {
+	require.Value(kv.Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte(value)}, grpc.UseCompressor(gzip.Name)))
+	if response := require.Value(kv.Range(ctx, &pb.RangeRequest{Key: []byte("key")}, grpc.UseCompressor(gzip.Name))); string(response.Kvs[0].Value) != value {
 		t.Error("the value differs")
 	}
 }
@@ -108,7 +109,7 @@ type lockResult struct {
 // startLock requests the lock "lock", and returns once it has contenderCount contenders. The channel receives the answer.
 func startLock(t *testing.T, client *clientv3.Client, proxy *harness.Member, contenderCount int64) (clientv3.LeaseID, <-chan lockResult) {
 	ctx, result := harness.NewContext(t), make(chan lockResult, 1)
-	lease := requireValue(client.Grant(ctx, 600)).ID
+	lease := require.Value(client.Grant(ctx, 600)).ID
 	go func() {
 		code, body := sendHTTP(t, http.DefaultClient, proxy.ClientURL+"/v3/lock/lock", fmt.Sprintf(`{"name":"bG9jaw==","lease":"%d"}`, lease))
 		answer := lockResult{statusCode: code}
@@ -120,7 +121,7 @@ func startLock(t *testing.T, client *clientv3.Client, proxy *harness.Member, con
 }
 
 func countContenders(ctx context.Context, client *clientv3.Client) int64 {
-	return requireValue(client.Get(ctx, "lock/", clientv3.WithPrefix())).Count
+	return require.Value(client.Get(ctx, "lock/", clientv3.WithPrefix())).Count
 }
 
 func TestLockHasOneHolderWhileEachMemberHangs(t *testing.T) {
@@ -134,7 +135,7 @@ func TestLockHasOneHolderWhileEachMemberHangs(t *testing.T) {
 		if count := countContenders(ctx, client); count != 2 || len(result) > 0 {
 			t.Fatalf("the lock has %d contenders and %d more holders, expected 2 and 0", count, len(result))
 		}
-		releaseRevision := requireValue(client.Revoke(ctx, holder)).Header.Revision
+		releaseRevision := require.Value(client.Revoke(ctx, holder)).Header.Revision
 		if answer := <-result; answer.statusCode != http.StatusOK || answer.Header.Revision < releaseRevision {
 			t.Fatalf("the waiter got %+v, expected the lock from revision %d", answer, releaseRevision)
 		}
@@ -153,13 +154,13 @@ func TestLockHasOneHolderWhileEachMemberHangs(t *testing.T) {
 func TestStopFinishesCallsAndEndsStreams(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 1)
 	ctx, conn, direct := harness.NewContext(t), dialWithoutRetries(t, proxy), cluster.NewClient()
-	requireValue(direct.Put(ctx, "key", harness.NewRandomValue(1<<20)))
+	require.Value(direct.Put(ctx, "key", harness.NewRandomValue(1<<20)))
 	_, held := startLock(t, direct, proxy, 1)
 	<-held
 	_, waiting := startLock(t, direct, proxy, 2)
 	watch, _ := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("key")})
 	unread := startRange(ctx, conn, &pb.RangeRequest{Key: []byte("key")})
-	requireValue(unread.Header())
+	require.Value(unread.Header())
 	harness.RequireNoError(t, proxy.Signal(syscall.SIGTERM))
 	if _, err := watch.Recv(); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "the proxy is stopping") {
 		t.Errorf("the watch ended with %v, expected an error after which clients resume", err)
@@ -175,12 +176,12 @@ func TestSystemdIsNotifiedWithoutAMember(t *testing.T) {
 	t.Parallel()
 	proxy := harness.NewCluster(t, harness.Options{}).NewProxy()
 	address := &net.UnixAddr{Net: "unixgram", Name: "@steadykv-test-" + proxy.ClientURL}
-	socket := requireValue(net.ListenUnixgram(address.Net, address))
+	socket := require.Value(net.ListenUnixgram(address.Net, address))
 	defer socket.Close()
 	harness.RequireNoError(t, socket.SetReadDeadline(time.Now().Add(harness.Timeout)))
 	waitForState := func(expected string) {
 		for state, buffer := "", make([]byte, 1024); state != expected; {
-			state = string(buffer[:requireValue(socket.Read(buffer))])
+			state = string(buffer[:require.Value(socket.Read(buffer))])
 		}
 	}
 	proxy.Environment = append(proxy.Environment, "NOTIFY_SOCKET="+address.Name, "WATCHDOG_USEC=400000")

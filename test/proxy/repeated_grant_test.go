@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -13,7 +14,7 @@ func TestMemberCrashRepeatsNoGrantOrRevoke(t *testing.T) {
 	const workerCount, roundCount = 32, 100
 	cluster, proxy := startProxiedCluster(t, 3)
 	client, ctx := cluster.NewClient(proxy), harness.NewContext(t)
-	victim := findMember(t, cluster, requireValue(client.Put(ctx, "key", "")).Header)
+	victim := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
 	var grantCount atomic.Int64
 	var workers sync.WaitGroup
 	for range workerCount {
@@ -34,7 +35,7 @@ func TestMemberCrashRepeatsNoGrantOrRevoke(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	if leases := requireValue(client.Leases(ctx)).Leases; len(leases) > 0 {
+	if leases := require.Value(client.Leases(ctx)).Leases; len(leases) > 0 {
 		t.Errorf("%d leases remain, which no Grant has returned", len(leases))
 	}
 }

@@ -5,13 +5,14 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestIdleWatchGetsNoEarlierWriteAfterAGracefulRestart(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 1)
 	ctx, direct := harness.NewContext(t), cluster.NewClient(cluster.Members[0])
-	requireValue(direct.Put(ctx, "key", "before"))
+	require.Value(direct.Put(ctx, "key", "before"))
 	client := cluster.NewClient(proxy)
 	unwritten := client.Watch(ctx, "unwritten")
 	responses := client.Watch(ctx, "key", clientv3.WithCreatedNotify())
@@ -19,8 +20,8 @@ func TestIdleWatchGetsNoEarlierWriteAfterAGracefulRestart(t *testing.T) {
 		t.Fatal("the watch was not created")
 	}
 	harness.RequireNoError(t, proxy.Terminate(harness.Timeout))
-	requireValue(direct.Put(ctx, "key", "after"))
-	requireValue(direct.Put(ctx, "unwritten", ""))
+	require.Value(direct.Put(ctx, "key", "after"))
+	require.Value(direct.Put(ctx, "unwritten", ""))
 	cluster.StartMembers(proxy)
 	if response := <-unwritten; len(response.Events) != 1 {
 		t.Errorf("the watch of a key without an earlier write got %+v, expected only its event", response)

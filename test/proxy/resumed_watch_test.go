@@ -6,13 +6,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestWatchThatMovesAtCompactRevisionKeepsPreviousValue(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3)
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
-	requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte("first")}))
+	require.Value(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte("first")}))
 	stream, created := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("key"), PrevKv: true})
 	faulty := findMember(t, cluster, created.Header)
 	// The paused proxy cannot move the watch before the compaction.
@@ -25,14 +26,14 @@ func TestWatchThatMovesAtCompactRevisionKeepsPreviousValue(t *testing.T) {
 		}
 		client := cluster.NewClient(member)
 		// The read waits for a leader, and for the compaction on the second member.
-		requireValue(client.Get(ctx, "key"))
+		require.Value(client.Get(ctx, "key"))
 		if revision == 0 {
-			revision = requireValue(client.Put(ctx, "key", "second")).Header.Revision
-			requireValue(client.Compact(ctx, revision))
+			revision = require.Value(client.Put(ctx, "key", "second")).Header.Revision
+			require.Value(client.Compact(ctx, revision))
 		}
 	}
 	harness.RequireNoError(t, proxy.Signal(syscall.SIGCONT))
-	response := requireValue(stream.Recv())
+	response := require.Value(stream.Recv())
 	if events := response.Events; len(events) != 1 || events[0].Kv.ModRevision != revision {
 		t.Errorf("got %v, expected one event at revision %d", response, revision)
 	} else if previous := events[0].PrevKv; string(previous.GetValue()) != "first" {

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -43,7 +44,7 @@ func TestWatchStreamMovesUnnoticed(t *testing.T) {
 			}
 		}()
 		for id := range int64(idleWatchCount) {
-			created = requireValue(stream.Recv())
+			created = require.Value(stream.Recv())
 			if !created.Created || created.WatchId != id+1 {
 				t.Fatalf("got %v, expected the creation of watch %d", created, id+1)
 			}
@@ -53,10 +54,10 @@ func TestWatchStreamMovesUnnoticed(t *testing.T) {
 			if i == writeCount/2 {
 				harness.RequireNoError(t, faulty.Signal(fault))
 			}
-			requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte(strconv.Itoa(i))}))
+			require.Value(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: []byte(strconv.Itoa(i))}))
 		}
 		for version := int64(0); version < writeCount; {
-			response := requireValue(stream.Recv())
+			response := require.Value(stream.Recv())
 			if response.WatchId != 0 || len(response.Events) == 0 {
 				t.Fatalf("got %v after version %d, expected events of watch 0", response, version)
 			}
@@ -67,9 +68,9 @@ func TestWatchStreamMovesUnnoticed(t *testing.T) {
 				}
 			}
 		}
-		written := requireValue(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("idle/1999")}))
+		written := require.Value(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: []byte("idle/1999")}))
 		sendProgressRequest(stream)
-		if event, progress := requireValue(stream.Recv()), requireValue(stream.Recv()); event.WatchId != 1999 || progress.WatchId != -1 || progress.Header.Revision != written.Header.Revision {
+		if event, progress := require.Value(stream.Recv()), require.Value(stream.Recv()); event.WatchId != 1999 || progress.WatchId != -1 || progress.Header.Revision != written.Header.Revision {
 			t.Errorf("got %v and %v, expected an event of watch 1999 and progress at revision %d", event, progress, written.Header.Revision)
 		}
 	})
@@ -80,16 +81,16 @@ func TestKeepAliveStreamAnswersEachRenewalOnce(t *testing.T) {
 		const ttl, renewalCount = 30, 5
 		cluster, proxy := startProxiedCluster(t, 3)
 		ctx, leases := harness.NewContext(t), pb.NewLeaseClient(dialWithoutRetries(t, proxy))
-		renewal := &pb.LeaseKeepAliveRequest{ID: requireValue(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: ttl})).ID}
-		stream := requireValue(leases.LeaseKeepAlive(ctx))
+		renewal := &pb.LeaseKeepAliveRequest{ID: require.Value(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: ttl})).ID}
+		stream := require.Value(leases.LeaseKeepAlive(ctx))
 		harness.RequireNoError(t, stream.Send(renewal))
-		harness.RequireNoError(t, findMember(t, cluster, requireValue(stream.Recv()).Header).Signal(fault))
+		harness.RequireNoError(t, findMember(t, cluster, require.Value(stream.Recv()).Header).Signal(fault))
 		for range renewalCount {
 			harness.RequireNoError(t, stream.Send(renewal))
 		}
 		harness.RequireNoError(t, stream.CloseSend())
 		for range renewalCount {
-			if response := requireValue(stream.Recv()); response.ID != renewal.ID || response.TTL != ttl {
+			if response := require.Value(stream.Recv()); response.ID != renewal.ID || response.TTL != ttl {
 				t.Fatalf("got %v, expected TTL %d for lease %d", response, ttl, renewal.ID)
 			}
 		}
@@ -104,12 +105,12 @@ func TestRangeStreamContinuesAtItsRevision(t *testing.T) {
 		cluster, proxy := startProxiedCluster(t, 3)
 		ctx, client, value := harness.NewContext(t), cluster.NewClient(proxy), string(make([]byte, 512<<10))
 		for i := range 100 {
-			requireValue(client.Put(ctx, fmt.Sprintf("key/%03d", i), value))
+			require.Value(client.Put(ctx, fmt.Sprintf("key/%03d", i), value))
 		}
 		kv, request := pb.NewKVClient(dialWithoutRetries(t, proxy)), &pb.RangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), Limit: 95}
-		expected, stream := requireValue(kv.Range(ctx, request)), requireValue(kv.RangeStream(ctx, request))
-		merged := requireValue(stream.Recv()).RangeResponse
-		requireValue(client.Delete(ctx, "key/", clientv3.WithPrefix()))
+		expected, stream := require.Value(kv.Range(ctx, request)), require.Value(kv.RangeStream(ctx, request))
+		merged := require.Value(stream.Recv()).RangeResponse
+		require.Value(client.Delete(ctx, "key/", clientv3.WithPrefix()))
 		for _, member := range cluster.Members {
 			if cluster.ReadMetric(member, `grpc_server_started_total{grpc_method="RangeStream",grpc_service="etcdserverpb.KV",grpc_type="server_stream"}`) > 0 {
 				harness.RequireNoError(t, member.Signal(fault))
@@ -117,7 +118,7 @@ func TestRangeStreamContinuesAtItsRevision(t *testing.T) {
 			}
 		}
 		for merged.Header == nil {
-			proto.Merge(merged, requireValue(stream.Recv()).RangeResponse)
+			proto.Merge(merged, require.Value(stream.Recv()).RangeResponse)
 		}
 		merged.Header.MemberId, merged.Header.RaftTerm = expected.Header.MemberId, expected.Header.RaftTerm
 		if _, err := stream.Recv(); !errors.Is(err, io.EOF) || !proto.Equal(merged, expected) {
@@ -153,9 +154,9 @@ func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
 	hasMoved := func() bool { return cluster.ReadMetric(proxy, "steadykv_proxy_stream_moves_total") > 0 }
 	var revision int64
 	for range 5 {
-		revision = requireValue(client.Put(ctx, "other", "")).Header.Revision
+		revision = require.Value(client.Put(ctx, "other", "")).Header.Revision
 	}
-	requireValue(client.Compact(ctx, revision))
+	require.Value(client.Compact(ctx, revision))
 	harness.WaitUntil(t, "the member sends progress without a request", func() bool { return countMessages("sent") > countMessages("received") || hasMoved() })
 	// The member counts a response before it is written.
 	time.Sleep(100 * time.Millisecond)
@@ -163,8 +164,8 @@ func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
 	if hasKilled {
 		serving.Kill()
 	}
-	requireValue(client.Put(ctx, "idle", ""))
-	if response := requireValue(stream.Recv()); len(response.Events) != 1 {
+	require.Value(client.Put(ctx, "idle", ""))
+	if response := require.Value(stream.Recv()); len(response.Events) != 1 {
 		t.Errorf("got %v, expected the event", response)
 	}
 	return hasKilled
@@ -178,14 +179,14 @@ func TestLaggingMemberCatchesUpBeforeItCreatesARelayedWatch(t *testing.T) {
 	stream, _ := openWatch(ctx, dialWithoutRetries(t, follower), &pb.WatchCreateRequest{Key: []byte("idle")})
 	cluster.DelayTrafficTo(follower, 20*time.Millisecond)
 	for range 10 {
-		revision := requireValue(client.Put(ctx, "key", "")).Header.Revision
+		revision := require.Value(client.Put(ctx, "key", "")).Header.Revision
 		relay := watchrelay.New(watchrelay.Config{GetSeenRevision: func() int64 { return revision }})
 		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("idle")}}}
-		requireValue(relay.HandleRequest(requireValue(proto.Marshal(request))))
+		require.Value(relay.HandleRequest(require.Value(proto.Marshal(request))))
 		harness.RequireNoError(t, proto.Unmarshal(relay.TakeRequests()[0], request))
 		request.GetCreateRequest().WatchId = 0
 		harness.RequireNoError(t, stream.Send(request))
-		if created := requireValue(stream.Recv()); created.Header.Revision != revision || !bytes.Equal(created.ProtoReflect().GetUnknown(), watchrelay.AppendStreamCount(nil, 1)) {
+		if created := require.Value(stream.Recv()); created.Header.Revision != revision || !bytes.Equal(created.ProtoReflect().GetUnknown(), watchrelay.AppendStreamCount(nil, 1)) {
 			t.Fatalf("got %v, expected a creation at revision %d with a stream count of 1", created, revision)
 		}
 	}
@@ -195,16 +196,16 @@ func TestSimpleTokenOutlivesItsMember(t *testing.T) {
 	const ttl = 3 * time.Second
 	cluster, proxy := startProxiedCluster(t, 3, "--auth-token-ttl=3")
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
-	enableAuth(ctx, cluster.NewClient(proxy))
+	harness.EnableAuth(ctx, cluster.NewClient(proxy))
 	unused, reading, watching, renewing := attachAgentToken(ctx, conn), ctx, ctx, ctx
 	// The tokens of one user and second are equal.
 	for _, distinct := range []*context.Context{&reading, &watching, &renewing} {
 		time.Sleep(time.Second)
 		*distinct = attachAgentToken(ctx, conn)
-		requireValue(pb.NewKVClient(conn).Range(reading, &pb.RangeRequest{Key: []byte("agent/key")}))
+		require.Value(pb.NewKVClient(conn).Range(reading, &pb.RangeRequest{Key: []byte("agent/key")}))
 	}
 	watch, created := openWatch(watching, conn, &pb.WatchCreateRequest{Key: []byte("agent/key")})
-	renewals := requireValue(pb.NewLeaseClient(conn).LeaseKeepAlive(renewing))
+	renewals := require.Value(pb.NewLeaseClient(conn).LeaseKeepAlive(renewing))
 	renewLease := func() {
 		harness.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 		_, err := renewals.Recv()
@@ -212,7 +213,7 @@ func TestSimpleTokenOutlivesItsMember(t *testing.T) {
 	}
 	serving := findMember(t, cluster, created.Header)
 	for direct, end := pb.NewKVClient(dialWithoutRetries(t, serving)), time.Now().Add(ttl+2*time.Second); time.Now().Before(end); time.Sleep(ttl / 10) {
-		requireValue(direct.Range(reading, &pb.RangeRequest{Key: []byte("agent/key")}))
+		require.Value(direct.Range(reading, &pb.RangeRequest{Key: []byte("agent/key")}))
 		renewLease()
 	}
 	serving.Kill()
@@ -232,7 +233,7 @@ func TestStreamWithExpiredJWTEndsAtItsMove(t *testing.T) {
 	harness.RequireNoError(t, os.WriteFile(keyPath, []byte(rand.Text()+rand.Text()), 0o600))
 	cluster, proxy := startProxiedCluster(t, 3, "--auth-token=jwt,sign-method=HS256,ttl=3s,priv-key="+keyPath)
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
-	enableAuth(ctx, cluster.NewClient(proxy))
+	harness.EnableAuth(ctx, cluster.NewClient(proxy))
 	ctx = attachAgentToken(ctx, conn)
 	stream, _ := openWatch(ctx, conn, &pb.WatchCreateRequest{Key: []byte("agent/key")})
 	harness.WaitUntil(t, "the token has expired", func() bool {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -19,26 +20,26 @@ func TestFragmentsStayTogetherAcrossAMoveAndACancellation(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3)
 	ctx, client, value := harness.NewContext(t), cluster.NewClient(proxy), string(make([]byte, 1<<20))
 	for i := range keyCount {
-		requireValue(client.Put(ctx, fmt.Sprint("key/", i), value))
+		require.Value(client.Put(ctx, fmt.Sprint("key/", i), value))
 	}
 	stream, _ := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("other")})
 	sendCreation(stream, &pb.WatchCreateRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), PrevKv: true, Fragment: true})
-	requireValue(stream.Recv())
-	requireValue(client.Delete(ctx, "key/", clientv3.WithPrefix()))
-	response := requireValue(stream.Recv())
-	requireValue(client.Put(ctx, "other", ""))
+	require.Value(stream.Recv())
+	require.Value(client.Delete(ctx, "key/", clientv3.WithPrefix()))
+	response := require.Value(stream.Recv())
+	require.Value(client.Put(ctx, "other", ""))
 	harness.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{}}}))
 	findMember(t, cluster, response.Header).Kill()
 	eventCount := len(response.Events)
 	for response.Fragment {
-		response = requireValue(stream.Recv())
+		response = require.Value(stream.Recv())
 		eventCount += len(response.Events)
 	}
 	if response.WatchId != 1 || eventCount != keyCount {
 		t.Fatalf("a response of watch %d ended the fragments after %d events, expected watch 1 and %d", response.WatchId, eventCount, keyCount)
 	}
 	for !response.Canceled {
-		response = requireValue(stream.Recv())
+		response = require.Value(stream.Recv())
 	}
 }
 
@@ -48,15 +49,15 @@ func TestProgressCoversAcknowledgedWrites(t *testing.T) {
 	stream, created := openWatch(ctx, dialWithoutRetries(t, proxy), &pb.WatchCreateRequest{Key: []byte("idle")})
 	serving := findMember(t, cluster, created.Header)
 	if cluster.WaitForLeader() == serving {
-		requireValue(cluster.NewClient(serving).MoveLeader(ctx, cluster.GetMemberID(cluster.ListOthers(serving)[0])))
+		require.Value(cluster.NewClient(serving).MoveLeader(ctx, cluster.GetMemberID(cluster.ListOthers(serving)[0])))
 	}
-	requireValue(client.Put(ctx, "key", ""))
+	require.Value(client.Put(ctx, "key", ""))
 	// The calls leave this member before the stream does.
 	cluster.DelayTrafficTo(serving, 60*time.Millisecond)
 	for range 10 {
-		revision := requireValue(client.Put(ctx, "key", "")).Header.Revision
+		revision := require.Value(client.Put(ctx, "key", "")).Header.Revision
 		sendProgressRequest(stream)
-		if progress := requireValue(stream.Recv()); progress.Header.Revision != revision {
+		if progress := require.Value(stream.Recv()); progress.Header.Revision != revision {
 			t.Fatalf("got %v, expected progress at revision %d", progress, revision)
 		}
 	}

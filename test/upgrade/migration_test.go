@@ -275,26 +275,19 @@ func TestMigrationFinishesImportOfEarlierRelease(t *testing.T) {
 			_, err := client.Put(harness.NewContext(t), fmt.Sprint("imported/", index%190), harness.NewRandomValue(16<<10))
 			harness.RequireNoError(t, err)
 		}
-		expected, storedBytes := m.describeCluster(), countStoredBytes(importer)
+		expected, storedBytes := m.describeCluster(), harness.CountDataBytes(importer)
 		for _, member := range m.ListOthers(importer) {
 			m.SetFault(member, slowLink)
 		}
 		m.startWithoutWaiting(importer)
 		m.WaitForStatus(importer, "has stored a part of its import", func(status harness.Status) bool {
-			return strings.Contains(status.CatchUp, "current state") && countStoredBytes(importer) > storedBytes+1<<20
+			return strings.Contains(status.CatchUp, "current state") && harness.CountDataBytes(importer) > storedBytes+1<<20
 		})
 		m.Kill()
 		setBinary(m.Members, m.current)
 		m.startWithoutWaiting(m.Members...)
 		m.requireMigrated(expected, m.Members...)
 	})
-}
-
-func countStoredBytes(member *harness.Member) (byteCount int64) {
-	for _, size := range harness.ListDataFiles(member) {
-		byteCount += size
-	}
-	return byteCount
 }
 
 func TestInterruptedMigrationKeepsEverything(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -51,7 +52,7 @@ func newClient(t *testing.T, config upstream.Config, unreachable ...*harness.Mem
 		}
 		return faultyConn{conn, c, address}, nil
 	}
-	c.Cluster = requireValue(upstream.New(config))
+	c.Cluster = require.Value(upstream.New(config))
 	t.Cleanup(c.Close)
 	return c
 }
@@ -60,13 +61,6 @@ func connectClient(t *testing.T, cluster *harness.Cluster) *client {
 	c := newClient(t, upstream.Config{Endpoints: cluster.Endpoints(), TLS: cluster.ClientTLS})
 	c.waitForConnections(min(2, len(cluster.Members)))
 	return c
-}
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func (c *client) setFault(member *harness.Member, fault linkFault) {
@@ -106,7 +100,7 @@ func (c *client) findPrimary(cluster *harness.Cluster) *harness.Member {
 }
 
 func (c *client) openRoute(token string) *upstream.Route {
-	return requireValue(c.OpenRoute(harness.NewContext(c.t), upstream.Metadata{Token: token}))
+	return require.Value(c.OpenRoute(harness.NewContext(c.t), upstream.Metadata{Token: token}))
 }
 
 func (c *client) put(ctx context.Context, token, key string) (*pb.PutResponse, error) {
@@ -124,7 +118,7 @@ func (c *client) requirePut(key string) *pb.PutResponse {
 
 // readVersion returns the number of puts of key.
 func readVersion(t *testing.T, cluster *harness.Cluster, key string) int64 {
-	for _, kv := range requireValue(cluster.NewClient().Get(harness.NewContext(t), key)).Kvs {
+	for _, kv := range require.Value(cluster.NewClient().Get(harness.NewContext(t), key)).Kvs {
 		return kv.Version
 	}
 	return 0

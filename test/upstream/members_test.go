@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -17,16 +18,16 @@ func TestStreamWithoutCallsLeavesAHungMember(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	c := connectClient(t, cluster)
 	route, hung := c.openRoute(""), c.findPrimary(cluster)
-	renewals := requireValue(pb.NewLeaseClient(route).LeaseKeepAlive(route.Context()))
+	renewals := require.Value(pb.NewLeaseClient(route).LeaseKeepAlive(route.Context()))
 	c.setFault(hung, holdResponses)
 	harness.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 	if _, err := renewals.Recv(); !route.ShouldMove(err) {
 		t.Fatalf("the stream ended with %v, expected a move", err)
 	}
 	route = c.openRoute("")
-	renewals = requireValue(pb.NewLeaseClient(route).LeaseKeepAlive(harness.NewContext(t)))
+	renewals = require.Value(pb.NewLeaseClient(route).LeaseKeepAlive(harness.NewContext(t)))
 	harness.RequireNoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
-	requireValue(renewals.Recv())
+	require.Value(renewals.Recv())
 	harness.WaitUntil(t, "the hung member is replaced", func() bool {
 		endpoints := c.GetStatistics().Endpoints
 		return len(endpoints) == 2 && !slices.Contains(endpoints, hung.ClientURL)

@@ -17,6 +17,7 @@ import (
 
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/kv/requestid"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -94,7 +95,7 @@ func TestLostResponseIsRebuiltOrReportedAsUnknown(t *testing.T) {
 			}
 			c.waitForConnections(2)
 			c.setFault(c.findPrimary(cluster), holdResponses)
-			read := requireValue(pb.NewKVClient(c.openRoute("")).Range(harness.NewContext(t), &pb.RangeRequest{Key: []byte("key")}))
+			read := require.Value(pb.NewKVClient(c.openRoute("")).Range(harness.NewContext(t), &pb.RangeRequest{Key: []byte("key")}))
 			if read.Kvs[0].Version != 2 || c.GetStatistics().HasRequestIDs != hasRequestIDs {
 				t.Errorf("read %v with %+v, expected version 2", read.Kvs, c.GetStatistics())
 			}
@@ -129,14 +130,14 @@ func TestRefusedCopyDoesNotHideAnAppliedOne(t *testing.T) {
 	connectClient(t, cluster).waitForRequestIDs()
 	admin := cluster.NewClient()
 	for _, user := range []string{"root", "writer"} {
-		requireValue(admin.UserAdd(ctx, user, "secret"))
-		requireValue(admin.UserGrantRole(ctx, user, "root"))
+		require.Value(admin.UserAdd(ctx, user, "secret"))
+		require.Value(admin.UserGrantRole(ctx, user, "root"))
 	}
-	requireValue(admin.AuthEnable(ctx))
+	require.Value(admin.AuthEnable(ctx))
 
 	c := newClient(t, upstream.Config{Endpoints: cluster.Endpoints()[:1]})
 	logIn := func(user string) string {
-		return requireValue(pb.NewAuthClient(c.openRoute("")).Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: "secret"})).Token
+		return require.Value(pb.NewAuthClient(c.openRoute("")).Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: "secret"})).Token
 	}
 	root, token := c.openRoute(logIn("root")), logIn("writer")
 	// The first round opens no session. The second uses one that another caller has opened.
@@ -145,7 +146,7 @@ func TestRefusedCopyDoesNotHideAnAppliedOne(t *testing.T) {
 			_, err := c.put(ctx, invalid, "key")
 			requireError(t, "a put with the token "+invalid, err, expected)
 		}
-		requireValue(c.put(ctx, token, "other"))
+		require.Value(c.put(ctx, token, "other"))
 	}
 	// The membership needs a token too.
 	c.waitForConnections(2)
@@ -153,8 +154,8 @@ func TestRefusedCopyDoesNotHideAnAppliedOne(t *testing.T) {
 	observer := pb.NewKVClient(connectClient(t, cluster).openRoute(logIn("root")))
 	users := pb.NewAuthClient(connectClient(t, cluster).openRoute(logIn("root")))
 	_, err := loseResponses(c, cluster, token, func() bool {
-		return requireValue(observer.Range(ctx, &pb.RangeRequest{Key: []byte("key")})).Count == 1 &&
-			requireValue(users.UserDelete(ctx, &pb.AuthUserDeleteRequest{Name: "writer"})) != nil
+		return require.Value(observer.Range(ctx, &pb.RangeRequest{Key: []byte("key")})).Count == 1 &&
+			require.Value(users.UserDelete(ctx, &pb.AuthUserDeleteRequest{Name: "writer"})) != nil
 	})
 	requireError(t, "the put of a deleted user", err, rpctypes.ErrGRPCTimeout)
 	requireError(t, "the route of a closed connection", context.Cause(root.Context()), upstream.ErrMoved)
@@ -168,13 +169,13 @@ func TestEvictedSessionIsReplacedAndMalformedWriteIsAnswered(t *testing.T) {
 	var openers sync.WaitGroup
 	for secret := range uint64(requestid.DefaultMaxSlots / requestid.MaxSessionSlots) {
 		body := requestid.AppendOpenRequest(nil, requestid.OpenRequest{Secret: secret, SlotCount: requestid.MaxSessionSlots})
-		openers.Go(func() { requireValue(c.Call(ctx, upstream.Request{Method: requestid.OpenMethod, Body: body})) })
+		openers.Go(func() { require.Value(c.Call(ctx, upstream.Request{Method: requestid.OpenMethod, Body: body})) })
 	}
 	openers.Wait()
 	// An alarm must not keep a proxy from deleting keys.
 	maintenance, alarm := pb.NewMaintenanceClient(c.openRoute("")), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: 1}
-	requireValue(maintenance.Alarm(ctx, alarm))
-	response := requireValue(pb.NewKVClient(c.openRoute("")).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("session")}))
+	require.Value(maintenance.Alarm(ctx, alarm))
+	response := require.Value(pb.NewKVClient(c.openRoute("")).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: []byte("session")}))
 	if response.Deleted != 1 || c.GetStatistics().SessionsOpened != 2 {
 		t.Errorf("deleted %d keys with %+v, expected 1 key and 2 sessions", response.Deleted, c.GetStatistics())
 	}
@@ -212,12 +213,12 @@ func TestLargeMessagesAreReservedAndIntact(t *testing.T) {
 		c, ctx := connectClient(t, harness.StartCluster(t, harness.Options{UseEtcd: usesEtcd, Authority: testcert.NewAuthority(t)})), harness.NewContext(t)
 		value, kv := []byte(harness.NewRandomValue(1<<20)), pb.NewKVClient(c.openRoute(""))
 		for i := range 8 {
-			requireValue(kv.Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, "key", i), Value: value}))
+			require.Value(kv.Put(ctx, &pb.PutRequest{Key: fmt.Append(nil, "key", i), Value: value}))
 		}
 		reservedBytes, list := 0, new(pb.RangeResponse)
-		request := upstream.Request{Method: pb.KV_Range_FullMethodName, Body: requireValue(proto.Marshal(&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}))}
+		request := upstream.Request{Method: pb.KV_Range_FullMethodName, Body: require.Value(proto.Marshal(&pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")}))}
 		request.ReserveResponse = func(byteCount int) error { reservedBytes += byteCount; return nil }
-		response := requireValue(c.Call(ctx, request))
+		response := require.Value(c.Call(ctx, request))
 		harness.RequireNoError(t, proto.Unmarshal(response.Data, list))
 		if reservedBytes != len(response.Data) || !bytes.Equal(list.Kvs[7].Value, value) {
 			t.Errorf("reserved %d bytes for a response of %d, or its last value differs", reservedBytes, len(response.Data))
@@ -225,7 +226,7 @@ func TestLargeMessagesAreReservedAndIntact(t *testing.T) {
 		request.ReserveResponse = func(int) error { return rpctypes.ErrGRPCRequestTooManyRequests }
 		_, err := c.Call(ctx, request)
 		requireError(t, "a read without memory", err, rpctypes.ErrGRPCRequestTooManyRequests)
-		request.Method, request.Body = pb.KV_Put_FullMethodName, requireValue(proto.Marshal(&pb.PutRequest{Key: []byte("key0"), PrevKv: true}))
+		request.Method, request.Body = pb.KV_Put_FullMethodName, require.Value(proto.Marshal(&pb.PutRequest{Key: []byte("key0"), PrevKv: true}))
 		_, err = c.Call(ctx, request)
 		requireError(t, "an applied write without memory", err, rpctypes.ErrGRPCTimeout)
 		_, err = kv.Put(ctx, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 1600<<10)})

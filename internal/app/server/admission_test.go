@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -83,7 +84,7 @@ func TestLargeRequestsAboveTheLimitWaitAndSucceed(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1, "--max-inflight-bytes=4000000")[0]
 	client, request := pb.NewKVClient(m.dial()), &pb.PutRequest{Key: []byte("key"), Value: make([]byte, largeValueBytes)}
-	body := requireValue(protojson.Marshal(request))
+	body := require.Value(protojson.Marshal(request))
 	var puts sync.WaitGroup
 	for range 8 {
 		puts.Go(func() { assertError(t, "put", getError(client.Put(newContext(t), request)), nil) })
@@ -103,7 +104,7 @@ func TestLargeRequestsAboveTheLimitWaitAndSucceed(t *testing.T) {
 }
 
 func (m *testMember) postJSON(ctx context.Context, path string, body []byte) *http.Response {
-	return requireValue(http.DefaultClient.Do(requireValue(http.NewRequestWithContext(ctx, http.MethodPost, m.clientURL+path, bytes.NewReader(body)))))
+	return require.Value(http.DefaultClient.Do(require.Value(http.NewRequestWithContext(ctx, http.MethodPost, m.clientURL+path, bytes.NewReader(body)))))
 }
 
 func TestStalledSendersDoNotStarveOthers(t *testing.T) {
@@ -117,7 +118,7 @@ func TestStalledSendersDoNotStarveOthers(t *testing.T) {
 		}
 	}
 	waitUntil(t, "one stalled request is reserved", func() bool { return m.getCounter(requestBytesGauge) == largeValueBytes })
-	requireValue(newClient(m).Put(newContext(t), "key", strings.Repeat("v", largeValueBytes)))
+	require.Value(newClient(m).Put(newContext(t), "key", strings.Repeat("v", largeValueBytes)))
 	waitUntil(t, "no request is held", func() bool { return m.getCounter(requestBytesGauge) == 0 })
 }
 
@@ -130,9 +131,9 @@ func TestExcessiveTransactionsAreRefusedUnchanged(t *testing.T) {
 		for i := range 128 {
 			puts = append(puts, clientv3.OpPut(fmt.Sprint("key/", batch, "/", i), ""))
 		}
-		requireValue(client.Txn(ctx).Then(puts...).Commit())
+		require.Value(client.Txn(ctx).Then(puts...).Commit())
 	}
-	revision := requireValue(client.Put(ctx, "large", strings.Repeat("v", largeValueBytes))).Header.Revision
+	revision := require.Value(client.Put(ctx, "large", strings.Repeat("v", largeValueBytes))).Header.Revision
 	put := []clientv3.Op{clientv3.OpPut("other", "")}
 	gets := slices.Repeat([]clientv3.Op{clientv3.OpTxn(nil, slices.Repeat([]clientv3.Op{clientv3.OpGet("large")}, 64), nil)}, 63)
 	compares := slices.Repeat([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision("key/"), ">", 0).WithPrefix()}, 128)
@@ -144,7 +145,7 @@ func TestExcessiveTransactionsAreRefusedUnchanged(t *testing.T) {
 			t.Errorf("the transaction ended with %v, expected %v", err, expected)
 		}
 	}
-	if response := requireValue(client.Txn(ctx).If(compares[:10]...).Then(put...).Commit()); response.Header.Revision != revision+1 {
+	if response := require.Value(client.Txn(ctx).If(compares[:10]...).Then(put...).Commit()); response.Header.Revision != revision+1 {
 		t.Errorf("a transaction within the limits has revision %d, expected %d", response.Header.Revision, revision+1)
 	}
 }
@@ -157,7 +158,7 @@ func TestGatewayReservesLargeWatchResponses(t *testing.T) {
 	for range streamCount {
 		bodies = append(bodies, m.postJSON(newContext(t), "/v3/watch", []byte(`{"create_request":{"key":"bGlzdC8=","range_end":"bGlzdDA=","prev_kv":true}}`)).Body)
 	}
-	requireValue(client.Delete(newContext(t), "list/", clientv3.WithPrefix()))
+	require.Value(client.Delete(newContext(t), "list/", clientv3.WithPrefix()))
 	waitUntil(t, "a response is held", func() bool { return m.getCounter(responseBytesGauge) > 3*revisionBytes })
 	var readers sync.WaitGroup
 	for _, body := range bodies {

@@ -22,6 +22,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func markAsClientV3(ctx context.Context) context.Context {
@@ -31,7 +32,7 @@ func markAsClientV3(ctx context.Context) context.Context {
 // createWatch returns the response that follows request.
 func createWatch(t *testing.T, stream pb.Watch_WatchClient, request *pb.WatchCreateRequest) *pb.WatchResponse {
 	assertError(t, "send", stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}), nil)
-	return requireValue(stream.Recv())
+	return require.Value(stream.Recv())
 }
 
 func (m *testMember) waitForHealthStatus(expected grpc_health_v1.HealthCheckResponse_ServingStatus) {
@@ -48,13 +49,13 @@ func TestCallsAndStreamsWaitOnAnIsolatedMember(t *testing.T) {
 	leader, followers := findLeader(startCluster(t, 3))
 	ctx, isolated := newContext(t), followers[0]
 	conn, sole := isolated.dial(), newClient(isolated)
-	kv, leaseID := pb.NewKVClient(conn), int64(requireValue(sole.Grant(ctx, 600)).ID)
-	watch, renewals := requireValue(pb.NewWatchClient(conn).Watch(ctx)), requireValue(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))
+	kv, leaseID := pb.NewKVClient(conn), int64(require.Value(sole.Grant(ctx, 600)).ID)
+	watch, renewals := require.Value(pb.NewWatchClient(conn).Watch(ctx)), require.Value(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))
 	createWatch(t, watch, &pb.WatchCreateRequest{Key: []byte("watched")})
 	isolated.waitForHealthStatus(grpc_health_v1.HealthCheckResponse_SERVING)
 	isolated.setFaults(blockPeer(0))
 	isolated.waitForMode(routing.ModeUnavailable)
-	requireValue(newClient(leader).Put(ctx, "watched", "1"))
+	require.Value(newClient(leader).Put(ctx, "watched", "1"))
 
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -100,7 +101,7 @@ func TestIdleWatcherKeepsItsStreamWithoutAQuorum(t *testing.T) {
 		t.Errorf("the watcher opened %v streams, expected at most %d", count, maxStreamCount)
 	}
 	startMembers(members[1:])
-	revision := requireValue(newClient(survivor).Put(ctx, "a", "1")).Header.Revision
+	revision := require.Value(newClient(survivor).Put(ctx, "a", "1")).Header.Revision
 	receiveRevisions(t, watch, revision, revision)
 }
 
@@ -110,7 +111,7 @@ func TestWatchOfAnotherClientContinuesThroughPeers(t *testing.T) {
 	members := startCluster(t, 5, smallBufferFlag)
 	leader, followers := findLeader(members)
 	ctx, hung, writer := newContext(t), followers[0], newClient(leader)
-	stream := requireValue(pb.NewWatchClient(hung.dial()).Watch(ctx))
+	stream := require.Value(pb.NewWatchClient(hung.dial()).Watch(ctx))
 	var watchCount int64
 	// addWatchAndWrite returns the ID of the member that sent the events.
 	addWatchAndWrite := func() (memberID uint64) {
@@ -118,9 +119,9 @@ func TestWatchOfAnotherClientContinuesThroughPeers(t *testing.T) {
 			t.Fatalf("response %v, expected the creation of watch %d", created, watchCount)
 		}
 		watchCount++
-		revision, isDelivered := requireValue(writer.Put(ctx, "a", "1")).Header.Revision, make([]bool, watchCount)
+		revision, isDelivered := require.Value(writer.Put(ctx, "a", "1")).Header.Revision, make([]bool, watchCount)
 		for range watchCount {
-			response := requireValue(stream.Recv())
+			response := require.Value(stream.Recv())
 			if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision || isDelivered[response.WatchId] {
 				t.Fatalf("response %v, expected one event at revision %d for each watch", response, revision)
 			}
@@ -169,9 +170,9 @@ func TestProbesAnswerOverHTTP2(t *testing.T) {
 	client := &http.Client{Transport: &http.Transport{Protocols: &protocols}, Timeout: testTimeout}
 	defer client.CloseIdleConnections()
 	assertResponse := func(path string, expectedCode int, expectedText string) {
-		response := requireValue(client.Get(members[0].clientURL + path))
+		response := require.Value(client.Get(members[0].clientURL + path))
 		defer response.Body.Close()
-		if text := string(requireValue(io.ReadAll(response.Body))); response.StatusCode != expectedCode || !strings.Contains(text, expectedText) {
+		if text := string(require.Value(io.ReadAll(response.Body))); response.StatusCode != expectedCode || !strings.Contains(text, expectedText) {
 			t.Errorf("GET %s returned %d %q, expected %d with %q", path, response.StatusCode, text, expectedCode, expectedText)
 		}
 	}
@@ -196,7 +197,7 @@ func TestSoleEndpointIsForgottenAfterAnOutage(t *testing.T) {
 		streamCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		defer time.AfterFunc(timeout, cancel).Stop()
-		return status.Code(getError(requireValue(client.Watch(streamCtx)).Recv())) == codes.Unavailable
+		return status.Code(getError(require.Value(client.Watch(streamCtx)).Recv())) == codes.Unavailable
 	}
 	isolated.setFaults(blockPeer(0))
 	isolated.waitForMode(routing.ModeUnavailable)
@@ -213,7 +214,7 @@ func TestSoleEndpointIsForgottenAfterAnOutage(t *testing.T) {
 func TestKeepAliveStreamEndsOnAnIsolatedMember(t *testing.T) {
 	t.Parallel()
 	_, followers := findLeader(startCluster(t, 3))
-	renewals := requireValue(pb.NewLeaseClient(followers[0].dial()).LeaseKeepAlive(newContext(t)))
+	renewals := require.Value(pb.NewLeaseClient(followers[0].dial()).LeaseKeepAlive(newContext(t)))
 	followers[0].setFaults(blockPeer(0))
 	followers[0].waitForMode(routing.ModeUnavailable)
 	assertError(t, "send", renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}), nil)

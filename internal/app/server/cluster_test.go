@@ -28,6 +28,7 @@ import (
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const testTimeout = 30 * time.Second
@@ -42,13 +43,6 @@ type testMember struct {
 	// stop returns the result of Run.
 	stop  func() error
 	ready chan struct{}
-}
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func newContext(t *testing.T) context.Context {
@@ -121,7 +115,7 @@ func startCluster(t *testing.T, count int, arguments ...string) []*testMember {
 }
 
 func (m *testMember) start() {
-	settings := requireValue(config.Load(append([]string{"--name", m.name}, m.arguments...), nil))
+	settings := require.Value(config.Load(append([]string{"--name", m.name}, m.arguments...), nil))
 	logger := slog.New(slog.NewTextHandler(m.t.Output(), nil)).With("name", m.name)
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, result := make(chan struct{}), make(chan error, 1)
@@ -156,7 +150,7 @@ func (m *testMember) waitReady() {
 
 // request returns the status code and body of an HTTP request, or 0 and the error.
 func (m *testMember) request(method, path, body string, headers ...string) (int, string) {
-	request := requireValue(http.NewRequest(method, m.clientURL+path, strings.NewReader(body)))
+	request := require.Value(http.NewRequest(method, m.clientURL+path, strings.NewReader(body)))
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
@@ -167,7 +161,7 @@ func (m *testMember) request(method, path, body string, headers ...string) (int,
 		return 0, err.Error()
 	}
 	defer response.Body.Close()
-	return response.StatusCode, string(bytes.TrimSpace(requireValue(io.ReadAll(response.Body))))
+	return response.StatusCode, string(bytes.TrimSpace(require.Value(io.ReadAll(response.Body))))
 }
 
 func (m *testMember) assertResponse(method, path, body string, expectedCode int, expectedText string, headers ...string) {
@@ -186,7 +180,7 @@ func (m *testMember) getStatus() (current member.Status) {
 
 func (m *testMember) setFaults(faults api.Faults) {
 	m.t.Helper()
-	m.assertResponse(http.MethodPut, api.FaultsPath, string(requireValue(json.Marshal(faults))), http.StatusOK, "")
+	m.assertResponse(http.MethodPut, api.FaultsPath, string(require.Value(json.Marshal(faults))), http.StatusOK, "")
 }
 
 func (m *testMember) waitForMode(mode routing.Mode) {
@@ -199,12 +193,12 @@ func (m *testMember) getCounter(series string) float64 {
 	_, body := m.request(http.MethodGet, "/metrics", "")
 	_, rest, _ := strings.Cut(body, "\n"+series+" ")
 	value, _, _ := strings.Cut(rest, "\n")
-	return requireValue(strconv.ParseFloat(value, 64))
+	return require.Value(strconv.ParseFloat(value, 64))
 }
 
 // dial returns a gRPC connection without clientv3's retries and metadata.
 func (m *testMember) dial() *grpc.ClientConn {
-	conn := requireValue(grpc.NewClient(strings.TrimPrefix(m.clientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials())))
+	conn := require.Value(grpc.NewClient(strings.TrimPrefix(m.clientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials())))
 	m.t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -214,7 +208,7 @@ func newClient(members ...*testMember) *clientv3.Client {
 	for _, m := range members {
 		settings.Endpoints = append(settings.Endpoints, m.clientURL)
 	}
-	client := requireValue(clientv3.New(settings))
+	client := require.Value(clientv3.New(settings))
 	members[0].t.Cleanup(func() { client.Close() })
 	return client
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -35,14 +36,14 @@ func testForwardedWatchReservations(t *testing.T, isReplay bool) {
 	ctx := newContext(t)
 	// The member forwards the streams of clientv3, and relays the others.
 	for _, isClientV3 := range []bool{false, true} {
-		create := &pb.WatchCreateRequest{Key: listRequest.Key, RangeEnd: listRequest.RangeEnd, StartRevision: requireValue(writer.Get(ctx, "key")).Header.Revision + 1}
-		request := testhttp2.AddMessagePrefix(requireValue(proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})))
+		create := &pb.WatchCreateRequest{Key: listRequest.Key, RangeEnd: listRequest.RangeEnd, StartRevision: require.Value(writer.Get(ctx, "key")).Header.Revision + 1}
+		request := testhttp2.AddMessagePrefix(require.Value(proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})))
 		var fields []string
 		if isClientV3 {
 			ctx, fields = markAsClientV3(ctx), []string{rpctypes.MetadataClientAPIVersionKey, "3.7"}
 		}
 		if isReplay {
-			requireValue(writer.Txn(ctx).Then(puts...).Commit())
+			require.Value(writer.Txn(ctx).Then(puts...).Commit())
 		}
 		stalledConn := hung.dialTCP()
 		stalled := testhttp2.NewClient(t, stalledConn)
@@ -55,16 +56,16 @@ func testForwardedWatchReservations(t *testing.T, isReplay bool) {
 			}
 		}
 		if !isReplay {
-			requireValue(writer.Txn(ctx).Then(puts...).Commit())
+			require.Value(writer.Txn(ctx).Then(puts...).Commit())
 		}
 		waitUntil(t, "a response is held", func() bool { return hung.getCounter(responseBytesGauge) > revisionBytes })
 		conn := hung.dial()
-		stream := requireValue(pb.NewWatchClient(conn).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		stream := require.Value(pb.NewWatchClient(conn).Watch(ctx, grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 		createWatch(t, stream, create)
 		if usedBytes := hung.getCounter(responseBytesGauge); usedBytes > responseLimitBytes {
 			t.Errorf("isClientV3=%t: %.0f bytes are held, expected at most %d", isClientV3, usedBytes, responseLimitBytes)
 		}
-		if eventCount := len(requireValue(stream.Recv()).Events); eventCount != keyCount {
+		if eventCount := len(require.Value(stream.Recv()).Events); eventCount != keyCount {
 			t.Errorf("isClientV3=%t: eventCount=%d, expected %d", isClientV3, eventCount, keyCount)
 		}
 		if isReplay {

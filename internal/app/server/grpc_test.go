@@ -22,6 +22,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/node/member"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -29,7 +30,7 @@ func getError[T any](_ T, err error) error { return err }
 
 // readRangeStream returns the keys of a RangeStream over all keys.
 func readRangeStream(t *testing.T, kv pb.KVClient) (keys []string, err error) {
-	stream := requireValue(kv.RangeStream(newContext(t), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}))
+	stream := require.Value(kv.RangeStream(newContext(t), &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}))
 	for {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
@@ -47,11 +48,11 @@ func TestKV(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1)[0]
 	ctx, client := newContext(t), newClient(m)
-	if header := requireValue(client.Put(ctx, "a", "1")).Header; header.Revision != 2 || header.MemberId != m.getStatus().ID || header.ClusterId == 0 || header.RaftTerm == 0 {
+	if header := require.Value(client.Put(ctx, "a", "1")).Header; header.Revision != 2 || header.MemberId != m.getStatus().ID || header.ClusterId == 0 || header.RaftTerm == 0 {
 		t.Errorf("header of the first put is %v", header)
 	}
 	update := func() *clientv3.TxnResponse {
-		return requireValue(client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("a"), "=", 2)).Then(clientv3.OpPut("a", "2")).Else(clientv3.OpGet("a")).Commit())
+		return require.Value(client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("a"), "=", 2)).Then(clientv3.OpPut("a", "2")).Else(clientv3.OpGet("a")).Commit())
 	}
 	if first, second := update(), update(); !first.Succeeded || second.Succeeded || string(second.Responses[0].GetResponseRange().Kvs[0].Value) != "2" {
 		t.Errorf("compare-and-swap returned %v, then %v", first, second)
@@ -59,10 +60,10 @@ func TestKV(t *testing.T) {
 	if keys, err := readRangeStream(t, pb.NewKVClient(m.dial())); len(keys) != 1 {
 		t.Errorf("RangeStream returned %q, %v", keys, err)
 	}
-	if deleted := requireValue(client.Delete(ctx, "a", clientv3.WithPrevKV())); deleted.Header.Revision != 4 || string(deleted.PrevKvs[0].Value) != "2" {
+	if deleted := require.Value(client.Delete(ctx, "a", clientv3.WithPrevKV())); deleted.Header.Revision != 4 || string(deleted.PrevKvs[0].Value) != "2" {
 		t.Errorf("delete returned %v", deleted)
 	}
-	requireValue(client.Compact(ctx, 3))
+	require.Value(client.Compact(ctx, 3))
 	assertError(t, "compacted read", getError(client.Get(ctx, "a", clientv3.WithRev(2))), rpctypes.ErrCompacted)
 	if count := m.getCounter(`grpc_server_handled_total{grpc_code="OK",grpc_method="Txn",grpc_service="etcdserverpb.KV",grpc_type="unary"}`); count != 2 {
 		t.Errorf("%v Txn calls were counted, expected 2", count)
@@ -77,7 +78,7 @@ func TestConcurrentLargeRanges(t *testing.T) {
 	for i := range keyCount {
 		puts = append(puts, clientv3.OpPut("a"+strconv.Itoa(i), "1"))
 	}
-	requireValue(client.Txn(ctx).Then(puts...).Commit())
+	require.Value(client.Txn(ctx).Then(puts...).Commit())
 	var readers sync.WaitGroup
 	for range 100 {
 		readers.Go(func() {
@@ -110,7 +111,7 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 			t.Errorf("error for a truncated request to %s is %v", method, err)
 		}
 	}
-	if revision := requireValue(kv.Range(ctx, &pb.RangeRequest{Key: key}, grpc.UseCompressor("gzip"))).Header.Revision; revision != 1 {
+	if revision := require.Value(kv.Range(ctx, &pb.RangeRequest{Key: key}, grpc.UseCompressor("gzip"))).Header.Revision; revision != 1 {
 		t.Errorf("revision is %d, expected 1", revision)
 	}
 }
@@ -119,32 +120,32 @@ func TestLease(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1)[0]
 	ctx, client := newContext(t), newClient(m)
-	if ttl := requireValue(client.Grant(ctx, 0)).TTL; ttl != 2 {
+	if ttl := require.Value(client.Grant(ctx, 0)).TTL; ttl != 2 {
 		t.Errorf("minimum TTL is %d, expected 2", ttl)
 	}
 	assertError(t, "large TTL", getError(client.Grant(ctx, 1<<40)), rpctypes.ErrLeaseTTLTooLarge)
-	id := requireValue(client.Grant(ctx, 600)).ID
-	requireValue(client.Put(ctx, "a", "1", clientv3.WithLease(id)))
-	if answer := requireValue(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())); answer.GrantedTTL != 600 || answer.TTL < 500 || len(answer.Keys) != 1 {
+	id := require.Value(client.Grant(ctx, 600)).ID
+	require.Value(client.Put(ctx, "a", "1", clientv3.WithLease(id)))
+	if answer := require.Value(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())); answer.GrantedTTL != 600 || answer.TTL < 500 || len(answer.Keys) != 1 {
 		t.Errorf("TimeToLive returned %+v", answer)
 	}
 
 	// Renewals that were sent before the end of the client's stream are all answered.
 	const renewalCount = 500
-	stream := requireValue(pb.NewLeaseClient(m.dial()).LeaseKeepAlive(ctx))
+	stream := require.Value(pb.NewLeaseClient(m.dial()).LeaseKeepAlive(ctx))
 	for i := range renewalCount {
 		assertError(t, "send", stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id) ^ int64(i%2)}), nil)
 	}
 	assertError(t, "close", stream.CloseSend(), nil)
 	for range renewalCount {
-		if answer := requireValue(stream.Recv()); (answer.ID == int64(id)) != (answer.TTL == 600) {
+		if answer := require.Value(stream.Recv()); (answer.ID == int64(id)) != (answer.TTL == 600) {
 			t.Fatalf("renewal returned %v", answer)
 		}
 	}
 	assertError(t, "end of the stream", getError(stream.Recv()), io.EOF)
 
-	requireValue(client.Revoke(ctx, id))
-	if ttl, count := requireValue(client.TimeToLive(ctx, id)).TTL, requireValue(client.Get(ctx, "a")).Count; ttl != -1 || count != 0 {
+	require.Value(client.Revoke(ctx, id))
+	if ttl, count := require.Value(client.TimeToLive(ctx, id)).TTL, require.Value(client.Get(ctx, "a")).Count; ttl != -1 || count != 0 {
 		t.Errorf("after the revocation the TTL is %d and %d keys remain", ttl, count)
 	}
 	assertError(t, "second revocation", getError(client.Revoke(ctx, id)), rpctypes.ErrLeaseNotFound)
@@ -154,18 +155,18 @@ func TestAlarms(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1)[0]
 	ctx, client, maintenance := newContext(t), newClient(m), pb.NewMaintenanceClient(m.dial())
-	requireValue(maintenance.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 7, Alarm: pb.AlarmType_NOSPACE}))
+	require.Value(maintenance.Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 7, Alarm: pb.AlarmType_NOSPACE}))
 	assertError(t, "put under NOSPACE", getError(client.Put(ctx, "a", "1")), rpctypes.ErrNoSpace)
-	if reported := requireValue(client.Status(ctx, m.clientURL)); reported.Version != version.Etcd || !strings.Contains(strings.Join(reported.Errors, ""), "NOSPACE") {
+	if reported := require.Value(client.Status(ctx, m.clientURL)); reported.Version != version.Etcd || !strings.Contains(strings.Join(reported.Errors, ""), "NOSPACE") {
 		t.Errorf("Status returned %v", reported)
 	}
 	m.assertResponse(http.MethodGet, "/health", "", 503, `{"health":"false","reason":"ALARM NOSPACE"}`)
 	m.assertResponse(http.MethodGet, "/health?serializable=true", "", 200, `"true"`)
 	m.assertResponse(http.MethodGet, "/health?exclude=NOSPACE", "", 200, `{"health":"true","reason":""}`)
 	m.assertResponse(http.MethodGet, "/readyz", "", 200, "ok")
-	requireValue(client.Defragment(ctx, m.clientURL))
-	requireValue(client.AlarmDisarm(ctx, &clientv3.AlarmMember{}))
-	requireValue(client.Put(ctx, "a", "1"))
+	require.Value(client.Defragment(ctx, m.clientURL))
+	require.Value(client.AlarmDisarm(ctx, &clientv3.AlarmMember{}))
+	require.Value(client.Put(ctx, "a", "1"))
 	if _, err := maintenance.Downgrade(ctx, &pb.DowngradeRequest{}); status.Code(err) != codes.Unimplemented {
 		t.Errorf("Downgrade returned %v", err)
 	}
@@ -178,15 +179,15 @@ func TestMoveLeaderAndHashes(t *testing.T) {
 	ctx, client, target := newContext(t), newClient(members...), followers[0].getStatus().ID
 	assertError(t, "move on a follower", getError(newClient(followers[0]).MoveLeader(ctx, target)), rpctypes.ErrNotLeader)
 	assertError(t, "move to an unknown member", getError(newClient(leader).MoveLeader(ctx, 7)), rpctypes.ErrBadLeaderTransferee)
-	requireValue(newClient(leader).MoveLeader(ctx, target))
+	require.Value(newClient(leader).MoveLeader(ctx, target))
 	if actual := leader.getStatus().Leader; actual != target {
 		t.Errorf("leader is %x, expected %x", actual, target)
 	}
-	revision, hashes := requireValue(client.Put(ctx, "a", "1")).Header.Revision, make(map[[2]uint32]bool)
+	revision, hashes := require.Value(client.Put(ctx, "a", "1")).Header.Revision, make(map[[2]uint32]bool)
 	for _, m := range members {
 		waitUntil(t, "the put is applied", func() bool { return m.getStatus().Revision == revision })
-		stateHash := requireValue(pb.NewMaintenanceClient(m.dial()).Hash(ctx, &pb.HashRequest{})).Hash
-		hashes[[2]uint32{stateHash, requireValue(client.HashKV(ctx, m.clientURL, revision)).Hash}] = true
+		stateHash := require.Value(pb.NewMaintenanceClient(m.dial()).Hash(ctx, &pb.HashRequest{})).Hash
+		hashes[[2]uint32{stateHash, require.Value(client.HashKV(ctx, m.clientURL, revision)).Hash}] = true
 	}
 	if len(hashes) != 1 {
 		t.Errorf("members have different hashes: %v", hashes)
@@ -204,7 +205,7 @@ func TestMembership(t *testing.T) {
 	assertError(t, "duplicate URL", getError(client.MemberAdd(ctx, []string{first.peerURL})), rpctypes.ErrPeerURLExist)
 	assertError(t, "no URL", getError(pb.NewClusterClient(first.dial()).MemberAdd(ctx, &pb.MemberAddRequest{})), rpctypes.ErrMemberBadURLs)
 	assertError(t, "unknown member", getError(client.MemberRemove(ctx, 7)), rpctypes.ErrMemberNotFound)
-	added := requireValue(client.MemberAddAsLearner(ctx, []string{second.peerURL}))
+	added := require.Value(client.MemberAddAsLearner(ctx, []string{second.peerURL}))
 	if len(added.Members) != 2 || added.Member.Name != "" || !added.Member.IsLearner {
 		t.Errorf("MemberAdd returned %v", added)
 	}
@@ -217,17 +218,17 @@ func TestMembership(t *testing.T) {
 	second.assertResponse(http.MethodGet, "/readyz/non_learner", "", 503, "[-]non_learner failed")
 	waitUntil(t, "the learner is promoted", func() bool { return getError(client.MemberPromote(ctx, id)) == nil })
 	assertError(t, "second promotion", getError(client.MemberPromote(ctx, id)), rpctypes.ErrMemberNotLearner)
-	requireValue(client.MemberUpdate(ctx, id, []string{second.peerURL, reserveURL(t, "http")}))
+	require.Value(client.MemberUpdate(ctx, id, []string{second.peerURL, reserveURL(t, "http")}))
 	waitUntil(t, "both members have published their names", func() bool {
-		listed := requireValue(client.MemberList(ctx)).Members
+		listed := require.Value(client.MemberList(ctx)).Members
 		return listed[0].Name != "" && listed[1].Name != "" && len(listed[0].PeerURLs)+len(listed[1].PeerURLs) == 3
 	})
-	if remaining := requireValue(newClient(second).MemberRemove(ctx, id)).Members; len(remaining) != 1 {
+	if remaining := require.Value(newClient(second).MemberRemove(ctx, id)).Members; len(remaining) != 1 {
 		t.Errorf("members after the removal are %v", remaining)
 	}
 	waitUntil(t, "the removed member has stopped", func() bool { return second.getStatus().ID == 0 })
 	assertError(t, "result of the removed member", second.stop(), member.ErrRemoved)
-	requireValue(client.Put(ctx, "a", "1"))
+	require.Value(client.Put(ctx, "a", "1"))
 }
 
 func TestOverloadShedsRequestsButNotRenewals(t *testing.T) {
@@ -235,18 +236,18 @@ func TestOverloadShedsRequestsButNotRenewals(t *testing.T) {
 	for _, limit := range []string{"--max-inflight-requests=2", "--max-inflight-bytes=2000"} {
 		m := startCluster(t, 1, limit, "--max-request-bytes=2000", "--election-timeout=2000")[0]
 		ctx, client := newContext(t), newClient(m)
-		id, value := requireValue(client.Grant(ctx, 600)).ID, strings.Repeat("x", 900)
+		id, value := require.Value(client.Grant(ctx, 600)).ID, strings.Repeat("x", 900)
 		m.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
 		results := make(chan error, 3)
 		for range cap(results) {
 			go func() { results <- getError(client.Put(ctx, "a", value)) }()
 		}
 		assertError(t, "third concurrent put", <-results, rpctypes.ErrTooManyRequests)
-		requireValue(client.KeepAliveOnce(ctx, id))
-		requireValue(client.Status(ctx, m.clientURL))
+		require.Value(client.KeepAliveOnce(ctx, id))
+		require.Value(client.Status(ctx, m.clientURL))
 		m.setFaults(api.Faults{})
 		assertError(t, "admitted puts", errors.Join(<-results, <-results), nil)
-		if version := requireValue(client.Get(ctx, "a")).Kvs[0].Version; version != 2 {
+		if version := require.Value(client.Get(ctx, "a")).Kvs[0].Version; version != 2 {
 			t.Errorf("%s: version is %d, expected 2", limit, version)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/storage/backup"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // startWithoutHistory wipes receiver and returns once it has the current state
@@ -49,7 +50,7 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	for range versionCount {
 		value := make([]byte, valueBytes)
 		rand.Read(value)
-		values[requireValue(writer.Put(newContext(t), "a", string(value))).Header.Revision] = string(value)
+		values[require.Value(writer.Put(newContext(t), "a", string(value))).Header.Revision] = string(value)
 	}
 	startWithoutHistory(receiver, []*testMember{leader, followers[1]})
 
@@ -63,19 +64,19 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	}
 	assertForwarded("Range", func() {
 		for revision, expected := range values {
-			if string(requireValue(client.Get(newContext(t), "a", clientv3.WithRev(revision))).Kvs[0].Value) != expected {
+			if string(require.Value(client.Get(newContext(t), "a", clientv3.WithRev(revision))).Kvs[0].Value) != expected {
 				t.Errorf("Range returned a wrong value at revision %d", revision)
 			}
 		}
 	})
 	assertForwarded("RangeStream", func() {
-		stream := requireValue(pb.NewKVClient(receiver.dial()).RangeStream(newContext(t), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Revision: 2}))
-		if string(requireValue(stream.Recv()).RangeResponse.Kvs[0].Value) != values[2] {
+		stream := require.Value(pb.NewKVClient(receiver.dial()).RangeStream(newContext(t), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Revision: 2}))
+		if string(require.Value(stream.Recv()).RangeResponse.Kvs[0].Value) != values[2] {
 			t.Error("RangeStream returned a wrong value")
 		}
 	})
 	assertForwarded("Txn", func() {
-		response := requireValue(client.Txn(newContext(t)).Then(clientv3.OpPut("b", ""), clientv3.OpGet("a", clientv3.WithRev(2))).Commit())
+		response := require.Value(client.Txn(newContext(t)).Then(clientv3.OpPut("b", ""), clientv3.OpGet("a", clientv3.WithRev(2))).Commit())
 		if response.Header.Revision != versionCount+2 || string(response.Responses[1].GetResponseRange().Kvs[0].Value) != values[2] {
 			t.Errorf("Txn returned a wrong value, or revision %d, expected %d", response.Header.Revision, versionCount+2)
 		}
@@ -83,10 +84,10 @@ func TestHistoryIsServedDuringItsBackfill(t *testing.T) {
 	receiveRevisions(t, client.Watch(newContext(t), "a", clientv3.WithRev(2)), 2, versionCount+1)
 	assertForwarded("Snapshot", func() {
 		path := filepath.Join(t.TempDir(), "backup")
-		if err := os.WriteFile(path, requireValue(io.ReadAll(requireValue(client.SnapshotWithVersion(newContext(t))).Snapshot)), 0o600); err != nil {
+		if err := os.WriteFile(path, require.Value(io.ReadAll(require.Value(client.SnapshotWithVersion(newContext(t))).Snapshot)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if summary := requireValue(backup.Inspect(newContext(t), backup.Source{Path: path})); summary.VersionCount != versionCount+1 {
+		if summary := require.Value(backup.Inspect(newContext(t), backup.Source{Path: path})); summary.VersionCount != versionCount+1 {
 			t.Errorf("the backup has %d versions, expected %d", summary.VersionCount, versionCount+1)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
@@ -48,11 +49,11 @@ func TestEndpointsAnswerWhileTheClusterForms(t *testing.T) {
 func TestStatusAnswersWithoutALeader(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 2)
-	requireValue(newClient(members[0]).Put(newContext(t), "a", "1"))
+	require.Value(newClient(members[0]).Put(newContext(t), "a", "1"))
 	_ = members[1].stop()
 	maintenance := pb.NewMaintenanceClient(members[0].dial())
 	waitUntil(t, "Status reports an error and no leader", func() bool {
-		reported := requireValue(maintenance.Status(newContext(t), &pb.StatusRequest{}))
+		reported := require.Value(maintenance.Status(newContext(t), &pb.StatusRequest{}))
 		return reported.Leader == 0 && len(reported.Errors) > 0
 	})
 }
@@ -78,18 +79,18 @@ func TestUnixSocketAndSeparateHTTPPort(t *testing.T) {
 	t.Parallel()
 	socketURL, httpURL := "unix://"+filepath.Join(t.TempDir(), "s"), reserveURL(t, "http")
 	startCluster(t, 1, "--listen-client-urls", socketURL, "--listen-client-http-urls", httpURL)
-	requireValue(newClient(&testMember{t: t, clientURL: socketURL}).Put(newContext(t), "a", "1"))
+	require.Value(newClient(&testMember{t: t, clientURL: socketURL}).Put(newContext(t), "a", "1"))
 	(&testMember{t: t, clientURL: httpURL}).assertResponse(http.MethodPost, "/v3/kv/range", `{"key":"YQ=="}`, 200, `"count":"1"`)
 }
 
 func TestGateway(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1)[0]
-	request := requireValue(http.NewRequestWithContext(newContext(t), http.MethodPost, m.clientURL+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ=="}}`)))
-	watch := requireValue(http.DefaultClient.Do(request))
+	request := require.Value(http.NewRequestWithContext(newContext(t), http.MethodPost, m.clientURL+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ=="}}`)))
+	watch := require.Value(http.DefaultClient.Do(request))
 	defer watch.Body.Close()
 	lines := bufio.NewReader(watch.Body)
-	if line := requireValue(lines.ReadString('\n')); !strings.Contains(line, `"created":true`) {
+	if line := require.Value(lines.ReadString('\n')); !strings.Contains(line, `"created":true`) {
 		t.Fatalf("first watch response is %s", line)
 	}
 	m.assertResponse(http.MethodPost, "/v3/lease/grant", `{"ID":7,"TTL":600}`, 200, `"ID":"7"`)
@@ -99,7 +100,7 @@ func TestGateway(t *testing.T) {
 	m.assertResponse(http.MethodPost, "/v3/kv/put", `{}`, 400, "etcdserver: key is not provided")
 	m.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":`, 400, "")
 	m.assertResponse(http.MethodPost, "/v3/cluster/member/list", `{}`, 200, m.peerURL)
-	if line := requireValue(lines.ReadString('\n')); !strings.Contains(line, `"mod_revision":"2"`) {
+	if line := require.Value(lines.ReadString('\n')); !strings.Contains(line, `"mod_revision":"2"`) {
 		t.Errorf("second watch response is %s", line)
 	}
 }
@@ -112,12 +113,12 @@ func startSecureCluster(t *testing.T, count int, arguments ...string) (members [
 	members = startMembers(newMembers(t, count, newIdentity("root"), arguments...))
 	ctx, client := newContext(t), newClient(members...)
 	for _, name := range []string{"root", "agent"} {
-		requireValue(client.RoleAdd(ctx, name))
-		requireValue(client.UserAdd(ctx, name, "password"))
-		requireValue(client.UserGrantRole(ctx, name, name))
+		require.Value(client.RoleAdd(ctx, name))
+		require.Value(client.UserAdd(ctx, name, "password"))
+		require.Value(client.UserGrantRole(ctx, name, name))
 	}
-	requireValue(client.RoleGrantPermission(ctx, "agent", "a", "", clientv3.PermissionType(clientv3.PermReadWrite)))
-	requireValue(client.AuthEnable(ctx))
+	require.Value(client.RoleGrantPermission(ctx, "agent", "a", "", clientv3.PermissionType(clientv3.PermReadWrite)))
+	require.Value(client.AuthEnable(ctx))
 	return members, newIdentity
 }
 
@@ -132,7 +133,7 @@ func TestIdentityOverHTTP(t *testing.T) {
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"YQ=="}`, 200, "revision")
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"Yg=="}`, 403, "permission denied")
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"Yg=="}`, 403, "permission denied", "Grpc-Metadata-Steadykv-Common-Name-Bin", "cm9vdA==")
-	token := requireValue(newClient(root).Authenticate(newContext(t), "root", "password")).Token
+	token := require.Value(newClient(root).Authenticate(newContext(t), "root", "password")).Token
 	agent.assertResponse(http.MethodPost, "/v3/kv/put", `{"key":"Yg=="}`, 200, "revision", "Authorization", token)
 
 	encodeBasic := func(text string) string { return "Basic " + base64.StdEncoding.EncodeToString([]byte(text)) }
@@ -155,7 +156,7 @@ func TestClientThatAlsoOffersHTTP1CanUseGRPC(t *testing.T) {
 	identity.NextProtos = []string{"h2", "http/1.1"}
 	ctx, agent := newContext(t), members[0].withIdentity(identity)
 	client := newClient(agent)
-	revision := requireValue(client.Put(ctx, "a", strings.Repeat("v", 1<<20))).Header.Revision
+	revision := require.Value(client.Put(ctx, "a", strings.Repeat("v", 1<<20))).Header.Revision
 	assertError(t, "put without permission", getError(client.Put(ctx, "b", "1")), rpctypes.ErrPermissionDenied)
 	claimingCtx := metadata.AppendToOutgoingContext(ctx, "steadykv-common-name-bin", "root")
 	assertError(t, "put that claims a name", getError(client.Put(claimingCtx, "b", "1")), rpctypes.ErrPermissionDenied)
@@ -165,6 +166,6 @@ func TestClientThatAlsoOffersHTTP1CanUseGRPC(t *testing.T) {
 	receiveRevisions(t, watch, revision, revision+1)
 	assertError(t, "result of Run", members[0].stop(), nil)
 	startMembers(members)
-	requireValue(client.Put(ctx, "a", "3"))
+	require.Value(client.Put(ctx, "a", "3"))
 	receiveRevisions(t, watch, revision+2, revision+2)
 }

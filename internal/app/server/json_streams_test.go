@@ -11,6 +11,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const (
@@ -33,7 +34,7 @@ func openJSONStream(t *testing.T, client *http.Client, url, firstRequest string)
 	t.Cleanup(func() { writer.Close() })
 	s := &jsonStream{t: t, requests: writer}
 	s.sendRequest(firstRequest)
-	response := requireValue(client.Post(url, "application/json", reader))
+	response := require.Value(client.Post(url, "application/json", reader))
 	t.Cleanup(func() { response.Body.Close() })
 	s.responses = bufio.NewReader(response.Body)
 	return s
@@ -87,7 +88,7 @@ func TestMalformedRequestEndsItsJSONStream(t *testing.T) {
 			renewals := openJSONStream(t, client, "http://localhost/v3/lease/keepalive", jsonRenewal+"x")
 			renewals.requireLine(`"ID":"7"`)
 			renewals.requireLine("invalid character 'x'")
-			requireValue(io.ReadAll(renewals.responses))
+			require.Value(io.ReadAll(renewals.responses))
 		}
 		waitUntil(t, "no watch stream is open", func() bool { return l.direct.getCounter(watchStreamGauge) == 0 })
 	})
@@ -117,10 +118,10 @@ func TestConnectionIsReusedOnlyAfterTheWholeBodyOfAJSONStream(t *testing.T) {
 		for body, isReuseExpected := range map[string]bool{jsonRenewal: true, "x" + strings.Repeat(" ", 1000): false} {
 			conn := l.dial(t, "http/1.1")
 			_ = conn.SetDeadline(time.Now().Add(testTimeout))
-			requireValue(io.WriteString(conn, formatPost("/v3/lease/keepalive", body)+formatPost("/v3/lease/keepalive", jsonRenewal)))
+			require.Value(io.WriteString(conn, formatPost("/v3/lease/keepalive", body)+formatPost("/v3/lease/keepalive", jsonRenewal)))
 			reader := bufio.NewReader(conn)
-			first := requireValue(http.ReadResponse(reader, nil))
-			requireValue(io.ReadAll(first.Body))
+			first := require.Value(http.ReadResponse(reader, nil))
+			require.Value(io.ReadAll(first.Body))
 			if _, err := http.ReadResponse(reader, nil); first.Close == isReuseExpected || (err == nil) != isReuseExpected {
 				t.Errorf("isReuseExpected=%t: Close=%t, and the next request has the error %v", isReuseExpected, first.Close, err)
 			}
@@ -132,9 +133,9 @@ func TestJSONWatchEndsWithAClientThatSentBytesBeyondItsRequest(t *testing.T) {
 	t.Parallel()
 	runOnEachListener(t, func(t *testing.T, l *testListener) {
 		conn := l.dial(t, "http/1.1")
-		requireValue(io.WriteString(conn, formatPost("/v3/watch", jsonWatchRequest)))
-		requireValue(bufio.NewReader(requireValue(http.ReadResponse(bufio.NewReader(conn), nil)).Body).ReadString('\n'))
-		requireValue(io.WriteString(conn, "\r\n"))
+		require.Value(io.WriteString(conn, formatPost("/v3/watch", jsonWatchRequest)))
+		require.Value(bufio.NewReader(require.Value(http.ReadResponse(bufio.NewReader(conn), nil)).Body).ReadString('\n'))
+		require.Value(io.WriteString(conn, "\r\n"))
 		conn.Close()
 		waitUntil(t, "no watch stream is open", func() bool { return l.direct.getCounter(watchStreamGauge) == 0 })
 	})
@@ -155,7 +156,7 @@ func TestMovedJSONWatchHoldsNoMemoryForDuplicates(t *testing.T) {
 			}
 			stream := openJSONStream(t, &http.Client{Timeout: testTimeout}, url+"/v3/watch", jsonWatchRequest)
 			stream.requireLine(`"created":true`)
-			requireValue(writer.Put(newContext(t), "a", strings.Repeat("v", 1<<20)))
+			require.Value(writer.Put(newContext(t), "a", strings.Repeat("v", 1<<20)))
 			stream.requireLine(`"mod_revision":"2"`)
 			if name == "proxy" {
 				for _, m := range []*testMember{moved, followers[1], leader} {
@@ -168,7 +169,7 @@ func TestMovedJSONWatchHoldsNoMemoryForDuplicates(t *testing.T) {
 				moved.setFaults(api.Faults{})
 				moved.waitForMode(routing.ModeServe)
 			}
-			requireValue(writer.Put(newContext(t), "a", "small"))
+			require.Value(writer.Put(newContext(t), "a", "small"))
 			stream.requireLine(`"mod_revision":"3"`)
 			waitUntil(t, "no response is held", func() bool { return metrics.getCounter(gauge) == 0 })
 		})

@@ -14,6 +14,7 @@ import (
 
 	"steadykv.example/steadykv/internal/app/proxy"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
@@ -28,8 +29,8 @@ type testListener struct {
 // startProxy runs a proxy in the test's process, and returns its metrics URL.
 func startProxy(t *testing.T, arguments ...string) (metrics *testMember) {
 	metrics = &testMember{t: t, name: "proxy", clientURL: reserveURL(t, "http")}
-	settings := requireValue(config.LoadProxy(append(arguments, "--listen-metrics-urls", metrics.clientURL)))
-	t.Cleanup(requireValue(proxy.Start(settings, slog.New(slog.NewTextHandler(t.Output(), nil)))).Close)
+	settings := require.Value(config.LoadProxy(append(arguments, "--listen-metrics-urls", metrics.clientURL)))
+	t.Cleanup(require.Value(proxy.Start(settings, slog.New(slog.NewTextHandler(t.Output(), nil)))).Close)
 	return metrics
 }
 
@@ -38,7 +39,7 @@ func newListener(t *testing.T, scheme string) (l *testListener, flags []string) 
 	l = &testListener{url: reserveURL(t, scheme)}
 	if strings.HasPrefix(scheme, "unix") {
 		// t.TempDir can exceed the length of a socket's path.
-		directory := requireValue(os.MkdirTemp("", "socket"))
+		directory := require.Value(os.MkdirTemp("", "socket"))
 		t.Cleanup(func() { os.RemoveAll(directory) })
 		l.url = scheme + "://" + filepath.Join(directory, "localhost")
 	}
@@ -76,8 +77,8 @@ func runOnEachListener(t *testing.T, test func(*testing.T, *testListener)) {
 
 // dial returns a connection that offers protocols, if l uses TLS.
 func (l *testListener) dial(t *testing.T, protocols ...string) net.Conn {
-	network, address := config.GetAddress(*requireValue(url.Parse(l.url)))
-	conn := requireValue(net.Dial(network, address))
+	network, address := config.GetAddress(*require.Value(url.Parse(l.url)))
+	conn := require.Value(net.Dial(network, address))
 	t.Cleanup(func() { conn.Close() })
 	if l.clientTLS == nil {
 		return conn

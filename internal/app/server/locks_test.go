@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestLockCallsEndOnAnIsolatedMember(t *testing.T) {
@@ -17,9 +18,9 @@ func TestLockCallsEndOnAnIsolatedMember(t *testing.T) {
 	leader, followers := findLeader(startCluster(t, 3))
 	ctx, client, isolated := newContext(t), newClient(leader), followers[0]
 	newRequest := func() string {
-		return fmt.Sprintf(`{"name":"bQ==","lease":"%d"}`, requireValue(client.Grant(ctx, 600)).ID)
+		return fmt.Sprintf(`{"name":"bQ==","lease":"%d"}`, require.Value(client.Grant(ctx, 600)).ID)
 	}
-	countKeys := func() int64 { return requireValue(client.Get(ctx, "m/", clientv3.WithPrefix())).Count }
+	countKeys := func() int64 { return require.Value(client.Get(ctx, "m/", clientv3.WithPrefix())).Count }
 	leader.assertResponse(http.MethodPost, "/v3/lock/lock", newRequest(), http.StatusOK, "key")
 	var callers sync.WaitGroup
 	for _, path := range []string{"lock/lock", "election/campaign", "election/observe"} {
@@ -46,8 +47,8 @@ func TestLiveLeaseIsReportedWithItsKey(t *testing.T) {
 	writer, reader := newClient(leader), newClient(followers[0])
 	for range 100 {
 		ctx := newContext(t)
-		id := requireValue(writer.Grant(ctx, 600)).ID
-		requireValue(writer.Put(ctx, "key", "", clientv3.WithLease(id)))
+		id := require.Value(writer.Grant(ctx, 600)).ID
+		require.Value(writer.Put(ctx, "key", "", clientv3.WithLease(id)))
 		var readers sync.WaitGroup
 		for range 8 {
 			readers.Go(func() {
@@ -62,7 +63,7 @@ func TestLiveLeaseIsReportedWithItsKey(t *testing.T) {
 				}
 			})
 		}
-		requireValue(writer.Revoke(ctx, id))
+		require.Value(writer.Revoke(ctx, id))
 		readers.Wait()
 	}
 }
@@ -73,7 +74,7 @@ func TestLeasesAreListedByExpiry(t *testing.T) {
 	for id, ttl := range []int{3000, 1000, 2000} {
 		followers[0].assertResponse(http.MethodPost, "/v3/lease/grant", fmt.Sprintf(`{"ID":%d,"TTL":%d}`, id+1, ttl), http.StatusOK, "TTL")
 	}
-	if listed := fmt.Sprint(requireValue(newClient(followers[0]).Leases(newContext(t))).Leases); listed != "[{2} {3} {1}]" {
+	if listed := fmt.Sprint(require.Value(newClient(followers[0]).Leases(newContext(t))).Leases); listed != "[{2} {3} {1}]" {
 		t.Errorf("Leases = %s, expected the IDs 2, 3 and 1", listed)
 	}
 }

@@ -9,25 +9,26 @@ import (
 	"go.uber.org/zap"
 
 	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestLoginsAfterARestartRunNoBcrypt(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 3)
 	ctx, anonymous := t.Context(), newClient(members...)
-	requireValue(anonymous.UserAdd(ctx, "root", "secret"))
-	requireValue(anonymous.UserGrantRole(ctx, "root", "root"))
+	require.Value(anonymous.UserAdd(ctx, "root", "secret"))
+	require.Value(anonymous.UserGrantRole(ctx, "root", "root"))
 	agents := make([]*clientv3.Client, 6)
 	for i := range agents {
-		requireValue(anonymous.UserAdd(ctx, fmt.Sprint("agent", i), fmt.Sprint("password", i)))
+		require.Value(anonymous.UserAdd(ctx, fmt.Sprint("agent", i), fmt.Sprint("password", i)))
 	}
-	granted := requireValue(anonymous.Grant(ctx, 600))
-	requireValue(anonymous.AuthEnable(ctx))
-	if token := requireValue(anonymous.Authenticate(ctx, "root", "secret")).Token; token != auth.RemoveProof(token) {
+	granted := require.Value(anonymous.Grant(ctx, 600))
+	require.Value(anonymous.AuthEnable(ctx))
+	if token := require.Value(anonymous.Authenticate(ctx, "root", "secret")).Token; token != auth.RemoveProof(token) {
 		t.Errorf("token=%q of a first login, which its caller may store, has a proof", token)
 	}
 	for i := range agents {
-		agents[i] = requireValue(clientv3.New(clientv3.Config{
+		agents[i] = require.Value(clientv3.New(clientv3.Config{
 			Endpoints: anonymous.Endpoints(), Username: fmt.Sprint("agent", i), Password: fmt.Sprint("password", i), Logger: zap.NewNop(),
 		}))
 		defer agents[i].Close()
@@ -36,7 +37,7 @@ func TestLoginsAfterARestartRunNoBcrypt(t *testing.T) {
 	renewLeases := func() {
 		for _, agent := range agents {
 			for range members {
-				requireValue(agent.KeepAliveOnce(newContext(t), granted.ID))
+				require.Value(agent.KeepAliveOnce(newContext(t), granted.ID))
 			}
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func blockPeer(id uint64) api.Faults {
@@ -65,15 +66,15 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	before := isolated.getCounter("steadykv_client_redirected_total")
 	const putCount = 30
 	for range putCount {
-		requireValue(client.Put(ctx, "a", "1"))
+		require.Value(client.Put(ctx, "a", "1"))
 	}
-	if version := requireValue(client.Get(ctx, "a")).Kvs[0].Version; version != putCount || isolated.getCounter("steadykv_client_redirected_total") == before {
+	if version := require.Value(client.Get(ctx, "a")).Kvs[0].Version; version != putCount || isolated.getCounter("steadykv_client_redirected_total") == before {
 		t.Errorf("version is %d after %d puts, or none was redirected", version, putCount)
 	}
 	receiveRevisions(t, watch, 2, putCount+1)
 
-	requireValue(client.Status(ctx, isolated.clientURL))
-	requireValue(newClient(isolated).MemberList(ctx, clientv3.WithSerializable()))
+	require.Value(client.Status(ctx, isolated.clientURL))
+	require.Value(newClient(isolated).MemberList(ctx, clientv3.WithSerializable()))
 	isolated.assertResponse(http.MethodGet, "/livez", "", 200, "ok")
 	isolated.assertResponse(http.MethodGet, "/readyz", "", 503, "linearizable_read failed")
 	leaderCtx, sole := clientv3.WithRequireLeader(ctx), newClient(isolated)
@@ -94,7 +95,7 @@ func hangDiskUntilForwarding(hung *testMember, writer *clientv3.Client) {
 	value := make([]byte, 1<<20)
 	rand.Read(value)
 	for ctx := newContext(hung.t); hung.getStatus().Mode != routing.ModeForward.String(); {
-		requireValue(writer.Put(ctx, "large", string(value)))
+		require.Value(writer.Put(ctx, "large", string(value)))
 		// A member that has campaigned during a pause of the leader follows nobody until its new term is synced.
 		if status := hung.getStatus(); status.Leader == 0 && status.Mode == routing.ModeUnavailable.String() {
 			hung.setFaults(api.Faults{})
@@ -116,7 +117,7 @@ func TestForwardedCallKeepsItsIdentity(t *testing.T) {
 	}
 	agent := pb.NewKVClient(newClient(lagging.withIdentity(newIdentity("agent"))).ActiveConnection())
 	claimingCtx := metadata.AppendToOutgoingContext(newContext(t), "steadykv-common-name-bin", "root")
-	stream := requireValue(agent.RangeStream(claimingCtx, &pb.RangeRequest{Key: []byte("b")}))
+	stream := require.Value(agent.RangeStream(claimingCtx, &pb.RangeRequest{Key: []byte("b")}))
 	assertError(t, "RangeStream of agent", getError(stream.Recv()), rpctypes.ErrGRPCPermissionDenied)
 	if count := lagging.getCounter("steadykv_client_forwarded_total"); count != 2 {
 		t.Errorf("%v calls were forwarded, expected 2", count)
@@ -132,11 +133,11 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 	watch := sole.Watch(ctx, "a", clientv3.WithCreatedNotify())
 	<-watch
 	hangDiskUntilForwarding(hung, writer)
-	id := requireValue(sole.Grant(ctx, 600)).ID
-	requireValue(sole.KeepAliveOnce(ctx, id))
-	revision := requireValue(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
+	id := require.Value(sole.Grant(ctx, 600)).ID
+	require.Value(sole.KeepAliveOnce(ctx, id))
+	revision := require.Value(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
 	receiveRevisions(t, watch, revision, revision)
-	if header := requireValue(sole.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
+	if header := require.Value(sole.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
 		t.Error("the member with the hung disk answered a read itself")
 	}
 	assertError(t, "forwarded error", getError(sole.Revoke(ctx, 7)), rpctypes.ErrLeaseNotFound)
@@ -144,7 +145,7 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 
 	hung.setFaults(api.Faults{})
 	waitUntil(t, "the recovered member serves the watch itself", func() bool { return hung.getCounter("etcd_debugging_mvcc_watcher_total") == 1 })
-	revision = requireValue(sole.Put(ctx, "a", "2")).Header.Revision
+	revision = require.Value(sole.Put(ctx, "a", "2")).Header.Revision
 	for response := range watch {
 		if len(response.Events) > 0 || response.Err() != nil {
 			if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
@@ -163,7 +164,7 @@ func TestClientV3GetsOnlyRequestedProgressBeforeItsWatchEnds(t *testing.T) {
 	hung := followers[0]
 	var servingID uint64
 	assertWatchEnd := func(cause string, endWatches func()) {
-		stream := requireValue(pb.NewWatchClient(newClient(hung).ActiveConnection()).Watch(newContext(t)))
+		stream := require.Value(pb.NewWatchClient(newClient(hung).ActiveConnection()).Watch(newContext(t)))
 		servingID = createWatch(t, stream, &pb.WatchCreateRequest{Key: []byte("a")}).Header.MemberId
 		notifiedID := createWatch(t, stream, &pb.WatchCreateRequest{Key: []byte("a"), ProgressNotify: true}).WatchId
 		endWatches()
@@ -195,17 +196,17 @@ func TestSlowMemberRedirectsOnlyClientsWithAlternatives(t *testing.T) {
 	slow.waitForMode(routing.ModeRedirectAll)
 	slowID := slow.getStatus().ID
 	for i := range 30 {
-		if requireValue(client.Put(ctx, "a", strconv.Itoa(i))).Header.MemberId == slowID {
+		if require.Value(client.Put(ctx, "a", strconv.Itoa(i))).Header.MemberId == slowID {
 			t.Fatal("the slow member served a client with three endpoints")
 		}
 	}
-	requireValue(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
+	require.Value(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
 	sole := newClient(slow)
 	// The first detection expires after 1 s, which a few puts over the slow link can take.
 	const maxRedirectedPuts = 3
 	for i := range maxRedirectedPuts + 1 {
 		before := slow.getCounter("steadykv_client_redirected_total")
-		requireValue(sole.Put(ctx, "a", strconv.Itoa(i)))
+		require.Value(sole.Put(ctx, "a", strconv.Itoa(i)))
 		if slow.getCounter("steadykv_client_redirected_total") == before {
 			return
 		}
@@ -218,7 +219,7 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 	members := startCluster(t, 3)
 	ctx, client := newContext(t), newClient(members...)
 	watch := client.Watch(ctx, "a", clientv3.WithRev(2))
-	renewals := requireValue(client.KeepAlive(ctx, requireValue(client.Grant(ctx, 10)).ID))
+	renewals := require.Value(client.KeepAlive(ctx, require.Value(client.Grant(ctx, 10)).ID))
 	loadCtx, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	var writers sync.WaitGroup
@@ -243,7 +244,7 @@ func TestRollingRestartFailsNoWrite(t *testing.T) {
 	}
 	stopLoad()
 	writers.Wait()
-	if version := requireValue(client.Get(ctx, "a")).Kvs[0].Version; version != putCount.Load() {
+	if version := require.Value(client.Get(ctx, "a")).Kvs[0].Version; version != putCount.Load() {
 		t.Errorf("version is %d after %d puts", version, putCount.Load())
 	}
 	receiveRevisions(t, watch, 2, putCount.Load()+1)

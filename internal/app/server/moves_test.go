@@ -15,6 +15,7 @@ import (
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // openWatchStreams returns the number of the new streams that the member has ended.
@@ -25,9 +26,9 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int)
 	for range connectionCount {
 		client := pb.NewWatchClient(m.dial())
 		for range streamsPerConnection {
-			stream := requireValue(client.Watch(ctx))
+			stream := require.Value(client.Watch(ctx))
 			assertError(m.t, "result of Send", stream.Send(request), nil)
-			requireValue(stream.Recv())
+			require.Value(stream.Recv())
 			go func() {
 				var err error
 				for err == nil {

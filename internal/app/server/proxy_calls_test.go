@@ -16,6 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestProxyIsRedirectedExactlyIfItHasAnAlternative(t *testing.T) {
@@ -40,9 +41,9 @@ func TestProxyIsRedirectedExactlyIfItHasAnAlternative(t *testing.T) {
 func TestSlowMemberRefusesOnlyTheCopiesThatItCannotSpeedUp(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 2)
-	proxy := requireValue(upstream.New(upstream.Config{Endpoints: []string{members[0].clientURL, members[1].clientURL}}))
+	proxy := require.Value(upstream.New(upstream.Config{Endpoints: []string{members[0].clientURL, members[1].clientURL}}))
 	defer proxy.Close()
-	kv := pb.NewKVClient(requireValue(proxy.OpenRoute(t.Context(), upstream.Metadata{})))
+	kv := pb.NewKVClient(require.Value(proxy.OpenRoute(t.Context(), upstream.Metadata{})))
 	for _, m := range members {
 		m.setFaults(api.Faults{Link: transport.LinkFault{Delay: 10 * time.Millisecond}})
 	}
@@ -54,7 +55,7 @@ func TestSlowMemberRefusesOnlyTheCopiesThatItCannotSpeedUp(t *testing.T) {
 	}
 	first, second := members[0].dial(), members[1].dial()
 	waitUntil(t, "a copy is refused", func() bool {
-		requireValue(kv.Put(newContext(t), &pb.PutRequest{Key: []byte("a")}))
+		require.Value(kv.Put(newContext(t), &pb.PutRequest{Key: []byte("a")}))
 		if isRefused(first, "60000000") || isRefused(second, "60000000") {
 			t.Error("a member refused a copy that is late after a minute")
 		}

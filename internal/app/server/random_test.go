@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const (
@@ -140,7 +142,7 @@ func TestRandomRequestsDoNotStopAMember(t *testing.T) {
 		assertError(t, "result of Run", m.stop(), nil)
 	}
 	for _, m := range startMembers(members) {
-		requireValue(newClient(m).Put(ctx, "a", "1"))
+		require.Value(newClient(m).Put(ctx, "a", "1"))
 		if timestamp := m.getCounter("steadykv_last_repair_timestamp_seconds"); timestamp != 0 {
 			t.Errorf("%s discarded its data at %v", m.name, timestamp)
 		}

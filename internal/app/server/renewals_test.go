@@ -11,6 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The delay stands for the queue of a saturated link, over which no forwarding connection opens in time.
@@ -18,7 +19,7 @@ func TestRenewalSucceedsWhileForwardingTimesOut(t *testing.T) {
 	t.Parallel()
 	leader, followers := findLeader(startCluster(t, 3, smallBufferFlag))
 	ctx, slow, writer := newContext(t), followers[0], newClient(leader)
-	leaseID := int64(requireValue(writer.Grant(ctx, 600)).ID)
+	leaseID := int64(require.Value(writer.Grant(ctx, 600)).ID)
 	hangDiskUntilForwarding(slow, writer)
 	// A single step would be a silence.
 	faults := api.Faults{Disk: vfs.DiskFault{Hang: true}}
@@ -26,7 +27,7 @@ func TestRenewalSucceedsWhileForwardingTimesOut(t *testing.T) {
 		faults.Link = transport.LinkFault{Delay: faults.Link.Delay + 500*time.Millisecond}
 		slow.setFaults(faults)
 	}
-	renewals := requireValue(pb.NewLeaseClient(slow.dial()).LeaseKeepAlive(ctx))
+	renewals := require.Value(pb.NewLeaseClient(slow.dial()).LeaseKeepAlive(ctx))
 	for id, expectedTTL := range map[int64]int64{leaseID: 600, leaseID + 1: 0} {
 		assertError(t, "send", renewals.Send(&pb.LeaseKeepAliveRequest{ID: id}), nil)
 		if response, err := renewals.Recv(); response.GetID() != id || response.TTL != expectedTTL {
@@ -44,10 +45,10 @@ func TestStopGivesAnOldKeepAliveStreamNoGracePeriod(t *testing.T) {
 		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv reports a failure.
 		return getError(stream.Recv())
 	}
-	old := requireValue(client.LeaseKeepAlive(ctx))
+	old := require.Value(client.LeaseKeepAlive(ctx))
 	assertError(t, "renewal on the old stream", renewLease(old), nil)
 	time.Sleep(serving.RenewalGracePeriod)
-	recent := requireValue(client.LeaseKeepAlive(ctx))
+	recent := require.Value(client.LeaseKeepAlive(ctx))
 	assertError(t, "renewal on the recent stream", renewLease(recent), nil)
 	var stopping sync.WaitGroup
 	defer stopping.Wait()

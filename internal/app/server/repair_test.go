@@ -17,13 +17,15 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // corruptValue inverts one byte of each copy of value in the segments of a stopped member.
 func corruptValue(m *testMember, value []byte) {
 	count := 0
-	for _, path := range requireValue(filepath.Glob(filepath.Join(m.getDataDirectory(), "member", "segments", "*"))) {
-		content := requireValue(os.ReadFile(path))
+	for _, path := range require.Value(filepath.Glob(filepath.Join(m.getDataDirectory(), "member", "segments", "*"))) {
+		content := require.Value(os.ReadFile(path))
 		if offset := bytes.Index(content, value[:32]); offset >= 0 {
 			content[offset] ^= 0xff
 			count++
@@ -59,7 +61,7 @@ func testRepairUnderOpenCalls(t *testing.T) {
 	putRandomValue := func(key string) []byte {
 		value := make([]byte, 64<<10)
 		rand.Read(value)
-		requireValue(writer.Put(ctx, key, string(value)))
+		require.Value(writer.Put(ctx, key, string(value)))
 		return value
 	}
 	// A restart reads no old version below the checkpoint, so only a client's read finds this one damaged.
@@ -76,10 +78,10 @@ func testRepairUnderOpenCalls(t *testing.T) {
 	startMembers([]*testMember{damaged})
 
 	client := newClient(damaged)
-	firstRevision := requireValue(client.Put(ctx, "a", "")).Header.Revision
+	firstRevision := require.Value(client.Put(ctx, "a", "")).Header.Revision
 	watch := client.Watch(ctx, "a", clientv3.WithRev(firstRevision))
-	renewals := requireValue(client.KeepAlive(ctx, requireValue(client.Grant(ctx, 60)).ID))
-	requireValue(requireValue(pb.NewMaintenanceClient(damaged.dial()).Snapshot(ctx, &pb.SnapshotRequest{})).Recv())
+	renewals := require.Value(client.KeepAlive(ctx, require.Value(client.Grant(ctx, 60)).ID))
+	require.Value(require.Value(pb.NewMaintenanceClient(damaged.dial()).Snapshot(ctx, &pb.SnapshotRequest{})).Recv())
 	callsCtx, stopCalls := context.WithCancel(ctx)
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -104,7 +106,7 @@ func testRepairUnderOpenCalls(t *testing.T) {
 		})
 	}
 
-	if actual := requireValue(client.Get(ctx, "z", clientv3.WithRev(2))).Kvs[0].Value; !bytes.Equal(actual, oldValue) {
+	if actual := require.Value(client.Get(ctx, "z", clientv3.WithRev(2))).Kvs[0].Value; !bytes.Equal(actual, oldValue) {
 		t.Error("the corrupt value was served")
 	}
 	waitUntil(t, "the member serves after its repair", func() bool {
@@ -113,7 +115,7 @@ func testRepairUnderOpenCalls(t *testing.T) {
 	})
 	stopCalls()
 	callers.Wait()
-	last := requireValue(client.Get(ctx, "a")).Kvs[0]
+	last := require.Value(client.Get(ctx, "a")).Kvs[0]
 	if last.Version < acknowledgedCount || last.Version > acknowledgedCount+unknownCount {
 		t.Errorf("version is %d after %d acknowledged puts and %d with an unknown outcome", last.Version, acknowledgedCount, unknownCount)
 	}

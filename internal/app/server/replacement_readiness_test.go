@@ -10,6 +10,7 @@ import (
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The log exceeds --max-unsynced-bytes, so the member catches up in routing.ModeForward.
@@ -17,9 +18,9 @@ func TestWipedMemberIsReadyOnlyWithDurableData(t *testing.T) {
 	t.Parallel()
 	leader, followers := findLeader(startCluster(t, 3, "--max-unsynced-bytes=16777216"))
 	client, value := newClient(leader), make([]byte, 1<<20)
-	requireValue(rand.Read(value))
+	require.Value(rand.Read(value))
 	for range 32 {
-		requireValue(client.Put(newContext(t), "key", string(value)))
+		require.Value(client.Put(newContext(t), "key", string(value)))
 	}
 	commitIndex, wiped := leader.getStatus().CommitIndex, followers[0]
 	_ = wiped.stop()

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -36,13 +37,13 @@ func startListMember(t *testing.T) (*testMember, *clientv3.Client) {
 	m := startCluster(t, 1, fmt.Sprint("--max-inflight-response-bytes=", responseLimitBytes))[0]
 	client := newClient(m)
 	for i := range listKeyCount {
-		requireValue(client.Put(newContext(t), fmt.Sprint("list/", i), strings.Repeat("v", listValueBytes)))
+		require.Value(client.Put(newContext(t), fmt.Sprint("list/", i), strings.Repeat("v", listValueBytes)))
 	}
 	return m, client
 }
 
 func (m *testMember) dialTCP() net.Conn {
-	conn := requireValue(net.Dial("tcp", strings.TrimPrefix(m.clientURL, "http://")))
+	conn := require.Value(net.Dial("tcp", strings.TrimPrefix(m.clientURL, "http://")))
 	m.t.Cleanup(func() { conn.Close() })
 	return conn
 }
@@ -52,14 +53,14 @@ func (m *testMember) sendUnreadCalls(method string, request proto.Message, callC
 	frames := bytes.NewBufferString(http2.ClientPreface)
 	framer := http2.NewFramer(frames, nil)
 	_ = framer.WriteSettings()
-	encoded := requireValue(proto.Marshal(request))
+	encoded := require.Value(proto.Marshal(request))
 	for i := range callCount {
 		streamID := uint32(2*i + 1)
 		testhttp2.WriteRequest(framer, streamID, method)
 		_ = framer.WriteData(streamID, true, testhttp2.AddMessagePrefix(encoded))
 	}
 	conn := m.dialTCP()
-	requireValue(frames.WriteTo(conn))
+	require.Value(frames.WriteTo(conn))
 	return conn
 }
 
@@ -90,8 +91,8 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 				cancel()
 			}()
 			for ctx.Err() == nil {
-				requireValue(client.Put(newContext(t), "other", "value"))
-				requireValue(client.Get(newContext(t), "other"))
+				require.Value(client.Put(newContext(t), "other", "value"))
+				require.Value(client.Get(newContext(t), "other"))
 			}
 			assertError(t, "the end of the stalled connection", ctx.Err(), context.Canceled)
 			m.waitForNoResponseBytes()
@@ -105,9 +106,9 @@ func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
 func TestGatewayClientThatStopsReadingIsDisconnected(t *testing.T) {
 	m, client := startListMember(t)
 	const body = `{"key":"bGlzdC8=","range_end":"bGlzdDA="}`
-	requireValue(fmt.Fprintf(m.dialTCP(), "POST /v3/kv/range HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
+	require.Value(fmt.Fprintf(m.dialTCP(), "POST /v3/kv/range HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body))
 	waitUntil(t, "the JSON response is held", func() bool { return m.getCounter(responseBytesGauge) > listKeyCount*listValueBytes*5/4 })
-	if response := requireValue(client.Get(newContext(t), "list/", clientv3.WithPrefix())); len(response.Kvs) != listKeyCount {
+	if response := require.Value(client.Get(newContext(t), "list/", clientv3.WithPrefix())); len(response.Kvs) != listKeyCount {
 		t.Errorf("the list has %d keys, expected %d", len(response.Kvs), listKeyCount)
 	}
 	m.waitForNoResponseBytes()

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
@@ -14,7 +15,7 @@ import (
 func replaceFile(t *testing.T, destination string, sources ...string) {
 	var content []byte
 	for _, source := range sources {
-		content = append(content, requireValue(os.ReadFile(source))...)
+		content = append(content, require.Value(os.ReadFile(source))...)
 	}
 	if err := os.WriteFile(destination+".new", content, 0o600); err != nil {
 		t.Fatal(err)
@@ -54,11 +55,11 @@ func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 	// In turn, each member reconnects to peers that have not restarted.
 	for _, m := range members {
 		m.clientTLS = newAuthority.NewClientConfig(newAuthority.Issue(t, "client"))
-		requireValue(newClient(m).Put(newContext(t), "a", "1"))
+		require.Value(newClient(m).Put(newContext(t), "a", "1"))
 	}
 	for _, m := range members {
 		assertError(t, "result of Run", m.stop(), nil)
-		requireValue(newClient(startMembers([]*testMember{m})...).Put(newContext(t), "a", "1"))
+		require.Value(newClient(startMembers([]*testMember{m})...).Put(newContext(t), "a", "1"))
 		waitUntil(t, m.name+" has a session with every peer", func() bool {
 			for _, peer := range m.getStatus().Members {
 				if peer.Link != nil && !peer.Health.IsHeard {

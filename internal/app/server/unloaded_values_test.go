@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // restartWithUnloadedValues returns a revision at which each of keys has a compressible value of largeValueBytes.
@@ -16,9 +18,9 @@ func (m *testMember) restartWithUnloadedValues(keys ...string) (revision int64) 
 	t := m.t
 	client, value, garbage := newClient(m), strings.Repeat("v", largeValueBytes), make([]byte, 1<<20)
 	putValue := func(key, value string) int64 {
-		return requireValue(client.Put(newContext(t), key, value)).Header.Revision
+		return require.Value(client.Put(newContext(t), key, value)).Header.Revision
 	}
-	requireValue(rand.Read(garbage))
+	require.Value(rand.Read(garbage))
 	for range 12 {
 		putValue("garbage", string(garbage))
 	}
@@ -29,7 +31,7 @@ func (m *testMember) restartWithUnloadedValues(keys ...string) (revision int64) 
 		putValue(key, "")
 	}
 	checkpointCount := m.getCounter("steadykv_checkpoints_total")
-	requireValue(client.Compact(newContext(t), revision))
+	require.Value(client.Compact(newContext(t), revision))
 	waitUntil(t, "a checkpoint is written", func() bool { return m.getCounter("steadykv_checkpoints_total") > checkpointCount })
 	assertError(t, "the stop", m.stop(), nil)
 	startMembers([]*testMember{m})
@@ -50,7 +52,7 @@ func TestReadAfterARestartReservesTheUncompressedValue(t *testing.T) {
 		unread.Close()
 		m.waitForNoResponseBytes()
 	}
-	if response := requireValue(newClient(m).Get(newContext(t), "read", clientv3.WithRev(revision))); string(response.Kvs[0].Value) != value {
+	if response := require.Value(newClient(m).Get(newContext(t), "read", clientv3.WithRev(revision))); string(response.Kvs[0].Value) != value {
 		t.Errorf("the repeated read returned a wrong value of %d bytes", len(response.Kvs[0].Value))
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const mockServerVariable = "LOCALCLUSTER_MOCK_SERVER"
@@ -49,21 +51,14 @@ func startMockCluster(t *testing.T, mode string) *Cluster {
 		Binary: os.Args[0], MemberCount: 3, Directory: t.TempDir(),
 		Environment: []string{mockServerVariable + "=" + mode},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(cluster.Close)
 	return cluster
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestMemberLifecycle(t *testing.T) {
 	cluster := startMockCluster(t, "serve")
-	requireNoError(t, cluster.WaitReady(t.Context()))
+	require.NoError(t, cluster.WaitReady(t.Context()))
 	member := cluster.Members[1]
 	if usage := member.GetUsage(); runtime.GOOS == "linux" && usage.PeakResidentBytes == 0 {
 		t.Errorf("usage=%+v, expected a resident set", usage)
@@ -73,13 +68,13 @@ func TestMemberLifecycle(t *testing.T) {
 	}
 
 	firstPID := member.PID()
-	requireNoError(t, member.Restart())
-	requireNoError(t, member.WaitReady(t.Context()))
+	require.NoError(t, member.Restart())
+	require.NoError(t, member.WaitReady(t.Context()))
 	if member.PID() == firstPID {
 		t.Errorf("pid=%d did not change after Restart", firstPID)
 	}
-	requireNoError(t, member.Pause())
-	requireNoError(t, member.Terminate(time.Minute))
+	require.NoError(t, member.Pause())
+	require.NoError(t, member.Terminate(time.Minute))
 	if err := member.Pause(); !errors.Is(err, ErrNotRunning) {
 		t.Errorf("Pause of a stopped member returned %v, expected ErrNotRunning", err)
 	}
@@ -87,7 +82,7 @@ func TestMemberLifecycle(t *testing.T) {
 	if size, err := member.GetDirectorySize(); err != nil || size == 0 {
 		t.Errorf("size=%d, err=%v before Wipe, expected a positive size", size, err)
 	}
-	requireNoError(t, member.Wipe())
+	require.NoError(t, member.Wipe())
 	if size, err := member.GetDirectorySize(); err != nil || size != 0 {
 		t.Errorf("size=%d, err=%v after Wipe, expected 0", size, err)
 	}
@@ -96,9 +91,9 @@ func TestMemberLifecycle(t *testing.T) {
 func TestNewMemberJoinsExistingCluster(t *testing.T) {
 	cluster := startMockCluster(t, "serve")
 	member, err := cluster.NewMember()
-	requireNoError(t, err)
-	requireNoError(t, member.Start())
-	requireNoError(t, cluster.WaitReady(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, member.Start())
+	require.NoError(t, cluster.WaitReady(t.Context()))
 	for path, expected := range map[string]string{
 		"/initial-cluster-state": "existing",
 		"/initial-cluster":       cluster.Members[0].InitialCluster + ",member3=" + member.PeerURL,
@@ -121,7 +116,7 @@ func TestReservedPortsAreDistinct(t *testing.T) {
 	reserved := map[int]bool{}
 	for range 400 {
 		port, reservation, err := ReservePort()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer reservation.Close()
 		if reserved[port] {
 			t.Fatalf("port=%d was reserved twice", port)

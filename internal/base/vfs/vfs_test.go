@@ -12,19 +12,14 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"steadykv.example/steadykv/internal/testing/require"
+)
 
 func openFile(t *testing.T, fileSystem FS, path string, flags OpenFlags) File {
 	t.Helper()
 	file, err := fileSystem.Open(path, flags)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { file.Close() })
 	return file
 }
@@ -34,14 +29,14 @@ func writeFilled(t *testing.T, file File, value byte, length int, offset int64) 
 	buffer := NewAlignedBuffer(length)
 	copy(buffer, bytes.Repeat([]byte{value}, length))
 	_, err := file.WriteAt(buffer, offset)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func runOnEveryFS(t *testing.T, test func(t *testing.T, fileSystem FS, directory string)) {
 	for name, fileSystem := range map[string]FS{"os": OS{}, "memory": NewMemory(), "faulty": NewFaulty(OS{}), "volatile": Volatile{OS{}}} {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(t.TempDir(), "a", "b")
-			requireNoError(t, fileSystem.MakeDirectory(directory))
+			require.NoError(t, fileSystem.MakeDirectory(directory))
 			test(t, fileSystem, directory)
 		})
 	}
@@ -57,7 +52,7 @@ func TestDirectFileMatchesModel(t *testing.T) {
 			writeFilled(t, file, byte(step), length, offset)
 			model = writeBytes(model, bytes.Repeat([]byte{byte(step)}, length), offset)
 			if random.IntN(10) == 0 {
-				requireNoError(t, file.Sync())
+				require.NoError(t, file.Sync())
 			}
 			start, destination := random.IntN(len(model)+10), make([]byte, 1+random.IntN(5000))
 			expected := model[min(start, len(model)):min(start+len(destination), len(model))]
@@ -78,21 +73,21 @@ func TestNamesAndLocks(t *testing.T) {
 		if _, err := ReadFile(fileSystem, path); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("reading a missing file gave %v", err)
 		}
-		requireNoError(t, ReplaceFile(fileSystem, path, []byte("a longer value")))
-		requireNoError(t, ReplaceFile(fileSystem, path, []byte("short")))
+		require.NoError(t, ReplaceFile(fileSystem, path, []byte("a longer value")))
+		require.NoError(t, ReplaceFile(fileSystem, path, []byte("short")))
 		data, _ := ReadFile(fileSystem, path)
 		if names, _ := fileSystem.List(directory); string(data) != "short" || !slices.Equal(names, []string{"file"}) {
 			t.Fatalf("contents %q and names %q", data, names)
 		}
 		lock, err := fileSystem.Lock(directory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := fileSystem.Lock(directory); !errors.Is(err, ErrLocked) {
 			t.Fatalf("second Lock gave %v", err)
 		}
-		requireNoError(t, lock.Close())
+		require.NoError(t, lock.Close())
 		lock, err = fileSystem.Lock(directory)
-		requireNoError(t, err)
-		requireNoError(t, lock.Close())
+		require.NoError(t, err)
+		require.NoError(t, lock.Close())
 	})
 }
 
@@ -100,8 +95,8 @@ func TestWindowReadsUnalignedFile(t *testing.T) {
 	runOnEveryFS(t, func(t *testing.T, fileSystem FS, directory string) {
 		path, contents := filepath.Join(directory, "file"), make([]byte, 5*readaheadBytes+123)
 		_, err := rand.NewChaCha8([32]byte{}).Read(contents)
-		requireNoError(t, err)
-		requireNoError(t, ReplaceFile(fileSystem, path, contents))
+		require.NoError(t, err)
+		require.NoError(t, ReplaceFile(fileSystem, path, contents))
 		var window Window
 		window.Reset(openFile(t, fileSystem, path, Direct), int64(len(contents)))
 		defer window.Reset(nil, 0)
@@ -126,17 +121,17 @@ func TestPowerLossKeepsSyncedDataAndTearsTheRest(t *testing.T) {
 	var sawTornWrite, sawLostName bool
 	for seed := range uint64(50) {
 		memory := NewMemory()
-		requireNoError(t, memory.MakeDirectory("/d"))
+		require.NoError(t, memory.MakeDirectory("/d"))
 		file := openFile(t, memory, "/d/file", Create)
 		writeFilled(t, file, 1, 8*SectorBytes, 0)
-		requireNoError(t, errors.Join(file.Sync(), memory.SyncDirectory("/d")))
+		require.NoError(t, errors.Join(file.Sync(), memory.SyncDirectory("/d")))
 		writeFilled(t, file, 2, 4*SectorBytes, 4*SectorBytes)
-		requireNoError(t, openFile(t, memory, "/d/unsynced-name", Create).Sync())
+		require.NoError(t, openFile(t, memory, "/d/unsynced-name", Create).Sync())
 		memory.CrashProcess()
 		memory.LosePower(rand.New(rand.NewPCG(seed, 0)))
 
 		data, err := ReadFile(memory, "/d/file")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		newBytes := bytes.Count(data, []byte{2})
 		if bytes.Count(data[:4*SectorBytes], []byte{1}) != 4*SectorBytes || newBytes%SectorBytes != 0 {
 			t.Fatalf("seed %d: synced data changed, or a sector is torn", seed)
@@ -155,7 +150,7 @@ func TestPowerLossKeepsSyncedDataAndTearsTheRest(t *testing.T) {
 
 func TestMemoryTruncatesWithinWritesThatAFailedSyncDropped(t *testing.T) {
 	memory := NewMemory()
-	requireNoError(t, memory.MakeDirectory("/d"))
+	require.NoError(t, memory.MakeDirectory("/d"))
 	file := openFile(t, memory, "/d/file", Create)
 	writeFilled(t, file, 1, 2*SectorBytes, 0)
 	memory.SetHook(func(Operation, string) error { return syscall.EIO })
@@ -163,7 +158,7 @@ func TestMemoryTruncatesWithinWritesThatAFailedSyncDropped(t *testing.T) {
 		t.Fatalf("Sync returned %v, expected EIO", err)
 	}
 	memory.SetHook(nil)
-	requireNoError(t, file.Truncate(SectorBytes))
+	require.NoError(t, file.Truncate(SectorBytes))
 	if size, err := file.Size(); size != SectorBytes || err != nil {
 		t.Fatalf("Size returned %d, %v, expected %d", size, err, SectorBytes)
 	}
@@ -173,7 +168,7 @@ func TestVolatileDropsUnsyncedWrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	file := openFile(t, Volatile{OS{}}, path, Create)
 	writeFilled(t, file, 1, 3, 0)
-	requireNoError(t, file.Sync())
+	require.NoError(t, file.Sync())
 	writeFilled(t, file, 2, 3, 2)
 	if data, _ := ReadFile(OS{}, path); !bytes.Equal(data, []byte{1, 1, 1}) {
 		t.Fatalf("the underlying file holds %v", data)
@@ -183,13 +178,13 @@ func TestVolatileDropsUnsyncedWrites(t *testing.T) {
 func TestFaultyDelaysAndErrors(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := NewMemory()
-		requireNoError(t, memory.MakeDirectory("/d"))
+		require.NoError(t, memory.MakeDirectory("/d"))
 		faulty := NewFaulty(memory)
 		file := openFile(t, faulty, "/d/file", Create)
 		expectSyncDuration := func(expected time.Duration) {
 			t.Helper()
 			start := time.Now()
-			requireNoError(t, file.Sync())
+			require.NoError(t, file.Sync())
 			if elapsed := time.Since(start); elapsed != expected {
 				t.Fatalf("sync took %v, expected %v", elapsed, expected)
 			}

@@ -39,3 +39,11 @@ func Notify(signal chan<- struct{}) {
 	default:
 	}
 }
+
+// ForSignal waits until signal has a value or is closed, or ctx ends.
+func ForSignal(ctx context.Context, signal <-chan struct{}) {
+	select {
+	case <-signal:
+	case <-ctx.Done():
+	}
+}

@@ -198,3 +198,11 @@ func (r *Reader) Strings() []string {
 	}
 	return values
 }
+
+// CountBytes returns the length of the message that consists of parts.
+func CountBytes(parts [][]byte) (byteCount int) {
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	return byteCount
+}

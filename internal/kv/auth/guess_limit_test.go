@@ -12,12 +12,14 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // rememberPassword returns a right login that passwords has verified.
 func rememberPassword(t *testing.T) (*Passwords, Login) {
 	passwords := NewPasswords(bcrypt.MinCost)
-	user := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "right"))}
+	user := &User{Name: "agent", PasswordHash: require.Value(passwords.Hash(t.Context(), "right"))}
 	login := Login{User: user, Password: "right", Priority: PriorityNew, Source: netip.MustParseAddrPort("[2001:db8::1]:1")}
 	if err := passwords.Verify(t.Context(), login); err != nil {
 		t.Fatal(err)

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/golang-jwt/jwt/v5"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestClaimsOfAnotherIssuer(t *testing.T) {
 	keyFile := writeKeyFile(t, "KEY", []byte("secret"))
-	state, tokens := newEnabledStore(t).Load(), requireValue(NewTokens("jwt,sign-method=HS256,priv-key="+keyFile, 0))
+	state, tokens := newEnabledStore(t).Load(), require.Value(NewTokens("jwt,sign-method=HS256,priv-key="+keyFile, 0))
 	for claims, isValid := range map[string]bool{
 		`{"username":"agent","revision":1000}`:                             true,
 		`{"username":"agent","revision":1000.0,"exp":9e9}`:                 true,
@@ -27,7 +29,7 @@ func TestClaimsOfAnotherIssuer(t *testing.T) {
 	} {
 		encode := base64.RawURLEncoding.EncodeToString
 		body := encode([]byte(`{"alg":"HS256"}`)) + "." + encode([]byte(claims))
-		token := body + "." + encode(requireValue(jwt.SigningMethodHS256.Sign(body, requireValue(os.ReadFile(keyFile)))))
+		token := body + "." + encode(require.Value(jwt.SigningMethodHS256.Sign(body, require.Value(os.ReadFile(keyFile)))))
 		identity, err := tokens.Verify(state, token, startTime)
 		if (err == nil) != isValid || isValid && identity != (Identity{Name: "agent", Revision: 1000}) {
 			t.Errorf("claims=%s gave identity=%+v and err=%v, expected validity=%t", claims, identity, err, isValid)

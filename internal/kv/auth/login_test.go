@@ -9,20 +9,22 @@ import (
 	"time"
 
 	"golang.org/x/crypto/bcrypt"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestProofVerifiesOnlyTheCurrentPasswordOfItsUser(t *testing.T) {
 	for _, options := range []string{"simple", "jwt,sign-method=HS256,priv-key=" + writeKeyFile(t, "KEY", []byte("secret"))} {
 		store := newEnabledStore(t)
 		applyChanges(t, store, Change{Kind: ChangePassword, User: "agent", Secret: []byte("hash")}, Change{Kind: AddUser, User: "other", Secret: []byte("hash")})
-		state, issuer := store.Load(), requireValue(NewTokens(options, 0))
+		state, issuer := store.Load(), require.Value(NewTokens(options, 0))
 		issuer.ProofKeys().EnsureKey()
 		issue := func(name, proof string) string {
-			return requireValue(issuer.Issue(state, Identity{Name: name, Revision: state.Revision()}, proof, startTime))
+			return require.Value(issuer.Issue(state, Identity{Name: name, Revision: state.Revision()}, proof, startTime))
 		}
 		// isProven asks a member that has just started, long after the token's expiry.
 		isProven := func(token, name, password string) bool {
-			restarted, current := requireValue(NewTokens(options, 0)), store.Load()
+			restarted, current := require.Value(NewTokens(options, 0)), store.Load()
 			mergeProofKeys(t, restarted, issuer)
 			restarted.RecognizeUser(current, token, name, startTime.Add(time.Hour))
 			return restarted.IsProven(current, current.GetUser(name), password)
@@ -60,7 +62,7 @@ func TestConcurrentLoginsShareOneComparison(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		passwords := NewPasswords(bcrypt.MinCost)
 		passwords.queue.freeSlotCount = 1
-		user := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "right"))}
+		user := &User{Name: "agent", PasswordHash: require.Value(passwords.Hash(t.Context(), "right"))}
 		var logins sync.WaitGroup
 		_ = passwords.queue.runInSlot(t.Context(), PriorityNew, func() {
 			for _, password := range append(slices.Repeat([]string{"right"}, 50), "wrong") {

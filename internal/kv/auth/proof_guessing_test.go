@@ -3,6 +3,8 @@ package auth
 import (
 	"bytes"
 	"testing"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func mergeProofKeys(t *testing.T, destination, source *Tokens) {
@@ -13,7 +15,7 @@ func mergeProofKeys(t *testing.T, destination, source *Tokens) {
 }
 
 func newTokensWithProofKey() *Tokens {
-	tokens := requireValue(NewTokens("simple", 0))
+	tokens := require.Value(NewTokens("simple", 0))
 	tokens.ProofKeys().EnsureKey()
 	return tokens
 }
@@ -24,7 +26,7 @@ func TestTokenAndSigningKeyDoNotConfirmAPassword(t *testing.T) {
 	state, issuer, reader := store.Load(), newTokensWithProofKey(), newTokensWithProofKey()
 	user := state.GetUser("agent")
 	isConfirmed := func(proof string) bool {
-		token := requireValue(issuer.Issue(state, Identity{Name: "agent", Revision: state.Revision()}, proof, startTime))
+		token := require.Value(issuer.Issue(state, Identity{Name: "agent", Revision: state.Revision()}, proof, startTime))
 		return reader.RecognizeUser(state, token, "agent", startTime) && reader.IsProven(state, user, "right")
 	}
 	if !isConfirmed(issuer.ComputeVersion3Proof(state, user, "right")) {
@@ -42,7 +44,7 @@ func TestTokenAndSigningKeyDoNotConfirmAPassword(t *testing.T) {
 
 func TestProofKeysConvergeInAnyOrder(t *testing.T) {
 	var members []*Tokens
-	forward, backward := requireValue(NewTokens("simple", 0)), requireValue(NewTokens("simple", 0))
+	forward, backward := require.Value(NewTokens("simple", 0)), require.Value(NewTokens("simple", 0))
 	for range 3 * maxProofKeys {
 		members = append(members, newTokensWithProofKey())
 	}

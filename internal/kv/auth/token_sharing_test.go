@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func exchangeExtensions(source, destination *Tokens, cursor *ExtensionCursor, elapsed time.Duration) (responseBytes int) {
-	response := requireValue(source.ListExtensions(cursor.EncodeRequest(), startTime.Add(elapsed)))
-	*cursor = requireValue(destination.ImportExtensions(response, startTime.Add(elapsed)))
+	response := require.Value(source.ListExtensions(cursor.EncodeRequest(), startTime.Add(elapsed)))
+	*cursor = require.Value(destination.ImportExtensions(response, startTime.Add(elapsed)))
 	return len(response) - len(cursor.EncodeRequest())
 }
 
@@ -18,7 +20,7 @@ func TestTokenExpiresOnEveryMemberOneTTLAfterItsLastUse(t *testing.T) {
 	state := newEnabledStore(t).Load()
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		members := [2]*Tokens{requireValue(NewTokens("", ttl)), requireValue(NewTokens("", ttl))}
+		members := [2]*Tokens{require.Value(NewTokens("", ttl)), require.Value(NewTokens("", ttl))}
 		var cursors [2]ExtensionCursor
 		var elapsed time.Duration
 		advanceClock := func(duration time.Duration) {
@@ -47,7 +49,7 @@ func TestTokenExpiresOnEveryMemberOneTTLAfterItsLastUse(t *testing.T) {
 }
 
 func TestBusyTokenIsSharedOncePerPublication(t *testing.T) {
-	state, source, restarted := newEnabledStore(t).Load(), requireValue(NewTokens("", 0)), requireValue(NewTokens("", 0))
+	state, source, restarted := newEnabledStore(t).Load(), require.Value(NewTokens("", 0)), require.Value(NewTokens("", 0))
 	token, cursor := issueToken(source, state), ExtensionCursor{incarnation: 2, index: 1000}
 	for elapsed := range time.Duration(60) {
 		isAccepted(source, state, token, elapsed*time.Second)
@@ -61,12 +63,12 @@ func TestBusyTokenIsSharedOncePerPublication(t *testing.T) {
 
 func TestSavedExtensionEndsOneTTLAfterTheLastUse(t *testing.T) {
 	const ttl, useTime = 100 * time.Second, 90 * time.Second
-	state, source := newEnabledStore(t).Load(), requireValue(NewTokens("", ttl))
+	state, source := newEnabledStore(t).Load(), require.Value(NewTokens("", ttl))
 	token := issueToken(source, state)
 	isAccepted(source, state, token, useTime)
 	saved := source.SaveExtensions(startTime.Add(useTime + time.Second))
 	for elapsed, expected := range map[time.Duration]bool{useTime + ttl - time.Second: true, useTime + ttl: false} {
-		restarted := requireValue(NewTokens("", ttl))
+		restarted := require.Value(NewTokens("", ttl))
 		if err := restarted.LoadExtensions(saved, startTime.Add(useTime+ttl/2)); err != nil || isAccepted(restarted, state, token, elapsed) != expected {
 			t.Errorf("after %v: err=%v, expected acceptance=%t", elapsed, err, expected)
 		}
@@ -79,7 +81,7 @@ func FuzzExtensionsValidateNoToken(f *testing.F) {
 	f.Add(ExtensionCursor{}.EncodeRequest())
 	f.Add(append(binary.AppendVarint(nil, startTime.UnixMilli()), "\x01\x01\x00\x06forged\xff\x7f"...))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		tokens := requireValue(NewTokens("", 0))
+		tokens := require.Value(NewTokens("", 0))
 		_, _ = tokens.ListExtensions(message, startTime)
 		_, _ = tokens.ImportExtensions(message, startTime)
 		_ = tokens.LoadExtensions(message, startTime)

@@ -17,16 +17,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 var startTime = time.Unix(1_800_000_000, 0)
-
-func requireValue[Value any](value Value, err error) Value {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func writeKeyFile(t *testing.T, blockType string, encoded []byte) string {
 	path := filepath.Join(t.TempDir(), "key.pem")
@@ -37,12 +32,12 @@ func writeKeyFile(t *testing.T, blockType string, encoded []byte) string {
 }
 
 func writeKeyOptions(t *testing.T, key crypto.Signer) (privateOption, publicOption string) {
-	return ",priv-key=" + writeKeyFile(t, "PRIVATE KEY", requireValue(x509.MarshalPKCS8PrivateKey(key))),
-		",pub-key=" + writeKeyFile(t, "PUBLIC KEY", requireValue(x509.MarshalPKIXPublicKey(key.Public())))
+	return ",priv-key=" + writeKeyFile(t, "PRIVATE KEY", require.Value(x509.MarshalPKCS8PrivateKey(key))),
+		",pub-key=" + writeKeyFile(t, "PUBLIC KEY", require.Value(x509.MarshalPKIXPublicKey(key.Public())))
 }
 
 func issueToken(tokens *Tokens, state *State) string {
-	return requireValue(tokens.Issue(state, Identity{Name: "agent", Revision: state.Revision()}, "", startTime))
+	return require.Value(tokens.Issue(state, Identity{Name: "agent", Revision: state.Revision()}, "", startTime))
 }
 
 func isAccepted(tokens *Tokens, state *State, token string, elapsed time.Duration) bool {
@@ -54,16 +49,16 @@ func isAccepted(tokens *Tokens, state *State, token string, elapsed time.Duratio
 }
 
 func TestTokensAreValidOnOtherMembersUntilInvalidated(t *testing.T) {
-	rsaPrivate, rsaPublic := writeKeyOptions(t, requireValue(rsa.GenerateKey(rand.Reader, 2048)))
-	ecPrivate, _ := writeKeyOptions(t, requireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
+	rsaPrivate, rsaPublic := writeKeyOptions(t, require.Value(rsa.GenerateKey(rand.Reader, 2048)))
+	ecPrivate, _ := writeKeyOptions(t, require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
 	edPrivate, edPublic := writeKeyOptions(t, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	for _, options := range []string{
 		"simple", "jwt,sign-method=RS256" + rsaPrivate + rsaPublic, "jwt,sign-method=PS256" + rsaPrivate,
 		"jwt,sign-method=ES256" + ecPrivate, "jwt,sign-method=EdDSA" + edPrivate + edPublic, "jwt,sign-method=HS256" + ecPrivate,
 	} {
 		store := newEnabledStore(t)
-		token := issueToken(requireValue(NewTokens(options, 0)), store.Load())
-		verifier := requireValue(NewTokens(options, 0))
+		token := issueToken(require.Value(NewTokens(options, 0)), store.Load())
+		verifier := require.Value(NewTokens(options, 0))
 		applyChanges(t, store, Change{Kind: AddUser, User: "other"})
 		if isAccepted(verifier, store.Load(), token, DefaultTokenTTL+time.Second) {
 			t.Errorf("%s: accepted an expired token", options)
@@ -89,14 +84,14 @@ func TestTokensAreValidOnOtherMembersUntilInvalidated(t *testing.T) {
 	}
 
 	state := newEnabledStore(t).Load()
-	verifier := requireValue(NewTokens("jwt,sign-method=RS256"+rsaPublic, 0))
-	if !isAccepted(verifier, state, issueToken(requireValue(NewTokens("jwt,sign-method=RS256"+rsaPrivate, 0)), state), 0) {
+	verifier := require.Value(NewTokens("jwt,sign-method=RS256"+rsaPublic, 0))
+	if !isAccepted(verifier, state, issueToken(require.Value(NewTokens("jwt,sign-method=RS256"+rsaPrivate, 0)), state), 0) {
 		t.Error("a member with only pub-key rejected a valid token")
 	}
 	if _, err := verifier.Issue(state, Identity{}, "", startTime); !errors.Is(err, rpctypes.ErrGRPCNotCapable) {
 		t.Errorf("Issue with only pub-key: %v", err)
 	}
-	_, otherPublic := writeKeyOptions(t, requireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
+	_, otherPublic := writeKeyOptions(t, require.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)))
 	for _, options := range []string{
 		"other", "simple,ttl=1m", "jwt", "jwt,sign-method=none", "jwt,sign-method=RS256", "jwt,sign-method=HS256",
 		"jwt,sign-method=RS256" + ecPrivate, "jwt,sign-method=ES256" + ecPrivate + otherPublic, "jwt,sign-method=ES256,ttl=0s" + ecPrivate,
@@ -108,7 +103,7 @@ func TestTokensAreValidOnOtherMembersUntilInvalidated(t *testing.T) {
 }
 
 func TestSimpleTokenIsExtendedByUseAndEndsWithItsKey(t *testing.T) {
-	store, tokens := newEnabledStore(t), requireValue(NewTokens("simple", time.Minute))
+	store, tokens := newEnabledStore(t), require.Value(NewTokens("simple", time.Minute))
 	token := issueToken(tokens, store.Load())
 	var elapsed time.Duration
 	for range 10 {
@@ -124,7 +119,7 @@ func TestSimpleTokenIsExtendedByUseAndEndsWithItsKey(t *testing.T) {
 }
 
 func FuzzVerifyToken(f *testing.F) {
-	tokens := requireValue(NewTokens("simple", 0))
+	tokens := require.Value(NewTokens("simple", 0))
 	f.Add(issueToken(tokens, newEnabledStore(f).Load()))
 	otherCluster := newEnabledStore(f).Load()
 	f.Fuzz(func(t *testing.T, token string) {
@@ -136,13 +131,13 @@ func FuzzVerifyToken(f *testing.F) {
 
 func TestVerifiedPasswordIsNotAcceptedAfterAChange(t *testing.T) {
 	passwords := NewPasswords(bcrypt.MinCost)
-	user := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "first"))}
+	user := &User{Name: "agent", PasswordHash: require.Value(passwords.Hash(t.Context(), "first"))}
 	for range 2 {
 		if passwords.Verify(t.Context(), Login{User: user, Password: "first"}) != nil || passwords.Verify(t.Context(), Login{User: user, Password: "second"}) == nil {
 			t.Fatal("rejected the right password or accepted a wrong one")
 		}
 	}
-	changed := &User{Name: "agent", PasswordHash: requireValue(passwords.Hash(t.Context(), "second"))}
+	changed := &User{Name: "agent", PasswordHash: require.Value(passwords.Hash(t.Context(), "second"))}
 	for _, other := range []*User{changed, {Name: "agent"}, nil} {
 		if err := passwords.Verify(t.Context(), Login{User: other, Password: "first"}); !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 			t.Errorf("Verify(%+v) = %v", other, err)

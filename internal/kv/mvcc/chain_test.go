@@ -3,6 +3,8 @@ package mvcc
 import (
 	"math/rand/v2"
 	"testing"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestSeekInLongChainTakesFewSteps(t *testing.T) {
@@ -32,7 +34,7 @@ func TestSeekInLongChainTakesFewSteps(t *testing.T) {
 	checkSeeks(store.restart(t), 2)
 
 	// The new versions reuse the records at which older skip links point.
-	requireNoError(t, store.Compact(versionCount/2))
+	require.NoError(t, store.Compact(versionCount/2))
 	store.trim()
 	writeVersions()
 	checkSeeks(store, versionCount/2)

@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func makeTailQuery(fromRevision int64) ChangeQuery {
@@ -35,7 +37,7 @@ func (s testStore) readWithoutLock(t *testing.T, query ChangeQuery) (events []*m
 		t.Fatalf("the read from revision %d waited for the store's lock", query.FromRevision)
 	}
 	s.mutex.Unlock()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return events, nextRevision
 }
 
@@ -125,9 +127,9 @@ func beginTestImport(t *testing.T, receiver testStore) {
 	view, request := source.OpenView(), receiver.transfer.MakeImportRequest()
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	address, _ := receiver.log.write(chunk)
-	requireNoError(t, receiver.transfer.ImportChunk(chunk, address, true))
+	require.NoError(t, receiver.transfer.ImportChunk(chunk, address, true))
 }
 
 func TestTailReadFailsLikeIndexRead(t *testing.T) {
@@ -135,7 +137,7 @@ func TestTailReadFailsLikeIndexRead(t *testing.T) {
 		change   func(*testing.T, testStore)
 		expected error
 	}{
-		"compaction": {func(t *testing.T, s testStore) { requireNoError(t, s.Compact(3)) }, rpctypes.ErrGRPCCompacted},
+		"compaction": {func(t *testing.T, s testStore) { require.NoError(t, s.Compact(3)) }, rpctypes.ErrGRPCCompacted},
 		"bump":       {func(_ *testing.T, s testStore) { s.BumpRevision(10) }, rpctypes.ErrGRPCCompacted},
 		"close":      {func(_ *testing.T, s testStore) { s.Close() }, rpctypes.ErrGRPCStopped},
 		"import":     {beginTestImport, ErrImporting},
@@ -190,7 +192,7 @@ func TestTailReadsBesideApplierMatchIndex(t *testing.T) {
 			if errors.Is(err, ErrLargeRevision) {
 				continue
 			}
-			requireNoError(t, err)
+			require.NoError(t, err)
 			s.requireIndexEvents(t, events, revision, nextRevision)
 			revision = nextRevision
 		}

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // writeSkewedHistory applies count puts and deletes. A few keys get long chains, and a few are long.
@@ -40,7 +42,7 @@ func describeVersion(key []byte, version *versionRecord, valueLength uint32) str
 func describeRetainedVersions(t *testing.T, view *View) (descriptions []string) {
 	x, err := view.beginSession(modeInspect)
 	defer x.end()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = x.scanVersions(&scanCursor{}, view.revision, view.compactRevision, func(key []byte, version *versionRecord) bool {
 		valueLength := version.getValueLength()
 		if version.isResident() {
@@ -49,7 +51,7 @@ func describeRetainedVersions(t *testing.T, view *View) (descriptions []string) 
 		descriptions = append(descriptions, describeVersion(key, version, valueLength))
 		return true
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return descriptions
 }
 
@@ -57,7 +59,7 @@ func TestCheckpointScanMatchesScanVersionsWhileStoreChanges(t *testing.T) {
 	for _, batchKeys := range []int{1, 3, defaultBatchKeys} {
 		store, random := newTestStore(t, Config{BatchKeys: batchKeys, RecentHistoryBytes: 100_000}), rand.New(rand.NewPCG(1, uint64(batchKeys)))
 		writeSkewedHistory(t, store, random, 20_000)
-		requireNoError(t, store.Compact(store.Revision()/3))
+		require.NoError(t, store.Compact(store.Revision()/3))
 		view := store.OpenView()
 		expected := describeRetainedVersions(t, view)
 		writer := view.NewCheckpointWriter(nil)
@@ -65,7 +67,7 @@ func TestCheckpointScanMatchesScanVersionsWhileStoreChanges(t *testing.T) {
 		var actual []string
 		for {
 			key, version, err := writer.scan.getNext()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if version == nil {
 				break
 			}
@@ -73,7 +75,7 @@ func TestCheckpointScanMatchesScanVersionsWhileStoreChanges(t *testing.T) {
 			if len(actual)%10 == 0 {
 				writeSkewedHistory(t, store, random, 3)
 				store.mustApply(t, makePut("revision", ""))
-				requireNoError(t, store.Compact(store.Revision()))
+				require.NoError(t, store.Compact(store.Revision()))
 				store.TrimStep()
 			}
 		}
@@ -100,7 +102,7 @@ func TestCheckpointIsUnchangedByConcurrentApplyAndMaintenance(t *testing.T) {
 	}
 	for round := range 30 {
 		applyChanges(500)
-		requireNoError(t, store.Compact(store.Revision()-200))
+		require.NoError(t, store.Compact(store.Revision()-200))
 		expected, view := writeCheckpoint(store.OpenView()), store.OpenView()
 		var isDone atomic.Bool
 		var writers sync.WaitGroup

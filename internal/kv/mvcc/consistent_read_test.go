@@ -7,13 +7,15 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // compactAwayValue supersedes the value of "key", which is only in the log, and frees it unless it is pinned.
 func compactAwayValue(t *testing.T, store testStore) {
 	store.mustApply(t, makePut("key", "second"))
 	store.mustApply(t, makePut("key", "third"))
-	requireNoError(t, store.Compact(store.Revision()))
+	require.NoError(t, store.Compact(store.Revision()))
 	store.trim()
 	if store.fetcher.isDiscarded(changeID{revision: 2}) {
 		clear(store.log.data)
@@ -25,15 +27,15 @@ func TestCompactionKeepsTheValuesOfARunningRead(t *testing.T) {
 	store.mustApply(t, makePut("key", "first"))
 	store = store.restart(t)
 	x, err := store.beginRead(nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer x.end()
 	query := makeRangeQuery(&pb.RangeRequest{Key: []byte("key")})
 	items, _, err := x.collectRange(&query, x.baseRevision)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	x.unlock()
 	compactAwayValue(t, store)
 	_, err = store.fetcher.makeKeyValues(items, true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestCompactionKeepsThePreviousValuesOfAResult(t *testing.T) {
@@ -43,10 +45,10 @@ func TestCompactionKeepsThePreviousValuesOfAResult(t *testing.T) {
 	deletion := makeDelete("key", "")
 	deletion.GetRequestDeleteRange().PrevKv = true
 	result, err := store.ApplyTxn(AppendTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{deletion}}), 0, ApplyOptions{NeedsResponse: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	compactAwayValue(t, store)
 	_, err = result.Response()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store.trim()
 	if !store.fetcher.isDiscarded(changeID{revision: 2}) {
 		t.Error("the value is still pinned after Response")
@@ -62,7 +64,7 @@ func TestAbandonedResultPinsNoHistoryForLong(t *testing.T) {
 			deletion := makeDelete("key", "")
 			deletion.GetRequestDeleteRange().PrevKv = true
 			result, err := store.ApplyTxn(AppendTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{deletion}}), 0, ApplyOptions{NeedsResponse: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			compactAwayValue(t, store)
 			abandon(result)
 			store.trim()
@@ -79,11 +81,11 @@ func TestLeaseKeysIgnoreAnUnpublishedRevision(t *testing.T) {
 	store.putWithLease(t, "a", 1)
 	store.putWithLease(t, "b", 1)
 	x, err := store.beginSession(modeApply)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer x.end()
 	keyID := x.findKey([]byte("a"))
 	x.moveLease(keyID, 1, 0)
-	requireNoError(t, x.deleteKey(keyID))
+	require.NoError(t, x.deleteKey(keyID))
 	x.unlock()
 	if keys := store.GetLeaseKeys(1); len(keys) != 2 {
 		t.Errorf("GetLeaseKeys = %q in the middle of a delete, expected both keys", keys)

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // testPeers calls other stores directly. A nil store does not answer.
@@ -64,7 +66,7 @@ func (s testStore) requireValue(t testing.TB, key, expected string) {
 func (s testStore) loadValues(t testing.TB) {
 	for s.Stats().IsLoadingValues {
 		_, err := s.LoadValuesStep()
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -73,7 +75,7 @@ func (s testStore) repair(t testing.TB) {
 	for isDone := false; !isDone; {
 		var err error
 		isDone, err = relocator.Step()
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -104,11 +106,11 @@ func TestIgnoreValuePutAtAnyStepOfLoadingBecomesResident(t *testing.T) {
 		store = store.restart(t)
 		// New versions then reuse records that the loader may have passed.
 		store.mustApply(t, makePut("other", ""))
-		requireNoError(t, store.Compact(store.Revision()))
+		require.NoError(t, store.Compact(store.Revision()))
 		store.trim()
 		for range stepCount {
 			_, err := store.LoadValuesStep()
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		isLoading = store.Stats().IsLoadingValues
 		for i := range keyCount {
@@ -179,7 +181,7 @@ func TestValueIsLostOnlyIfEveryPeerHasDamage(t *testing.T) {
 	store.mustApply(t, makePut("a", "new"))
 	store.mustApply(t, makePut("a", "newer"))
 	requireRemedy("etcdctl compaction 5")
-	requireNoError(t, store.Compact(5))
+	require.NoError(t, store.Compact(5))
 	store.trim()
 	if store.HasUnloadedValues() || store.Stats().UnavailableValues != 0 || store.ListUnavailableValues() != nil {
 		t.Errorf("stats = %+v after the compaction, expected no damaged value", store.Stats())
@@ -262,9 +264,9 @@ func TestCommittedCompareOfLostValueUsesItsDigest(t *testing.T) {
 func (s testStore) applyCompare(t testing.TB, encoded []byte, policy DigestPolicy) (holds bool) {
 	t.Helper()
 	result, err := s.ApplyTxn(encoded, 0, ApplyOptions{NeedsResponse: true, DigestPolicy: policy})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response, err := result.Response()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.Succeeded
 }
 
@@ -276,7 +278,7 @@ func TestValueDamagedInItsEntryIsComparedButNotServed(t *testing.T) {
 	encoded := bytes.Replace(intact.log.data, []byte("count=1"), []byte("count=3"), 1)
 	address, _ := store.log.write(encoded)
 	_, err := store.ApplyTxn(encoded, address, ApplyOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if store.Hash() != intact.Hash() {
 		t.Errorf("hash = %x, expected %x", store.Hash(), intact.Hash())
 	}
@@ -284,7 +286,7 @@ func TestValueDamagedInItsEntryIsComparedButNotServed(t *testing.T) {
 	_, err = store.getValue("a")
 	requireValueError(t, err, "a", true)
 	compare := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "count=3"))
-	requireNoError(t, store.PrepareTxn(compare, DigestUnused))
+	require.NoError(t, store.PrepareTxn(compare, DigestUnused))
 	if !store.applyCompare(t, compare, DigestUnused) {
 		t.Error("the compare fails, but it holds in release 0.2.0")
 	}
@@ -295,15 +297,15 @@ func TestCatchUpTransfersPlaceholderForUnavailableValue(t *testing.T) {
 	view, request := source.OpenView(), receiver.transfer.MakeImportRequest()
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rejection, isRejected := errors.AsType[*ChunkValueError](receiver.transfer.ImportChunk(chunk, 0, true))
 	if !isRejected {
 		t.Fatal("a chunk without a value was not rejected")
 	}
 	chunk = rejection.InsertPlaceholders(chunk)
 	address, _ := receiver.log.write(chunk)
-	requireNoError(t, receiver.transfer.ImportChunk(chunk, address, true))
-	requireNoError(t, receiver.transfer.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
+	require.NoError(t, receiver.transfer.ImportChunk(chunk, address, true))
+	require.NoError(t, receiver.transfer.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
 	for _, store := range []testStore{receiver.restart(t), receiver} {
 		_, err = store.getValue("a")
 		requireValueError(t, err, "a", false)
@@ -336,7 +338,7 @@ func FuzzValueFetch(f *testing.F) {
 	}
 	request := fetchValue(f, nil)
 	response, err := newRestartedStore(f).ServeValues(request)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(request, response)
 	f.Fuzz(func(t *testing.T, request, response []byte) {
 		fetchValue(t, response)
@@ -356,7 +358,7 @@ func TestCompareOfValueEvictedAfterPrepareTxnReadsTheDisk(t *testing.T) {
 	value, colliding := "header"+appendOwnChecksum("first"), "header"+appendOwnChecksum("other")
 	store.mustApply(t, makePut("a", value))
 	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, colliding))
-	requireNoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
+	require.NoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
 	store.getResidentValue(store.getLatest(store.findKey([]byte("a"))))[storedHeaderBytes] ^= 1
 	store.requireValue(t, "a", value)
 	if store.applyCompare(t, encoded, DigestAssumesEquality) {
@@ -385,7 +387,7 @@ func TestReadableHistoryStartsAfterUnavailableValue(t *testing.T) {
 		if err != nil || start != expected {
 			t.Fatalf("start = %d with error %v, expected %d", start, err, expected)
 		}
-		requireNoError(t, view.ScanVersionsFrom(start, func(Version) error { return nil }))
+		require.NoError(t, view.ScanVersionsFrom(start, func(Version) error { return nil }))
 	}
 }
 
@@ -394,7 +396,7 @@ func TestCompareOfLostValueIsDecidedAfterPeerBecomesUnreachable(t *testing.T) {
 	store := newRestartedStore(t).damageValue("value-a")
 	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "value-a"))
 	store.SetPeers(NoPeers{})
-	requireNoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
+	require.NoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
 	store.SetPeers(testPeers{nil})
 	store.repair(t)
 	if !store.applyCompare(t, encoded, DigestAssumesEquality) {

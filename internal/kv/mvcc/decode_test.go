@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // buildMixedValue returns an empty, incompressible or compressible value. Some exceed a group.
@@ -50,7 +52,7 @@ func TestLargeRangeKeepsItsValuesDuringWritesAndTrimming(t *testing.T) {
 			operations = append(operations, makePut(fmt.Sprintf("%02d", i), string(buildMixedValue(i, revision))))
 		}
 		store.mustApply(t, operations...)
-		requireNoError(t, store.Compact(revision))
+		require.NoError(t, store.Compact(revision))
 		store.trim()
 	}
 }
@@ -61,14 +63,14 @@ func TestDeferredValuesSurviveCompaction(t *testing.T) {
 	store.mustApply(t, makePut("a", string(value)), makePut("b", string(value)))
 	x, err := store.beginSession(modeRead)
 	defer x.end()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	items, _, err := x.collectRange(&rangeQuery{keys: makeOpenRange([]byte("a"))}, x.baseRevision)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	x.unlock()
 
 	store.mustApply(t, makeDelete("a", "c"))
 	store.mustApply(t, makePut("c", ""))
-	requireNoError(t, store.Compact(store.Revision()))
+	require.NoError(t, store.Compact(store.Revision()))
 	store.trim()
 	keyValues, err := store.fetcher.makeKeyValues(items, true)
 	if err != nil || !bytes.Equal(keyValues[1].Value, value) {

@@ -11,12 +11,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func (s testStore) putWithLease(t *testing.T, key string, leaseID int64) {
 	t.Helper()
 	_, err := s.ApplyTxn(AppendPut(nil, &pb.PutRequest{Key: []byte(key), Lease: leaseID}), 0, ApplyOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // The tree has three levels, and the trimmer removes the keys of one round during the next.
@@ -36,7 +37,7 @@ func TestLargeDeletesAreOneOrderedRevisionBesideTrimming(t *testing.T) {
 			return isRevocation && leaseIDs[key] != leaseID || !isRevocation && !keys.Contains([]byte(key))
 		})
 		revision := store.Revision()
-		requireNoError(t, store.Compact(revision))
+		require.NoError(t, store.Compact(revision))
 		var group sync.WaitGroup
 		group.Go(store.trim)
 		if isRevocation {
@@ -57,14 +58,14 @@ func TestLargeDeletesAreOneOrderedRevisionBesideTrimming(t *testing.T) {
 		}
 		group.Wait()
 		events, _, err := store.ReadChanges(ChangeQuery{FromRevision: revision + 1})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var deletedKeys []string
 		for _, event := range events {
 			deletedKeys = append(deletedKeys, string(event.Kv.Key))
 			delete(leaseIDs, string(event.Kv.Key))
 		}
 		remaining, err := store.Range(&pb.RangeRequest{Key: []byte("0"), RangeEnd: []byte("1"), CountOnly: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if store.Revision() != revision+1 || !slices.Equal(deletedKeys, expectedKeys) || remaining.Count != int64(len(leaseIDs)) {
 			t.Fatalf("round %d: %d revisions deleted %d keys and left %d; expected 1 revision, %d keys in key order and %d left",
 				round, store.Revision()-revision, len(deletedKeys), remaining.Count, len(expectedKeys), len(leaseIDs))

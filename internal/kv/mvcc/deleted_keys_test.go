@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func formatOrderedKey(index int) string { return fmt.Sprintf("key/%05d", index) }
@@ -34,8 +36,8 @@ func TestRangeDoesNotScanDeletedKeys(t *testing.T) {
 			scratch := &Scratch{Governor: governor}
 			subject.MeasureRange(scratch, request)
 			response, err := subject.RangeInto(scratch, request)
-			requireNoError(t, err)
-			requireNoError(t, subject.RangeStreamInto(func() *Scratch { return scratch }, request, func(*pb.RangeResponse) error { return nil }))
+			require.NoError(t, err)
+			require.NoError(t, subject.RangeStreamInto(func() *Scratch { return scratch }, request, func(*pb.RangeResponse) error { return nil }))
 			if len(response.Kvs) != 1 || governor.batchCount > 0 {
 				t.Errorf("revision %d: %d keys after %d batches, expected one key and no complete batch", revision, len(response.Kvs), governor.batchCount)
 			}
@@ -54,7 +56,7 @@ func TestRangeReturnsKeysThatAreDeletedDuringItsScan(t *testing.T) {
 	store := newOrderedStore(t, keyCount)
 	governor := yieldGovernor(func() { store.mustApply(t, makeDelete("key/", "key0")) })
 	response, err := store.RangeInto(&Scratch{Governor: governor}, makePrefixRequest(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(response.Kvs) != keyCount || store.Stats().Keys != 0 {
 		t.Fatalf("the range has %d keys and the store %d, expected %d and 0", len(response.Kvs), store.Stats().Keys, keyCount)
 	}
@@ -76,7 +78,7 @@ func TestEarlierRevisionsKeepTheirKeysAcrossSplitsAndMerges(t *testing.T) {
 		store.mustApply(t, makeDelete(formatOrderedKey(first), formatOrderedKey(first+random.IntN(keyCount))))
 		if round%3 == 2 {
 			revisions, expectedCounts = revisions[len(revisions)-2:], expectedCounts[len(expectedCounts)-2:]
-			requireNoError(t, store.Compact(revisions[0]))
+			require.NoError(t, store.Compact(revisions[0]))
 			store.trim()
 		}
 		if round%10 == 9 {
@@ -84,7 +86,7 @@ func TestEarlierRevisionsKeepTheirKeysAcrossSplitsAndMerges(t *testing.T) {
 		}
 		for i, revision := range revisions {
 			response, err := store.Range(makePrefixRequest(revision))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if int64(len(response.Kvs)) != expectedCounts[i] {
 				t.Fatalf("round %d: revision %d has %d keys, expected %d", round, revision, len(response.Kvs), expectedCounts[i])
 			}

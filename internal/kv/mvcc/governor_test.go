@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 type testGovernor struct {
@@ -53,7 +55,7 @@ func TestScansAreReservedAndCanBeCanceled(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		_, err := store.RangeInto(&Scratch{Governor: governor}, request)
 		runtime.ReadMemStats(&after)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		allocatedBytes, reservedBytes := int64(after.TotalAlloc-before.TotalAlloc), store.MeasureRange(nil, request).MemoryBytes+governor.sortBytes
 		if allocatedBytes > reservedBytes+maxBufferChunkBytes/2 {
 			t.Errorf("request {%v} allocated %d bytes, but reserved %d", request, allocatedBytes, reservedBytes)
@@ -96,7 +98,7 @@ func TestWaitingResultsHoldBoundedCopies(t *testing.T) {
 	copiedBytes := 0
 	for range 100 {
 		result, err := store.ApplyTxn(encoded, 0, ApplyOptions{NeedsResponse: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		results, copiedBytes = append(results, result), copiedBytes+len(result.steps[1].items[0].stored)
 	}
 	if copiedBytes > maxResultBytes+2*len(value) {
@@ -105,7 +107,7 @@ func TestWaitingResultsHoldBoundedCopies(t *testing.T) {
 	for i, result := range results {
 		measuredBytes := result.MeasureResponse().MemoryBytes
 		response, err := result.Response()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if measuredBytes < int64(len(value)) || !slices.Equal(response.Responses[0].GetResponseRange().Kvs[0].Value, value) {
 			t.Fatalf("result %d has a wrong value, or %d bytes are less than its size", i, measuredBytes)
 		}

@@ -10,6 +10,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // memoryLog is a ValueReader over an append-only byte slice.
@@ -63,7 +65,7 @@ func (s testStore) apply(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 func (s testStore) mustApply(t testing.TB, operations ...*pb.RequestOp) {
 	t.Helper()
 	_, err := s.apply(&pb.TxnRequest{Success: operations})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func (s testStore) trim() {
@@ -109,16 +111,9 @@ func (s testStore) loadCheckpoint(t testing.TB, chunks [][]byte) testStore {
 	loader := store.NewCheckpointLoader()
 	for _, chunk := range chunks {
 		_, err := loader.LoadChunk(chunk)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	return testStore{store, s.log}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireSameOutcome(t testing.TB, request, actual, expected proto.Message, actualErr, expectedErr error) {

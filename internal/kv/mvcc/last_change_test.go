@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestFindLastChangesAgreesWithReadChanges(t *testing.T) {
@@ -23,7 +24,7 @@ func TestFindLastChangesAgreesWithReadChanges(t *testing.T) {
 		}
 		switch round % 10 {
 		case 9:
-			requireNoError(t, store.Compact(store.Revision()-100))
+			require.NoError(t, store.Compact(store.Revision()-100))
 		case 4:
 			store.trim()
 		}
@@ -42,7 +43,7 @@ func TestFindLastChangesAgreesWithReadChanges(t *testing.T) {
 				FromRevision: firstRevision, MaxChanges: 1 << 20,
 				Select: func(key []byte) (isSelected, needsPrevious bool) { return ranges[i].Contains(key), false },
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expected := firstRevision - 1
 			if len(events) > 0 {
 				expected = events[len(events)-1].Kv.ModRevision

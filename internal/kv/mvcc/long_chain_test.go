@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestScanOfVersionsHoldsLittleMemory(t *testing.T) {
@@ -23,7 +25,7 @@ func TestScanOfVersionsHoldsLittleMemory(t *testing.T) {
 		store.mustApply(t, makePut("a", value), makePut("z", value))
 		view := store.OpenView()
 		initialBytes, counts, previousKey := readHeapBytes(), map[string]int64{}, ""
-		requireNoError(t, view.ScanVersions(true, func(version Version) error {
+		require.NoError(t, view.ScanVersions(true, func(version Version) error {
 			current := string(version.Key)
 			counts[current]++
 			if version.Version != counts[current] || current < previousKey || string(version.Value) != value {

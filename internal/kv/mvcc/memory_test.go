@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // makeSeededValue returns incompressible bytes that depend only on the arguments.
@@ -20,7 +22,7 @@ func makeSeededValue(seed, length int) string {
 func (s testStore) requireStoredValue(t *testing.T, key, expected string) {
 	t.Helper()
 	response, err := s.apply(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if keyValues := response.Responses[0].GetResponseRange().Kvs; len(keyValues) != 1 || string(keyValues[0].Value) != expected {
 		t.Fatalf("key %.20q has %d values or a wrong one", key, len(keyValues))
 	}
@@ -29,7 +31,7 @@ func (s testStore) requireStoredValue(t *testing.T, key, expected string) {
 // freeHistory frees every superseded version and tombstone.
 func (s testStore) freeHistory(t *testing.T) {
 	s.mustApply(t, makePut("marker", ""))
-	requireNoError(t, s.Compact(s.Revision()))
+	require.NoError(t, s.Compact(s.Revision()))
 	s.trim()
 }
 
@@ -89,7 +91,7 @@ func TestDeletedSmallKeysFreeTheQuotaAndTheTables(t *testing.T) {
 		if usage := store.Stats().GetQuotaUsage(); usage.MemoryBytes > full.GetQuotaUsage().MemoryBytes {
 			t.Errorf("the delete raised the usage from %+v to %+v", full.GetQuotaUsage(), usage)
 		}
-		requireNoError(t, store.Compact(store.Revision()))
+		require.NoError(t, store.Compact(store.Revision()))
 		store.trim()
 		if usage := store.Stats().GetQuotaUsage(); max(usage.RetainedBytes, usage.MemoryBytes, usage.DiskBytes) > 1000 {
 			t.Errorf("usage = %+v after a compaction at the delete, expected at most 1000 bytes", usage)
@@ -109,7 +111,7 @@ func TestValuesBeyondMemoryLimitAreReadOnDemand(t *testing.T) {
 		for didWork := true; didWork; {
 			var err error
 			didWork, err = store.LoadValuesStep()
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	requireMemoryBelow := func(maxBytes int64) {
@@ -134,7 +136,7 @@ func TestValuesBeyondMemoryLimitAreReadOnDemand(t *testing.T) {
 		Key: []byte("key/"), RangeEnd: []byte("key0"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL,
 		TargetUnion: &pb.Compare_Value{Value: []byte(makeSeededValue(keyCount-1, valueBytes))},
 	}}}
-	requireNoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality))
+	require.NoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality))
 	if response, err := store.apply(compareAll); err != nil || response.Succeeded {
 		t.Fatalf("the compare returned %v, %v, expected that it finds the last value", response, err)
 	}

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func (m *storeMutex) waitForQueuedReads(readCount int) {
@@ -23,7 +25,7 @@ func TestWaitingPointReadsLeaveTheLockToTheApplier(t *testing.T) {
 			store := newTestStore(t, Config{})
 			store.mustApply(t, makePut("key", value))
 			_, err := store.ApplyTxn(AppendPut(nil, &pb.PutRequest{Key: []byte("other")}), 0, ApplyOptions{KeepsLock: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var readers sync.WaitGroup
 			for range readCount {
 				readers.Go(func() {

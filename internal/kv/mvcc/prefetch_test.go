@@ -3,6 +3,8 @@ package mvcc
 import (
 	"math/rand/v2"
 	"testing"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The transactions have absent, deleted and nested first keys, and one in ten is truncated.
@@ -35,7 +37,7 @@ func TestPrefetchChangesNoResult(t *testing.T) {
 		prefetched.ReleaseLock()
 		if round%100 == 99 {
 			for _, store := range []testStore{prefetched, plain} {
-				requireNoError(t, store.Compact(store.Revision()))
+				require.NoError(t, store.Compact(store.Revision()))
 				store.trim()
 			}
 		}

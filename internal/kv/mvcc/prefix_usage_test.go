@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestMeasurePrefixesGroupsInterleavedKeys(t *testing.T) {
@@ -20,7 +21,7 @@ func TestMeasurePrefixesGroupsInterleavedKeys(t *testing.T) {
 	store.mustApply(t, makePut("/a/a", ""), makeDelete("/a/b/1", ""))
 	store.mustApply(t, makePut("/a/a", ""), makePut("/a/y", ""))
 	report, err := store.MeasurePrefixes(t.Context(), UsageQuery{Depth: 2, MaxPrefixCount: 2, SinceRevision: sinceRevision})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const shortBytes, longBytes = 4 + versionOverheadBytes, 6 + versionOverheadBytes
 	expected := []PrefixUsage{
 		{Prefix: "/a/", KeyCount: 3, CurrentBytes: 3 * shortBytes, HistoryBytes: 2 * shortBytes, GrowthBytes: shortBytes, WrittenBytes: 3 * shortBytes},
@@ -75,6 +76,6 @@ func BenchmarkMeasurePrefixes(b *testing.B) {
 	}
 	for b.Loop() {
 		_, err := store.MeasurePrefixes(b.Context(), UsageQuery{Depth: 3, MaxPrefixCount: 20})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // modelChecker runs one seed. The subject is trimmed, relocated and restarted;
@@ -72,7 +73,7 @@ func (c *modelChecker) runStep() {
 	default:
 		c.subject.TrimStep()
 		_, err := c.subject.LoadValuesStep()
-		requireNoError(c, err)
+		require.NoError(c, err)
 	}
 }
 
@@ -80,7 +81,7 @@ func requireSameHashes(t testing.TB, actual, expected *Store) {
 	t.Helper()
 	actualHash, actualErr := actual.HashKV(0)
 	expectedHash, expectedErr := expected.HashKV(0)
-	requireNoError(t, errors.Join(actualErr, expectedErr))
+	require.NoError(t, errors.Join(actualErr, expectedErr))
 	if actualHash != expectedHash || actual.Hash() != expected.Hash() {
 		t.Fatalf("HashKV = %+v, Hash = %x; expected %+v, %x", actualHash, actual.Hash(), expectedHash, expected.Hash())
 	}
@@ -197,7 +198,7 @@ func (c *modelChecker) relocateAll() {
 	for isDone := false; !isDone; {
 		var err error
 		isDone, err = relocator.Step()
-		requireNoError(c, err)
+		require.NoError(c, err)
 		if c.isOneIn(8) {
 			c.checkTxn(c.makeTxn(0))
 		}
@@ -210,8 +211,8 @@ func (c *modelChecker) checkRebuild() {
 	defer view.Close()
 	rebuilt := newTestStore(c, Config{})
 	builder := rebuilt.NewBuilder(rebuilt.log.write)
-	requireNoError(c, view.ScanVersions(true, builder.Add))
-	requireNoError(c, builder.Finish(view.Revision(), view.CompactRevision()))
+	require.NoError(c, view.ScanVersions(true, builder.Add))
+	require.NoError(c, builder.Finish(view.Revision(), view.CompactRevision()))
 	requireSameHashes(c, rebuilt.Store, c.reference.Store)
 
 	expected := c.model.list([]byte{0}, []byte{0}, view.Revision())

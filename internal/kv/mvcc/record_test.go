@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"unsafe"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestVersionRecordPacksEveryBlockAndLength(t *testing.T) {
@@ -37,7 +39,7 @@ func TestCheckpointScanFollowsVersionsBeyondItsCopyOfTheTable(t *testing.T) {
 	defer view.Close()
 	scan := &view.NewCheckpointWriter(nil).scan
 	scan.keyIDs = make([]uint32, defaultBatchKeys)
-	requireNoError(t, scan.listKeys())
+	require.NoError(t, scan.listKeys())
 	for index := range (len(scan.versionTable.pages) + 1) * pageRecords {
 		store.mustApply(t, makePut(fmt.Sprint(index%10), "new"))
 	}
@@ -58,9 +60,9 @@ func TestScanLengthsIsExactForRoundedLength(t *testing.T) {
 	view := store.OpenView()
 	defer view.Close()
 	order, err := view.OrderByRevision(view.CompactRevision(), func() error { return nil })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var lengths []int
-	requireNoError(t, order.ScanLengths(func(_ *Version, valueLength int) error {
+	require.NoError(t, order.ScanLengths(func(_ *Version, valueLength int) error {
 		lengths = append(lengths, valueLength)
 		return nil
 	}))

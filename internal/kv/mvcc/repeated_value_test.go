@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // transferWithPlaceholders sends the one chunk of request to s, as a catch-up does if its sources lack values.
@@ -14,18 +16,18 @@ func (s testStore) transferWithPlaceholders(t testing.TB, source testStore, requ
 	view := source.OpenView()
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, _, err = decodeChunk(chunk, 0)
 	if rejection, isRejected := errors.AsType[*ChunkValueError](err); isRejected {
 		chunk = rejection.InsertPlaceholders(chunk)
 	}
 	address, _ := s.log.write(chunk)
 	if request.IsHistory {
-		requireNoError(t, s.transfer.BackfillChunk(chunk, address))
+		require.NoError(t, s.transfer.BackfillChunk(chunk, address))
 		return
 	}
-	requireNoError(t, s.transfer.ImportChunk(chunk, address, true))
-	requireNoError(t, s.transfer.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
+	require.NoError(t, s.transfer.ImportChunk(chunk, address, true))
+	require.NoError(t, s.transfer.FinishImport(view.Revision(), view.CompactRevision(), view.Hash(), func() {}))
 }
 
 func (s testStore) backfillWithPlaceholders(t testing.TB, source testStore) {
@@ -36,7 +38,7 @@ func (s testStore) backfillWithPlaceholders(t testing.TB, source testStore) {
 
 func (s testStore) compactAllHistory(t testing.TB) {
 	s.mustApply(t, makePut("other", ""))
-	requireNoError(t, s.Compact(s.Revision()))
+	require.NoError(t, s.Compact(s.Revision()))
 	s.trim()
 }
 

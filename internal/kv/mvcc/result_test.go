@@ -7,6 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // "Compacted" would tell the client that the transaction had no effect.
@@ -21,10 +23,10 @@ func TestCommittedTxnIsNotReportedAsCompacted(t *testing.T) {
 	encoded := AppendTxn(nil, newRequest("second"))
 	address, _ := store.log.write(encoded)
 	result, err := store.ApplyTxn(encoded, address, ApplyOptions{NeedsResponse: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	store.mustApply(t, newRequest("third").Success...)
-	requireNoError(t, store.Compact(store.Revision()))
+	require.NoError(t, store.Compact(store.Revision()))
 	store.trim()
 	clear(store.log.data[:address])
 	if _, err := result.Response(); status.Code(err) != codes.Unavailable {
@@ -43,14 +45,14 @@ func TestValueFreedBeforeItsTrimIsNotCorruption(t *testing.T) {
 		encoded := AppendTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{get}})
 		address, _ := store.log.write(encoded)
 		result, err := store.ApplyTxn(encoded, address, ApplyOptions{NeedsResponse: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return result
 	}
 	superseded, retained := applyGet("superseded"), applyGet("retained")
 
 	store.mustApply(t, makePut("superseded", "second"))
 	store.mustApply(t, makePut("retained", "second"))
-	requireNoError(t, store.Compact(store.Revision()))
+	require.NoError(t, store.Compact(store.Revision()))
 	writeCheckpoint(store.OpenView())
 	clear(store.log.data)
 	if _, err := superseded.Response(); !errors.Is(err, ErrHistoryUnavailable) {

@@ -12,6 +12,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wire"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const testGapLength = 30_000_000_000_000
@@ -109,7 +110,7 @@ func TestRelocatorCrossesGap(t *testing.T) {
 	store.mustApply(t, makePut("key/0", "value"))
 	for range 4 {
 		isDone, err := relocator.Step()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isDone {
 			return
 		}
@@ -120,7 +121,7 @@ func TestRelocatorCrossesGap(t *testing.T) {
 func TestCompactionInsideGapLeavesReadableCompactRevision(t *testing.T) {
 	store, revisions := newStoreWithGaps(t, 4)
 	gap := store.RevisionGaps()[0]
-	requireNoError(t, store.Compact(gap.Last+1000))
+	require.NoError(t, store.Compact(gap.Last+1000))
 	store.trim()
 	response, err := store.Range(&pb.RangeRequest{Key: []byte("key/0"), RangeEnd: []byte("key/2"), Revision: store.CompactRevision()})
 	if store.CompactRevision() != gap.Next || err != nil || len(response.Kvs) != 2 || store.Stats().Versions != int64(len(revisions)-2) {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 var (
@@ -108,7 +110,7 @@ func TestMeasureAtScale(t *testing.T) {
 	}
 	store.ReleaseLock()
 	var usage syscall.Rusage
-	requireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
@@ -120,7 +122,7 @@ func TestMeasureAtScale(t *testing.T) {
 	everything := func() *pb.RangeRequest { return &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}} }
 	readRange := func(request *pb.RangeRequest) *pb.RangeResponse {
 		response, err := store.Range(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return response
 	}
 	w.measure("idle", func() { time.Sleep(time.Second) })
@@ -148,7 +150,7 @@ func TestMeasureAtScale(t *testing.T) {
 		})
 	}
 	w.measure("RangeStream", func() {
-		requireNoError(t, store.RangeStream(everything(), func(*pb.RangeResponse) error { return nil }))
+		require.NoError(t, store.RangeStream(everything(), func(*pb.RangeResponse) error { return nil }))
 	})
 	w.measure("newest key by sort", func() {
 		request := everything()
@@ -163,13 +165,13 @@ func TestMeasureAtScale(t *testing.T) {
 		loader := loaded.NewCheckpointLoader()
 		for _, chunk := range chunks {
 			_, err := loader.LoadChunk(chunk)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
-	requireNoError(t, store.Compact(store.Revision()-int64(*scaleUpdates/2)))
+	require.NoError(t, store.Compact(store.Revision()-int64(*scaleUpdates/2)))
 	w.measure("trim half of the history", testStore{Store: store}.trim)
 	startedAt := time.Now()
 	_, err := store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), 0, ApplyOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Logf("delete all keys: %v", time.Since(startedAt))
 }

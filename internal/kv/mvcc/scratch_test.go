@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestReleaseOfScratchPoisonsTheWholeResponse(t *testing.T) {
@@ -20,7 +21,7 @@ func TestReleaseOfScratchPoisonsTheWholeResponse(t *testing.T) {
 	for _, store := range []testStore{resident, resident.restart(t)} {
 		var scratch Scratch
 		response, err := store.RangeInto(&scratch, &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var parts [][]byte
 		for i, keyValue := range response.Kvs {
 			if expected := strings.Repeat("value", 1+i); string(keyValue.Value) != expected {
@@ -43,7 +44,7 @@ func TestSearchForOldestKeyCopiesOneKey(t *testing.T) {
 	for order, expectedKey := range map[pb.RangeRequest_SortOrder]string{pb.RangeRequest_ASCEND: "lock/500", pb.RangeRequest_DESCEND: "lock/499"} {
 		var scratch Scratch
 		response, err := store.RangeInto(&scratch, &pb.RangeRequest{Key: []byte("lock/"), RangeEnd: []byte("lock0"), Limit: 1, SortTarget: pb.RangeRequest_CREATE, SortOrder: order})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(response.Kvs) != 1 || string(response.Kvs[0].Key) != expectedKey || !response.More || response.Count != 1000 || scratch.GetByteCount() > 1024 {
 			t.Errorf("response=%v took %d bytes, expected key=%s of 1000 in at most 1024 bytes", response, scratch.GetByteCount(), expectedKey)
 		}

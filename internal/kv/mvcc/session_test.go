@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestBackgroundWorkYieldsInProportionToTheApplier(t *testing.T) {
@@ -12,12 +14,12 @@ func TestBackgroundWorkYieldsInProportionToTheApplier(t *testing.T) {
 	for _, test := range []struct{ putCount, minWork, maxWork int }{{100, 200, maintenanceWorkFactor * maxKeptLockWork}, {1, minBatchWork, minBatchWork}} {
 		for i := range test.putCount {
 			_, err := store.ApplyTxn(AppendPut(nil, &pb.PutRequest{Key: fmt.Append(nil, i)}), 0, ApplyOptions{KeepsLock: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		store.ReleaseLock()
 		for _, mode := range []sessionMode{modeInspect, modeMaintain} {
 			x, err := store.beginSession(mode)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			store.isApplyWaiting.Store(true)
 			for !x.addWork() {
 			}

@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestMeasuredMemoryCoversTheResponse(t *testing.T) {
@@ -25,7 +27,7 @@ func TestMeasuredMemoryCoversTheResponse(t *testing.T) {
 		store.mustApply(t, makePut("b", strings.Repeat("v", 100_000)))
 		cost := store.MeasureTxn(nil, &pb.TxnRequest{Success: operations})
 		response, err := store.apply(&pb.TxnRequest{Success: operations})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if encodedBytes := int64(proto.Size(response)); cost.MemoryBytes < encodedBytes {
 			t.Errorf("%s: MemoryBytes = %d for a response of %d bytes", name, cost.MemoryBytes, encodedBytes)
 		}

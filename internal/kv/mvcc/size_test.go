@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestMeasureRangeBracketsTheResponse(t *testing.T) {
@@ -26,7 +28,7 @@ func TestMeasureRangeBracketsTheResponse(t *testing.T) {
 	} {
 		options.Key, options.RangeEnd = []byte("key/"), []byte("key0")
 		response, err := store.Range(options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var encodedBytes int64
 		for _, keyValue := range response.Kvs {
 			encodedBytes += int64(proto.Size(keyValue))

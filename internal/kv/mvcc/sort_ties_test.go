@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // etcd sorts all keys before it applies the limit, as this store does without a limit.
@@ -19,7 +21,7 @@ func TestLimitKeepsTheOrderOfTiesInALargeRange(t *testing.T) {
 	}
 	getFirstKey := func(limit int64) []byte {
 		response, err := store.Range(&pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), SortTarget: pb.RangeRequest_VERSION, SortOrder: pb.RangeRequest_ASCEND, Limit: limit})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return response.Kvs[0].Key
 	}
 	if actual, expected := getFirstKey(1), getFirstKey(0); !bytes.Equal(actual, expected) {

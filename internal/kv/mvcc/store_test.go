@@ -12,6 +12,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestValidateTxn(t *testing.T) {
@@ -67,7 +69,7 @@ func TestLoadValuesReadsSpans(t *testing.T) {
 	store = store.restart(t)
 	for store.Stats().IsLoadingValues {
 		_, err := store.LoadValuesStep()
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	response, err := store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
 	if err != nil || len(response.Kvs) != 100 || store.log.readCount != 1 {
@@ -81,7 +83,7 @@ func TestRetainHistoryDelaysTrimming(t *testing.T) {
 	for range 4 {
 		store.mustApply(t, makePut("a", "value"))
 	}
-	requireNoError(t, store.Compact(5))
+	require.NoError(t, store.Compact(5))
 	store.trim()
 	query := ChangeQuery{FromRevision: 2, IncludesCompacted: true}
 	if events, _, err := store.ReadChanges(query); err != nil || len(events) != 4 {
@@ -101,7 +103,7 @@ func TestLargePreviousValuesAreFetchedOffTheApplier(t *testing.T) {
 	operation := makeDelete("a", "d")
 	operation.GetRequestDeleteRange().PrevKv = true
 	response, err := store.apply(&pb.TxnRequest{Success: []*pb.RequestOp{operation}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	previous := response.Responses[0].GetResponseDeleteRange().PrevKvs
 	if !bytes.Equal(previous[0].Value, value) || !bytes.Equal(previous[1].Value, value) || bytes.Count(previous[2].Value, []byte("c")) != len(value) {
 		t.Fatal("a previous value differs")
@@ -114,7 +116,7 @@ func TestSortWithLimitOverManyKeys(t *testing.T) {
 	defer store.Close()
 	for i := range keyCount {
 		_, err := store.ApplyTxn(AppendPut(nil, &pb.PutRequest{Key: fmt.Appendf(nil, "%06d", i)}), 0, ApplyOptions{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for order, expectedKey := range map[pb.RangeRequest_SortOrder]int{pb.RangeRequest_ASCEND: 0, pb.RangeRequest_DESCEND: keyCount - 1} {
 		response, err := store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Limit: 1, SortOrder: order, SortTarget: pb.RangeRequest_CREATE})
@@ -163,7 +165,7 @@ func TestReadersSeeWholeRevisionsDuringWritesAndTrimming(t *testing.T) {
 			}
 		}
 		store.mustApply(t, operations...)
-		requireNoError(t, store.Compact(revision))
+		require.NoError(t, store.Compact(revision))
 	}
 }
 
@@ -181,7 +183,7 @@ func TestKeptLockIsBoundedAndReleased(t *testing.T) {
 	unlockedCount := 0
 	for range maxKeptLockWork {
 		_, err := store.ApplyTxn(AppendPut(nil, &pb.PutRequest{Key: []byte("a")}), 0, ApplyOptions{KeepsLock: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if store.mutex.TryRLock() {
 			store.mutex.RUnlock()
 			unlockedCount++
@@ -203,7 +205,7 @@ func TestQuotaUsageExcludesValuesDeletedAtCompactRevision(t *testing.T) {
 		t.Fatalf("usage = %d before the compaction, expected the deleted value to count", usage)
 	}
 	for _, key := range []string{"b", "c"} {
-		requireNoError(t, store.Compact(store.Revision()))
+		require.NoError(t, store.Compact(store.Revision()))
 		store.trim()
 		store.mustApply(t, makePut(key, "value"))
 		if stats := store.Stats(); stats.GetQuotaUsage().RetainedBytes > 200 || key == "c" && stats.BoundaryBytes != 0 {

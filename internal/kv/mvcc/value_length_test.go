@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const compressibleKeyCount, compressibleValueBytes = 60, 100_000
@@ -73,7 +74,7 @@ func TestRangeOfUnloadedValuesStaysWithinItsReservation(t *testing.T) {
 func TestPreviousValuesOnDiskAreMeasuredUncompressed(t *testing.T) {
 	forEachUnloadedStore(t, func(t *testing.T, store, reference testStore) {
 		result, err := store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), PrevKv: true}), 0, ApplyOptions{NeedsResponse: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reservedBytes := result.MeasureResponse().MemoryBytes
 		if result.FetchValueLengths() {
 			reservedBytes = result.MeasureResponse().MemoryBytes
@@ -82,7 +83,7 @@ func TestPreviousValuesOnDiskAreMeasuredUncompressed(t *testing.T) {
 			t.Errorf("reserved %d bytes for %d values of %d", reservedBytes, compressibleKeyCount, compressibleValueBytes)
 		}
 		response, err := result.Response()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected, err := reference.Range(newPrefixRequest())
 		requireSameOutcome(t, nil, &pb.RangeResponse{Kvs: response.Responses[0].GetResponseDeleteRange().PrevKvs}, &pb.RangeResponse{Kvs: expected.Kvs}, nil, err)
 	})
@@ -91,13 +92,13 @@ func TestPreviousValuesOnDiskAreMeasuredUncompressed(t *testing.T) {
 func TestCompressedCopyIsMeasuredSeparately(t *testing.T) {
 	forEachUnloadedStore(t, func(t *testing.T, store, reference testStore) {
 		_, err := store.Range(newPrefixRequest()) // It records the lengths.
-		requireNoError(t, err)
+		require.NoError(t, err)
 		costs := map[string]Cost{
 			"range": store.MeasureRange(nil, newPrefixRequest()),
 			"txn":   store.MeasureTxn(nil, &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: newPrefixRequest()}}}}),
 		}
 		result, err := store.ApplyTxn(AppendDeleteRange(nil, &pb.DeleteRangeRequest{Key: []byte("key/"), RangeEnd: []byte("key0"), PrevKv: true}), 0, ApplyOptions{NeedsResponse: true})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		costs["delete"] = result.MeasureResponse()
 		expectedBytes, expectedReadBytes := reference.MeasureRange(nil, newPrefixRequest()).MemoryBytes, reference.Stats().ResidentBytes
 		for name, cost := range costs {
@@ -114,7 +115,7 @@ func TestRangeStreamOfUnloadedValuesHasTheSameChunks(t *testing.T) {
 			describeChunks := func(store testStore) (chunks []string) {
 				request := newPrefixRequest()
 				request.Limit = limit
-				requireNoError(t, store.RangeStream(request, func(chunk *pb.RangeResponse) error {
+				require.NoError(t, store.RangeStream(request, func(chunk *pb.RangeResponse) error {
 					chunks = append(chunks, fmt.Sprintln(string(chunk.Kvs[0].Key), len(chunk.Kvs), chunk.Count, chunk.More, chunk.Header.GetRevision()))
 					return nil
 				}))
@@ -136,7 +137,7 @@ func TestChangesOfUnloadedValuesHaveTheSamePages(t *testing.T) {
 					if errors.Is(err, ErrLargeRevision) {
 						return append(pages, "large revision")
 					}
-					requireNoError(t, err)
+					require.NoError(t, err)
 					page := fmt.Sprint(nextRevision)
 					for _, event := range events {
 						page += fmt.Sprint(" ", string(event.Kv.Key), "=", len(event.Kv.Value))

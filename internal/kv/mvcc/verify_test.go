@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestValueDamagedInMemoryIsReadFromDisk(t *testing.T) {
@@ -17,23 +19,23 @@ func TestValueDamagedInMemoryIsReadFromDisk(t *testing.T) {
 		},
 		"large range": func(t *testing.T, store testStore, expected string) bool {
 			response, err := store.Range(&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("c")})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return string(response.Kvs[1].Value) == expected
 		},
 		"changes": func(t *testing.T, store testStore, expected string) bool {
 			events, _, err := store.ReadChanges(ChangeQuery{FromRevision: 2, Select: func([]byte) (bool, bool) { return true, true }})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return string(events[1].Kv.Value) == expected
 		},
 		"compare": func(t *testing.T, store testStore, expected string) bool {
 			response, err := store.apply(makeValueCompare("b", pb.Compare_EQUAL, expected))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return response.Succeeded
 		},
 		"backup": func(t *testing.T, store testStore, expected string) (isCorrect bool) {
 			view := store.OpenView()
 			defer view.Close()
-			requireNoError(t, view.ScanVersions(true, func(version Version) error {
+			require.NoError(t, view.ScanVersions(true, func(version Version) error {
 				isCorrect = string(version.Value) == expected
 				return nil
 			}))
@@ -79,7 +81,7 @@ func BenchmarkRangeOfResidentValues(b *testing.B) {
 					request.RangeEnd = []byte{0}
 				}
 				_, err := store.Range(request)
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/node/replica"
@@ -75,7 +76,7 @@ func (n *node) backfillUntilImport(ctx context.Context, client *snapshot.Client)
 	defer waiter.Wait()
 	waiter.Go(func() {
 		defer cancel()
-		waitForSignal(ctx, n.replica.ImportNeeded())
+		wait.ForSignal(ctx, n.replica.ImportNeeded())
 	})
 	if client.Receiver.GetPhase() != snapshot.PhaseHistory {
 		return nil
@@ -119,7 +120,7 @@ func (n *node) runLogReader(ctx context.Context) error {
 	for ctx.Err() == nil {
 		didRead := n.steps.ReadLog()
 		if !didRead {
-			waitForSignal(ctx, n.storage.GetDiskLog().ReadNeeded())
+			wait.ForSignal(ctx, n.storage.GetDiskLog().ReadNeeded())
 		}
 	}
 	return nil

@@ -59,6 +59,7 @@ func (d *diskState) addRemedy(err error) error {
 }
 
 // setRetriedError publishes the result of an operation that is repeated until it succeeds.
+// One goroutine at a time calls it.
 func (d *diskState) setRetriedError(err error) {
 	previous := d.retriedError.Load()
 	if err == nil {

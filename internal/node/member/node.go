@@ -174,7 +174,7 @@ func (n *node) runApplier(ctx context.Context) error {
 			return storage.ClassifyError(err)
 		}
 		if entry == nil {
-			waitForSignal(ctx, applier.ApplyNeeded())
+			wait.ForSignal(ctx, applier.ApplyNeeded())
 			dispatchedAt = time.Now()
 			continue
 		}
@@ -207,7 +207,7 @@ func (n *node) runDispatcher(ctx context.Context) error {
 		step := n.hub.DispatchStep()
 		n.backPressure.recordStep(step, n.getTime()-startTime)
 		if !step.HasAdvanced {
-			waitForSignal(ctx, n.dispatchNeeded)
+			wait.ForSignal(ctx, n.dispatchNeeded)
 		}
 	}
 	return nil
@@ -216,13 +216,6 @@ func (n *node) runDispatcher(ctx context.Context) error {
 func (n *node) runReplay(ctx context.Context) error {
 	n.hub.RunReplay(ctx)
 	return nil
-}
-
-func waitForSignal(ctx context.Context, signal <-chan struct{}) {
-	select {
-	case <-signal:
-	case <-ctx.Done():
-	}
 }
 
 // runLogWriter is the group commit: each sync covers all that was appended before its write.
@@ -238,7 +231,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 		case err != nil:
 			_ = wait.Sleep(ctx, writeRetryInterval)
 		case !hasBatch:
-			waitForSignal(ctx, n.storage.Pending())
+			wait.ForSignal(ctx, n.storage.Pending())
 		default:
 			writeID, err := n.storage.SyncBatch()
 			// After a failure in maintenance too, no further commit may depend on this disk.

@@ -94,7 +94,7 @@ func (n *node) writePeerURLHistory() error {
 // recordPeerURLHistory writes each change. It repeats a failed write, which is no reason to stop serving.
 func (n *node) recordPeerURLHistory(ctx context.Context) error {
 	for ctx.Err() == nil {
-		waitForSignal(ctx, n.network.history.changed)
+		wait.ForSignal(ctx, n.network.history.changed)
 		for isLogged := false; ; isLogged = true {
 			err := n.writePeerURLHistory()
 			if err != nil && !isLogged {

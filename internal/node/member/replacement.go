@@ -142,7 +142,7 @@ func (n *node) checkReplacementAtStart() error {
 // The transport reports that only once, and the earlier session with that peer can still count as connected then.
 func (n *node) detectReplacement(ctx context.Context) error {
 	startedAt := time.Now()
-	waitForSignal(ctx, n.guard.foreignPeerFound)
+	wait.ForSignal(ctx, n.guard.foreignPeerFound)
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 		if unconnected, _ := n.listUnconnectedPeers(); len(unconnected) == 0 {
 			continue

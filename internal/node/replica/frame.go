@@ -67,10 +67,3 @@ func isUrgentMessage(message []byte) bool {
 	}
 	return false
 }
-
-func countBytes(parts [][]byte) (byteCount int) {
-	for _, part := range parts {
-		byteCount += len(part)
-	}
-	return byteCount
-}

@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 )
@@ -18,7 +19,7 @@ type silenceNetwork struct {
 }
 
 func (n *silenceNetwork) Send(_ uint64, parts ...[]byte) bool {
-	n.totalBytes, n.silentBytes = n.totalBytes+countBytes(parts), n.silentBytes+countBytes(parts)
+	n.totalBytes, n.silentBytes = n.totalBytes+wire.CountBytes(parts), n.silentBytes+wire.CountBytes(parts)
 	n.maxSilentBytes = max(n.maxSilentBytes, n.silentBytes)
 	return true
 }

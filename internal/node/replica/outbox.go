@@ -51,7 +51,7 @@ func (o *outbox) addDirect(to uint64, parts ...[]byte) {
 		index, o.messages = len(o.messages), append(o.messages, outgoingMessage{to: to})
 	}
 	message := &o.messages[index]
-	message.frames, message.byteCount = append(message.frames, parts...), message.byteCount+countBytes(parts)
+	message.frames, message.byteCount = append(message.frames, parts...), message.byteCount+wire.CountBytes(parts)
 	if message.byteCount >= maxCoalescedBytes {
 		o.send(message)
 	}
@@ -99,7 +99,7 @@ func (o *outbox) sendRaftMessage(message *raft.Message) {
 		return
 	}
 	parts := raft.AppendMessageParts(o.parts, o.newFrame(frameRaft, message.GetHeaderSizeBound()), message)
-	setFrameLength(parts[0], countBytes(parts))
+	setFrameLength(parts[0], wire.CountBytes(parts))
 	o.add(message.To, parts...)
 	clear(parts)
 	o.parts = parts[:0]
@@ -111,7 +111,7 @@ func (o *outbox) sendProbe(to uint64, probe []byte) {
 
 // newRelayRequest wraps the frame that is the concatenation of parts.
 func (o *outbox) newRelayRequest(destination uint64, isDatagram bool, parts ...[]byte) []byte {
-	request := binary.LittleEndian.AppendUint64(o.newFrame(frameRelayRequest, 9+countBytes(parts)), destination)
+	request := binary.LittleEndian.AppendUint64(o.newFrame(frameRelayRequest, 9+wire.CountBytes(parts)), destination)
 	request = wire.AppendBool(request, isDatagram)
 	for _, part := range parts {
 		request = append(request, part...)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/testing/testgolden"
 )
 
@@ -107,7 +108,7 @@ func FuzzPacket(f *testing.F) {
 			}
 			c.tick(now)
 			for p, length, ok := c.takePacket(now); ok; p, length, ok = c.takePacket(now) {
-				if actual := sumLengths(c.queue.appendRange(nil, p.offset, length)); actual != length {
+				if actual := wire.CountBytes(c.queue.appendRange(nil, p.offset, length)); actual != length {
 					t.Fatalf("packet at offset %d has %d bytes, expected %d", p.offset, actual, length)
 				}
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
 )
 
 // The sequenced channel is a byte stream in which each message is preceded by
@@ -40,7 +41,7 @@ func (q *sendQueue) getSize() int { return int(q.end - q.start) }
 // push appends one message. A queue that is at most half full accepts any size,
 // so that a stream of small messages cannot exclude a large one.
 func (q *sendQueue) push(now time.Duration, parts [][]byte) bool {
-	size := sumLengths(parts)
+	size := wire.CountBytes(parts)
 	isFull := q.messages.Len() > 0 && (q.getSize()+min(size, q.maxBytes/2) > q.maxBytes || q.messages.Len() >= maxQueuedMessages)
 	if size == 0 || size > MaxMessageBytes || isFull {
 		return false
@@ -119,11 +120,4 @@ func (q *sendQueue) getOldestAge(now time.Duration) time.Duration {
 		return 0
 	}
 	return now - q.messages.Items()[0].queuedAt
-}
-
-func sumLengths(parts [][]byte) (size int) {
-	for _, part := range parts {
-		size += len(part)
-	}
-	return size
 }

@@ -13,6 +13,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/base/wire"
 )
 
 const (
@@ -200,7 +201,7 @@ func (s *session) armTimer(now time.Duration) {
 }
 
 func (s *session) send(parts [][]byte) bool {
-	if size := sumLengths(parts); size > MaxMessageBytes {
+	if size := wire.CountBytes(parts); size > MaxMessageBytes {
 		s.transport.logLimiter.Do(func() {
 			s.link.logger.Error("a message is too large for a peer", "bytes", size, "max_bytes", MaxMessageBytes)
 		})

@@ -7,6 +7,7 @@ import (
 	"net"
 	"testing"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -25,7 +26,7 @@ func (r *endRecorder) Read(destination []byte) (int, error) {
 func TestDisconnectedClientGetsNoClosingAlert(t *testing.T) {
 	f := startEchoFrontend(t, tls.VersionTLS13)
 	f.clientTLS.ServerName = "127.0.0.1"
-	socket := &endRecorder{TCPConn: requireValue(net.Dial("tcp", f.address)).(*net.TCPConn)}
+	socket := &endRecorder{TCPConn: require.Value(net.Dial("tcp", f.address)).(*net.TCPConn)}
 	client := tls.Client(socket, f.clientTLS)
 	checkEcho(t, testhttp2.NewClient(t, client), 1)
 	if err := socket.CloseWrite(); err != nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/net/http2"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -27,34 +28,27 @@ type rekeyingConn struct {
 	sequence byte
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func (f echoFixture) dialRekeying(t *testing.T) *rekeyingConn {
 	var keyLog bytes.Buffer
 	f.clientTLS = f.clientTLS.Clone()
 	f.clientTLS.KeyLogWriter = &keyLog
 	conn := f.dialTLS(t)
 	match := regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(keyLog.String())
-	return &rekeyingConn{Conn: conn, secret: requireValue(hex.DecodeString(match[1]))}
+	return &rekeyingConn{Conn: conn, secret: require.Value(hex.DecodeString(match[1]))}
 }
 
 // expandLabel is HKDF-Expand-Label of RFC 8446 without a context.
 func (c *rekeyingConn) expandLabel(label string, byteCount int) []byte {
 	label = "tls13 " + label
-	return requireValue(hkdf.Expand(sha256.New, c.secret, string([]byte{0, byte(byteCount), byte(len(label))})+label+"\x00", byteCount))
+	return require.Value(hkdf.Expand(sha256.New, c.secret, string([]byte{0, byte(byteCount), byte(len(label))})+label+"\x00", byteCount))
 }
 
 func (c *rekeyingConn) writeRecord(recordType byte, data []byte) error {
 	var sealer cipher.AEAD
 	if c.ConnectionState().CipherSuite == tls.TLS_AES_128_GCM_SHA256 {
-		sealer = requireValue(cipher.NewGCM(requireValue(aes.NewCipher(c.expandLabel("key", 16)))))
+		sealer = require.Value(cipher.NewGCM(require.Value(aes.NewCipher(c.expandLabel("key", 16)))))
 	} else {
-		sealer = requireValue(chacha20poly1305.New(c.expandLabel("key", 32)))
+		sealer = require.Value(chacha20poly1305.New(c.expandLabel("key", 32)))
 	}
 	nonce, length := c.expandLabel("iv", sealer.NonceSize()), len(data)+1+sealer.Overhead()
 	nonce[len(nonce)-1] ^= c.sequence

@@ -27,14 +27,8 @@ import (
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/testing/require"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func applyCommands(t testing.TB, machine *state.Machine, commands ...state.Command) {
 	t.Helper()
@@ -44,7 +38,7 @@ func applyCommands(t testing.TB, machine *state.Machine, commands ...state.Comma
 	for _, result := range outcome.Results {
 		err = errors.Join(err, result.Err)
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 var testTokenKey = []byte("key that signs tokens")
@@ -73,13 +67,13 @@ func newSourceMachine(t testing.TB, writeCount int) *state.Machine {
 
 func encodeBackup(t testing.TB, machine *state.Machine) []byte {
 	var buffer bytes.Buffer
-	requireNoError(t, WriteCompact(&buffer, machine))
+	require.NoError(t, WriteCompact(&buffer, machine))
 	return buffer.Bytes()
 }
 
 func writeSource(t testing.TB, content []byte) Source {
 	path := filepath.Join(t.TempDir(), "backup")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return Source{Path: path}
 }
 
@@ -87,9 +81,9 @@ func restoreAndOpen(t *testing.T, options RestoreOptions) *state.Machine {
 	t.Helper()
 	options.Directory = filepath.Join(t.TempDir(), "data")
 	_, err := Restore(t.Context(), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := storage.Open(storage.Config{Directory: options.Directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(store.CloseWithoutFlush)
 	return store.Machine()
 }
@@ -98,9 +92,9 @@ func restoreAndOpen(t *testing.T, options RestoreOptions) *state.Machine {
 func readHistory(t *testing.T, store *mvcc.Store) (history []proto.Message) {
 	for revision := store.CompactRevision(); revision <= store.Revision(); revision++ {
 		response, err := store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: revision})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		events, _, err := store.ReadChanges(mvcc.ChangeQuery{FromRevision: revision, ToRevision: revision, Select: func([]byte) (bool, bool) { return true, true }})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		history = append(history, response, &pb.WatchResponse{Events: events})
 	}
 	return history
@@ -141,7 +135,7 @@ func checkBackupHoldsItsRevision(t *testing.T, write func(io.Writer, *state.Mach
 			source.Store().TrimStep()
 		}
 	}}
-	requireNoError(t, write(writer, source))
+	require.NoError(t, write(writer, source))
 
 	restored := restoreAndOpen(t, RestoreOptions{Source: writeSource(t, writer.buffer.Bytes())})
 	if !slices.EqualFunc(readHistory(t, restored.Store()), expected, proto.Equal) {
@@ -175,11 +169,11 @@ func TestInspectAndExportDescribeTheSameState(t *testing.T) {
 	source := newSourceMachine(t, 100)
 	directory, exported := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "exported")
 	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, source)), Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = Export(t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: directory}, Path: exported})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	summary, err := Inspect(t.Context(), Source{Path: exported})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if store := source.Store(); summary.Revision != store.Revision() || summary.KeyCount != int(store.Stats().Keys) || summary.LeaseCount != 1 || !summary.IsAuthEnabled {
 		t.Errorf("summary %+v, expected revision %d, %d keys, 1 lease and auth", summary, store.Revision(), store.Stats().Keys)
 	}
@@ -197,21 +191,21 @@ func appendTrailer(body []byte) []byte {
 func encodeEtcdDatabase(t testing.TB) []byte {
 	path := filepath.Join(t.TempDir(), "db")
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoSync: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer database.Close()
-	requireNoError(t, database.Update(func(transaction *bbolt.Tx) error {
+	require.NoError(t, database.Update(func(transaction *bbolt.Tx) error {
 		_, metaErr := transaction.CreateBucket([]byte("meta"))
 		keys, keyErr := transaction.CreateBucket([]byte("key"))
-		requireNoError(t, errors.Join(metaErr, keyErr))
+		require.NoError(t, errors.Join(metaErr, keyErr))
 		for revision := int64(2); revision <= 201; revision++ {
 			value, err := proto.Marshal(&mvccpb.KeyValue{Key: []byte("key"), Value: make([]byte, 100), CreateRevision: 2, ModRevision: revision, Version: revision - 1})
-			requireNoError(t, err)
-			requireNoError(t, keys.Put(append(binary.BigEndian.AppendUint64(nil, uint64(revision)), "_\x00\x00\x00\x00\x00\x00\x00\x00"...), value))
+			require.NoError(t, err)
+			require.NoError(t, keys.Put(append(binary.BigEndian.AppendUint64(nil, uint64(revision)), "_\x00\x00\x00\x00\x00\x00\x00\x00"...), value))
 		}
 		return nil
 	}))
 	var buffer bytes.Buffer
-	requireNoError(t, database.View(func(transaction *bbolt.Tx) error {
+	require.NoError(t, database.View(func(transaction *bbolt.Tx) error {
 		_, err := transaction.WriteTo(&buffer)
 		return err
 	}))
@@ -270,7 +264,7 @@ func TestFailedRestoreLeavesNothing(t *testing.T) {
 func FuzzReadBackup(f *testing.F) {
 	valid := encodeBackup(f, newSourceMachine(f, 12))
 	decoder, err := zstd.NewReader(bytes.NewReader(valid[headerBytes:]))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	defer decoder.Close()
 	records, _ := io.ReadAll(decoder) // the padding is not a frame
 	if bytes.Contains(records, testTokenKey) || !bytes.Contains(records, []byte(auth.Root)) {
@@ -278,7 +272,7 @@ func FuzzReadBackup(f *testing.F) {
 	}
 	f.Add(records)
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, records []byte) {
 		store := mvcc.New(mvcc.Config{})
 		defer store.Close()
@@ -286,7 +280,7 @@ func FuzzReadBackup(f *testing.F) {
 		capture, err := readBackup(bytes.NewReader(encoder.EncodeAll(records, bytes.Clone(valid[:headerBytes]))), builder.Add)
 		if err == nil && builder.Finish(capture.Revision, capture.CompactRevision) == nil {
 			_, err := store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }
@@ -320,7 +314,7 @@ func TestBackupOmitsSessionsOfRequestIDs(t *testing.T) {
 	defer source.Close()
 	applyCommands(t, source, state.NewOpenSessionCommand(requestid.OpenRequest{Secret: secret, SlotCount: requestid.MinSessionSlots}))
 	capture, err := readBackup(bytes.NewReader(encodeBackup(t, source)), func(mvcc.Version) error { return nil })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if source.CountSessionSlots() == 0 || bytes.Contains(state.AppendCapture(nil, capture), binary.LittleEndian.AppendUint64(nil, secret)) {
 		t.Error("the source has no session, or the backup has its secret")
 	}

@@ -16,21 +16,22 @@ import (
 
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func encodeEtcdBackup(t testing.TB, machine *state.Machine) []byte {
 	var buffer bytes.Buffer
-	requireNoError(t, WriteEtcd(&buffer, machine, Progress{Pace: t.Context().Err}))
+	require.NoError(t, WriteEtcd(&buffer, machine, Progress{Pace: t.Context().Err}))
 	return buffer.Bytes()
 }
 
 // changeDatabase checks the pages of the backup at path before and after change, as etcd would open it.
 func changeDatabase(t testing.TB, path string, change func(*bbolt.Tx) error) {
 	info, err := os.Stat(path)
-	requireNoError(t, err)
-	requireNoError(t, os.Truncate(path, info.Size()-sha256.Size))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(path, info.Size()-sha256.Size))
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{NoSync: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer database.Close()
 	checkPages := func(transaction *bbolt.Tx) (err error) {
 		for problem := range transaction.Check() {
@@ -38,9 +39,9 @@ func changeDatabase(t testing.TB, path string, change func(*bbolt.Tx) error) {
 		}
 		return err
 	}
-	requireNoError(t, database.View(checkPages))
-	requireNoError(t, database.Update(change))
-	requireNoError(t, database.View(checkPages))
+	require.NoError(t, database.View(checkPages))
+	require.NoError(t, database.Update(change))
+	require.NoError(t, database.View(checkPages))
 }
 
 func TestEtcdFormatIsAValidDatabaseWithTheWholeHistory(t *testing.T) {
@@ -59,14 +60,14 @@ func TestEtcdFormatIsAValidDatabaseWithTheWholeHistory(t *testing.T) {
 		defer os.Remove(source.Path)
 
 		opened, err := openVerified(t.Context(), source)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer opened.file.Close()
 		restored := mvcc.New(mvcc.Config{})
 		defer restored.Close()
 		builder := restored.NewBuilder(nil)
 		capture, _, err := opened.read(t.Context(), "reading", builder.Add)
-		requireNoError(t, err)
-		requireNoError(t, builder.Finish(capture.Revision, capture.CompactRevision))
+		require.NoError(t, err)
+		require.NoError(t, builder.Finish(capture.Revision, capture.CompactRevision))
 		if !slices.EqualFunc(readHistory(t, restored), readHistory(t, machine.Store()), proto.Equal) {
 			property.Fatal("the restored history differs from the source's")
 		}
@@ -88,7 +89,7 @@ func TestEtcdCanCompactATreeOfThreeLevels(t *testing.T) {
 			t.Errorf("depth %d with %d pairs, expected 3 with %d", stats.Depth, stats.KeyN, versionCount)
 		}
 		for revision := range int64(versionCount) {
-			requireNoError(t, keys.Delete(appendEtcdRevision(nil, &mvcc.Version{ModRevision: revision + 1})))
+			require.NoError(t, keys.Delete(appendEtcdRevision(nil, &mvcc.Version{ModRevision: revision + 1})))
 		}
 		return nil
 	})
@@ -101,9 +102,9 @@ func TestRevisionGapStaysForSteadykvAndIsCompactedForEtcd(t *testing.T) {
 	gapped := state.NewMachine(state.Config{})
 	defer gapped.Close()
 	builder := gapped.Store().NewBuilder(nil)
-	requireNoError(t, view.ScanVersions(true, builder.Add))
+	require.NoError(t, view.ScanVersions(true, builder.Add))
 	view.Close()
-	requireNoError(t, builder.Finish(gapEnd, capture.CompactRevision))
+	require.NoError(t, builder.Finish(gapEnd, capture.CompactRevision))
 	capture.RevisionGaps = mvcc.RevisionGaps{{Last: capture.Revision, Next: gapEnd}}
 	gapped.Install(capture)
 
@@ -121,7 +122,7 @@ func TestRevisionGapStaysForSteadykvAndIsCompactedForEtcd(t *testing.T) {
 	})
 	source.SkipHashCheck = true
 	summary, err := Inspect(t.Context(), source)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if summary.Revision != gapEnd || summary.CompactRevision != gapEnd || summary.KeyCount != int(store.Stats().Keys) || summary.LeaseCount != 1 || !summary.IsAuthEnabled {
 		t.Errorf("etcd's buckets have %+v, expected both revisions at %d, %d keys, 1 lease and auth", summary, gapEnd, store.Stats().Keys)
 	}
@@ -131,12 +132,12 @@ func TestConvertedBackupEqualsOneSavedInEtcdFormat(t *testing.T) {
 	machine, directory := newSourceMachine(t, 3000), t.TempDir()
 	source, path := writeSource(t, encodeBackup(t, machine)), filepath.Join(directory, "converted")
 	_, err := Convert(t.Context(), source, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := Convert(t.Context(), source, path); !os.IsExist(err) {
 		t.Errorf("a second conversion returned %v, expected a refusal to overwrite", err)
 	}
 	converted, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 || !bytes.Equal(converted, encodeEtcdBackup(t, machine)) {
 		t.Errorf("the directory has %v, expected only a file that equals the saved backup", entries)
 	}

@@ -22,6 +22,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
 	"steadykv.example/steadykv/internal/storage/snapshot"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // exportFixture is a data directory with small segments and checkpoint blocks.
@@ -40,14 +41,14 @@ func newExportFixture(t testing.TB) *exportFixture {
 		Directory: f.directory, SegmentBytes: 32 << 10, MinReplayBytes: 64 << 10, RunID: 1, Now: func() time.Duration { return 0 },
 		Machine: state.Config{Store: mvcc.Config{StepBytes: 512}},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(f.storage.CloseWithoutFlush)
 	return f
 }
 
 func listKeys(t testing.TB, machine *state.Machine) []*mvccpb.KeyValue {
 	response, err := machine.Store().Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return response.Kvs
 }
 
@@ -61,20 +62,20 @@ func (f *exportFixture) appendEntry(commands ...state.Command) *raft.Entry {
 
 func (f *exportFixture) commit(commands ...state.Command) {
 	_, err := f.storage.Machine().Apply(f.appendEntry(commands...), 0)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.keysByIndex = append(f.keysByIndex, listKeys(f.t, f.storage.Machine()))
 }
 
 func (f *exportFixture) syncAndMaintain() {
 	for hasWork := true; hasWork; {
 		hasBatch, err := f.storage.WriteBatch()
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		if hasBatch {
 			_, err = f.storage.SyncBatch()
 		} else {
 			hasWork, err = f.storage.Maintain()
 		}
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 	}
 }
 
@@ -101,7 +102,7 @@ func (f *exportFixture) writeUntilCheckpoint(checkpointCount int64, shouldCompac
 			remainingCount--
 		}
 	}
-	requireNoError(f.t, f.storage.Close())
+	require.NoError(f.t, f.storage.Close())
 }
 
 // exportMachine exports the directory in any condition, and loads the result.
@@ -109,17 +110,17 @@ func (f *exportFixture) exportMachine() (*state.Machine, ExportReport) {
 	f.t.Helper()
 	path := filepath.Join(f.t.TempDir(), "exported")
 	report, err := Export(f.t.Context(), ExportOptions{ReadOnlyOptions: storage.ReadOnlyOptions{Directory: f.directory}, Path: path, AllowsIncomplete: true})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer os.Remove(path)
 	opened, err := openVerified(f.t.Context(), Source{Path: path})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer opened.file.Close()
 	machine := state.NewMachine(state.Config{})
 	f.t.Cleanup(machine.Close)
 	builder := machine.Store().NewBuilder(nil)
 	capture, _, err := opened.read(f.t.Context(), "reading", builder.Add)
-	requireNoError(f.t, err)
-	requireNoError(f.t, builder.Finish(capture.Revision, capture.CompactRevision))
+	require.NoError(f.t, err)
+	require.NoError(f.t, builder.Finish(capture.Revision, capture.CompactRevision))
 	machine.Install(capture)
 	if report.Revision != capture.Revision {
 		f.t.Fatalf("the report has revision %d, and the file %d", report.Revision, capture.Revision)
@@ -169,10 +170,10 @@ func (f *exportFixture) checkExport(damage string) (keyCount int, report ExportR
 func (f *exportFixture) checkDamage(path, description string, damage func(content []byte) []byte) (keyCount int, report ExportReport) {
 	f.t.Helper()
 	original, err := os.ReadFile(path)
-	requireNoError(f.t, errors.Join(err, os.Remove(path)))
-	defer func() { requireNoError(f.t, os.WriteFile(path, original, 0o600)) }()
+	require.NoError(f.t, errors.Join(err, os.Remove(path)))
+	defer func() { require.NoError(f.t, os.WriteFile(path, original, 0o600)) }()
 	if content := damage(bytes.Clone(original)); content != nil {
-		requireNoError(f.t, os.WriteFile(path, content, 0o600))
+		require.NoError(f.t, os.WriteFile(path, content, 0o600))
 	}
 	return f.checkExport(filepath.Base(path) + " " + description)
 }
@@ -187,7 +188,7 @@ func (f *exportFixture) checkInvertedByte(path string, offset int) (keyCount int
 
 func countUnpaddedBytes(t testing.TB, path string) int {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return len(bytes.TrimRight(content, "\x00"))
 }
 
@@ -199,7 +200,7 @@ func TestExportReportsEveryLoss(t *testing.T) {
 		t.Fatalf("an intact directory has the report %+v", report)
 	}
 	paths, err := filepath.Glob(filepath.Join(f.directory, "member", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range append(paths, filepath.Join(f.directory, "member", "checkpoint")) {
 		byteCount := countUnpaddedBytes(t, path)
 		for offset := 0; offset < byteCount; offset += byteCount/30 + 1 {
@@ -243,9 +244,9 @@ func TestExportReportsDamageToLastWrite(t *testing.T) {
 	}
 	f.storage.CloseWithoutFlush()
 	paths, err := filepath.Glob(filepath.Join(f.directory, "member", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := os.ReadFile(paths[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for offset := bytes.LastIndex(content, []byte("SKF")); offset < countUnpaddedBytes(t, paths[0]); offset += 4 {
 		if keyCount, report := f.checkInvertedByte(paths[0], offset); keyCount != 1 || len(report.Losses) == 0 {
 			t.Fatalf("%d keys and losses %q with byte %d inverted, expected 1 key and a loss", keyCount, report.Losses, offset)
@@ -258,7 +259,7 @@ func TestExportStopsBeforeEntryThatFailsToApply(t *testing.T) {
 	f := newExportFixture(t)
 	f.commit(state.NewPutCommand(&pb.PutRequest{Key: []byte("complete")}))
 	f.appendEntry(state.NewPutCommand(&pb.PutRequest{Key: []byte("partial")}), state.Command{0xFF})
-	requireNoError(t, f.storage.Close())
+	require.NoError(t, f.storage.Close())
 	if keyCount, report := f.checkExport("an unknown command"); keyCount != 1 || !containsText(report.Losses, "apply entry 2") {
 		t.Fatalf("%d keys and report %+v, expected 1 key and the loss of entry 2", keyCount, report)
 	}
@@ -276,10 +277,10 @@ func TestExportDuringCatchUp(t *testing.T) {
 				message, _ := stream.Next()
 				var err error
 				isLast, err = receiver.HandleResponse(0, message)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 		}
-		requireNoError(t, f.storage.Close())
+		require.NoError(t, f.storage.Close())
 		machine, report := f.exportMachine()
 		if store := machine.Store(); store.Hash() != source.Store().Hash() || store.CompactRevision() <= source.Store().Revision() || !containsText(report.Losses, expectedLoss) {
 			t.Errorf("after %v: compact revision %d and report %+v, expected the source's keys without history", lastPhase, store.CompactRevision(), report)
@@ -303,7 +304,7 @@ func TestExportReportsDivergence(t *testing.T) {
 	t.Parallel()
 	f := newExportFixture(t)
 	f.commit(state.NewPutCommand(&pb.PutRequest{Key: []byte("key")}))
-	requireNoError(t, errors.Join(f.storage.MarkDiverged("the hash was outvoted"), f.storage.Close()))
+	require.NoError(t, errors.Join(f.storage.MarkDiverged("the hash was outvoted"), f.storage.Close()))
 	if _, report := f.checkExport("none"); !containsText(report.Notes, "the hash was outvoted") {
 		t.Fatalf("report %+v, expected a note with the cause of the divergence", report)
 	}

@@ -14,30 +14,31 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
 	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // restoreDirectory returns a restored data directory and the paths of its segments.
 func restoreDirectory(t *testing.T) (directory string, paths []string) {
 	directory = t.TempDir()
 	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	paths, err = filepath.Glob(filepath.Join(directory, "member", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory, paths
 }
 
 func TestExportReportsDeletedLastSegment(t *testing.T) {
 	directory, _ := restoreDirectory(t)
 	opened, err := storage.Open(storage.Config{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	value, applied := []byte("the last write"), opened.Machine().Applied()
 	data := state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 1, Sequence: 1}, []state.Command{state.NewPutCommand(&pb.PutRequest{Key: value})})
 	opened.Append(nil, []*raft.Entry{{Index: applied.Index + 1, Term: applied.Term, Type: raft.EntryCommand, Data: data}}, 1)
-	requireNoError(t, opened.Close())
+	require.NoError(t, opened.Close())
 	paths, _ := filepath.Glob(filepath.Join(directory, "member", "segments", "*"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); bytes.Contains(content, value) {
-			requireNoError(t, os.Remove(path))
+			require.NoError(t, os.Remove(path))
 		}
 	}
 	for startCount := range 3 {
@@ -46,8 +47,8 @@ func TestExportReportsDeletedLastSegment(t *testing.T) {
 			t.Fatalf("after %d starts, the export is reported as complete without the last write", startCount)
 		}
 		opened, err = storage.Open(storage.Config{Directory: directory})
-		requireNoError(t, err)
-		requireNoError(t, opened.Close())
+		require.NoError(t, err)
+		require.NoError(t, opened.Close())
 	}
 }
 
@@ -55,10 +56,10 @@ func TestBackupSucceedsWhileAValueIsLost(t *testing.T) {
 	knownbug.ExpectFailure(t, 317, "is damaged on every member")
 	directory, paths := restoreDirectory(t)
 	// The first file is the cold segment with the restored values.
-	requireNoError(t, os.Remove(paths[0]))
+	require.NoError(t, os.Remove(paths[0]))
 	opened, err := storage.Open(storage.Config{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer opened.CloseWithoutFlush()
 	opened.Machine().Store().SetPeers(mvcc.NoPeers{})
-	requireNoError(t, WriteCompact(io.Discard, opened.Machine()))
+	require.NoError(t, WriteCompact(io.Discard, opened.Machine()))
 }

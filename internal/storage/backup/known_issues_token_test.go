@@ -8,6 +8,7 @@ import (
 
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func applyChangeAsRoot(t *testing.T, machine *state.Machine, change auth.Change) {
@@ -17,9 +18,9 @@ func applyChangeAsRoot(t *testing.T, machine *state.Machine, change auth.Change)
 
 func TestPasswordChangeAfterRestoreWithoutBumpInvalidatesJWT(t *testing.T) {
 	keyPath := filepath.Join(t.TempDir(), "key")
-	requireNoError(t, os.WriteFile(keyPath, auth.GenerateKey(), 0o600))
+	require.NoError(t, os.WriteFile(keyPath, auth.GenerateKey(), 0o600))
 	tokens, err := auth.NewTokens("jwt,sign-method=HS256,priv-key="+keyPath, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source, now := newSourceMachine(t, 10), time.Now()
 	backupSource := writeSource(t, encodeBackup(t, source))
 	// The backup lacks these auth revisions.
@@ -27,13 +28,13 @@ func TestPasswordChangeAfterRestoreWithoutBumpInvalidatesJWT(t *testing.T) {
 		applyChangeAsRoot(t, source, auth.Change{Kind: auth.AddRole, Role: role})
 	}
 	token, err := tokens.Issue(source.Auth(), auth.Identity{Name: auth.Root, Revision: source.Auth().Revision()}, "", now)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	restored := restoreAndOpen(t, RestoreOptions{Source: backupSource, BumpRevision: 0})
 	identity, err := tokens.Verify(restored.Auth(), token, now)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = restored.Auth().FindUser(identity)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	applyChangeAsRoot(t, restored, auth.Change{Kind: auth.ChangePassword, User: auth.Root, Secret: []byte("new hash")})
 	identity, err = tokens.Verify(restored.Auth(), token, now)
 	if err == nil {

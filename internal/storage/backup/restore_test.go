@@ -14,14 +14,15 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestRestoredDirectoryWithoutCheckpointIsQuarantined(t *testing.T) {
 	directory := t.TempDir()
 	_, err := Restore(t.Context(), RestoreOptions{Source: writeSource(t, encodeBackup(t, newSourceMachine(t, 20))), Directory: directory})
-	requireNoError(t, errors.Join(err, os.Remove(filepath.Join(directory, "member", "checkpoint"))))
+	require.NoError(t, errors.Join(err, os.Remove(filepath.Join(directory, "member", "checkpoint"))))
 	opened, err := storage.Open(storage.Config{Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer opened.CloseWithoutFlush()
 	if reason := opened.GetQuarantineReason(); !strings.Contains(reason, `checkpoint" is missing`) {
 		t.Fatalf("the quarantine's reason is %q, expected the missing checkpoint", reason)
@@ -41,13 +42,13 @@ func TestDirectoryIsLockedAndIncompleteInEveryPhase(t *testing.T) {
 			t.Fatalf("%s: Open returned %v, expected %v", phase, err, vfs.ErrLocked)
 		}
 		copied := t.TempDir()
-		requireNoError(t, os.CopyFS(copied, os.DirFS(directory)))
+		require.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
 		if _, err := storage.Open(storage.Config{Directory: copied}); err == nil || !strings.Contains(err.Error(), "did not finish") {
 			t.Fatalf("%s: Open of a copy returned %v, expected a refusal", phase, err)
 		}
 	}
 	_, err := Restore(t.Context(), RestoreOptions{Source: source, Directory: directory})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(checkedPhases) < 2 {
 		t.Fatalf("the phases are %v, expected the verification and the restore", checkedPhases)
 	}
@@ -57,9 +58,9 @@ func TestRestoreKeepsUncompactedRevisionGaps(t *testing.T) {
 	source := newSourceMachine(t, 20)
 	configuration := raft.AppendConfiguration(nil, &raft.Configuration{Version: version.Cluster4})
 	_, err := source.Apply(&raft.Entry{Index: source.Applied().Index + 1, Type: raft.EntryConfiguration, Data: configuration}, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source.Store().SkipRevisions(1e12)
-	requireNoError(t, source.Store().Compact(1e12))
+	require.NoError(t, source.Store().Compact(1e12))
 	source.Store().SkipRevisions(3e13)
 	file := writeSource(t, encodeBackup(t, source))
 	for jump, expected := range map[state.PendingJump]mvcc.RevisionGaps{

@@ -17,6 +17,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const testClusterID = 7
@@ -74,7 +75,7 @@ func TestIncrementIsRefusedAfterUnnoticedRollback(t *testing.T) {
 	lost, rolledBack := newVersion4Machine(t), newVersion4Machine(t)
 	putValue(t, lost, "lost")
 	header, err := requestIncrement(lost, Point{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range 3 {
 		if _, err := requestIncrement(rolledBack, header.End); status.Code(err) != CodeDiscontinuity {
 			t.Errorf("at revision %d of another history, the error is %v, expected a discontinuity", rolledBack.Store().Revision(), err)
@@ -82,18 +83,18 @@ func TestIncrementIsRefusedAfterUnnoticedRollback(t *testing.T) {
 		putValue(t, rolledBack, "other")
 		putValue(t, lost, "later")
 		_, err := requestIncrement(lost, header.End)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func TestIncrementHasWholeMetadataAfterTooManyChanges(t *testing.T) {
 	machine := newVersion4Machine(t)
 	start, err := requestIncrement(machine, Point{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for count := range 70 {
 		applyCommands(t, machine, state.NewAuthCommand(auth.Change{Kind: auth.AddRole, Role: string(rune('A' + count))}))
 		header, err := requestIncrement(machine, start.End)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isLogged := count < 64; isLogged != (len(header.Changes) == count+1) || isLogged != (header.Capture == nil) {
 			t.Fatalf("after %d changes, the increment has %d, and the capture %v", count+1, len(header.Changes), header.Capture)
 		}
@@ -104,7 +105,7 @@ func TestIncrementHasWholeMetadataAfterTooManyChanges(t *testing.T) {
 func FuzzReadSegment(f *testing.F) {
 	machine := newVersion4Machine(f)
 	start, err := requestIncrement(machine, Point{})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	putValue(f, machine, "value")
 	applyCommands(f, machine, state.NewLeaseGrantCommand(1, 60), state.NewLeaseRevokeCommand(1),
 		state.NewAuthCommand(auth.Change{Kind: auth.AddUser, User: auth.Root}), state.NewAuthCommand(auth.Change{Kind: auth.GrantRole, User: auth.Root, Role: auth.Root}),
@@ -113,9 +114,9 @@ func FuzzReadSegment(f *testing.F) {
 	var fileHeader []byte
 	for _, request := range []SegmentRequest{{IsFull: true}, {ClusterID: testClusterID, Start: start.End}} {
 		valid, err := encodeSegment(machine, appendSegmentField(nil, request))
-		requireNoError(f, err)
+		require.NoError(f, err)
 		decoder, err := zstd.NewReader(bytes.NewReader(valid[headerBytes:]))
-		requireNoError(f, err)
+		require.NoError(f, err)
 		records, _ := io.ReadAll(decoder) // the padding is not a frame
 		decoder.Close()
 		if bytes.Contains(records, testTokenKey) || !bytes.Contains(records, []byte(auth.Root)) {
@@ -125,7 +126,7 @@ func FuzzReadSegment(f *testing.F) {
 		fileHeader = valid[:headerBytes]
 	}
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, records []byte) {
 		header, err := ReadSegment(bytes.NewReader(appendTrailer(encoder.EncodeAll(records, bytes.Clone(fileHeader)))), ignoreVersion)
 		if err != nil {
@@ -145,13 +146,13 @@ func FuzzReadSegment(f *testing.F) {
 func FuzzSegmentRequest(f *testing.F) {
 	machine := newVersion4Machine(f)
 	start, err := requestIncrement(machine, Point{})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	putValue(f, machine, "value")
 	f.Add(appendSegmentField(nil, SegmentRequest{ClusterID: testClusterID, Start: start.End}))
 	f.Fuzz(func(t *testing.T, fields []byte) {
 		if encoded, err := encodeSegment(machine, fields); err == nil {
 			_, err := ReadSegment(bytes.NewReader(encoded), ignoreVersion)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }
@@ -162,7 +163,7 @@ func encodeFullStream(t testing.TB) []byte {
 		putValue(t, machine, value)
 	}
 	encoded, err := encodeStream(machine, appendSegmentField(nil, SegmentRequest{IsFull: true}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 
@@ -186,7 +187,7 @@ func FuzzSegmentStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if segment, err := convertStream(appendTrailer(bytes.Clone(body))); err == nil {
 			_, err := ReadSegment(bytes.NewReader(segment), ignoreVersion)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const recoveryTerm = 1 << 50
@@ -59,7 +60,7 @@ func (m *testMember) importWithRestart(log *testLog, restartCount int) {
 			m.receiver.BeginImport(log.getLastIndex())
 		}
 		if m.receiver.GetPhase() != PhaseNone {
-			requireNoError(m.t, m.runStream(log))
+			require.NoError(m.t, m.runStream(log))
 		}
 	}
 	requireSameState(m.t, m.getMachine(), log.machine)
@@ -93,7 +94,7 @@ func TestAbandonedLatestVersionFailsTheCutover(t *testing.T) {
 	member.follow(abandoned, abandoned.getLastIndex())
 	member.receiver.BeginImport(recovered.getLastIndex())
 	for member.receiver.GetPhase() != PhaseFinal {
-		requireNoError(t, member.runStream(recovered))
+		require.NoError(t, member.runStream(recovered))
 	}
 	if err := member.runStream(recovered); !errors.Is(err, mvcc.ErrImportMismatch) {
 		t.Fatalf("error = %v, expected %v", err, mvcc.ErrImportMismatch)
@@ -107,7 +108,7 @@ func TestSourceFromBeforeRecoveryRefusesLaterReceiver(t *testing.T) {
 	member.receiver.BeginImport(recovered.getLastIndex())
 	for _, phase := range []Phase{PhaseFinal, PhaseHistory} {
 		for member.receiver.GetPhase() != phase {
-			requireNoError(t, member.runStream(recovered))
+			require.NoError(t, member.runStream(recovered))
 		}
 		if err := member.runStream(abandoned); !errors.Is(err, ErrRefused) {
 			t.Fatalf("error = %v in phase %v, expected %v", err, phase, ErrRefused)
@@ -120,7 +121,7 @@ func TestResumedImportKeepsAbandonedLatestVersion(t *testing.T) {
 	member := newTestMember(t)
 	member.follow(abandoned, abandoned.getLastIndex())
 	member.receiver.BeginImport(0)
-	requireNoError(t, member.runStream(abandoned))
+	require.NoError(t, member.runStream(abandoned))
 	var err error
 	for err == nil && member.receiver.IsImporting() {
 		err = member.runStream(recovered)
@@ -135,13 +136,13 @@ func TestRestartDoesNotRepeatDiscardOfAbandonedVersions(t *testing.T) {
 	member := newTestMember(t)
 	// A pending backfill from revision 1 must not pass for a discard.
 	for member.receiver.BeginImport(0); member.receiver.IsImporting(); {
-		requireNoError(t, member.runStream(abandoned))
+		require.NoError(t, member.runStream(abandoned))
 	}
 	for _, expectsDiscard := range []bool{true, false} {
 		for member.receiver.BeginImport(0); member.receiver.GetPhase() != PhaseFinal; {
-			requireNoError(t, member.runStream(recovered))
+			require.NoError(t, member.runStream(recovered))
 		}
-		requireNoError(t, member.runStream(recovered))
+		require.NoError(t, member.runStream(recovered))
 		if member.receiver.IsImporting() != expectsDiscard {
 			t.Fatalf("IsImporting() = %t after the final round, expected %t", !expectsDiscard, expectsDiscard)
 		}
@@ -179,7 +180,7 @@ func TestCheckpointOfEmptyImporterRecordsRecovery(t *testing.T) {
 		// These values exceed MinReplayBytes, so maintenance writes a checkpoint.
 		recovered.commitPuts(40, 100, 1000)
 		for range 2 {
-			requireNoError(t, member.runStream(recovered))
+			require.NoError(t, member.runStream(recovered))
 		}
 		member.maintain(1000)
 		member.importWithRestart(recovered, 0)
@@ -222,7 +223,7 @@ func TestResumedImportOfEmptyMemberWaitsForLogComparison(t *testing.T) {
 	member := newTestMember(t)
 	member.receiver.config.GetComparedTerm = func() uint64 { return 0 }
 	member.receiver.BeginImport(0)
-	requireNoError(t, member.runStream(abandoned))
+	require.NoError(t, member.runStream(abandoned))
 	if err := member.runStream(recovered); err == nil || member.getMachine().ImportSpansRecovery() {
 		t.Fatalf("error = %v, expected a rejection of the first chunk", err)
 	}

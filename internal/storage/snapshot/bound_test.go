@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 const (
@@ -117,7 +118,7 @@ func TestRequestIsBoundedWithLongKeys(t *testing.T) {
 		message, _ := stream.Next()
 		var err error
 		isLast, err = receiver.HandleResponse(0, message)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if requestBytes := len(receiver.NextRequest()); requestBytes > maxRequestBytes {
 		t.Fatalf("the request has %d bytes, expected at most %d", requestBytes, maxRequestBytes)

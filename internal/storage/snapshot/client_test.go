@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // truncatedConnection fails after it has delivered remainingBytes.
@@ -32,7 +33,7 @@ func (c *truncatedConnection) Read(destination []byte) (int, error) {
 
 func listenOnLoopback(t *testing.T) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -78,11 +79,11 @@ func TestClientSurvivesSilentLaggingAndBrokenSources(t *testing.T) {
 		OnProgress:       func(progress Progress, _ error) { transferredBytes = max(transferredBytes, progress.TransferredBytes) },
 		Logger:           slog.New(slog.DiscardHandler), SourceTimeout: 200 * time.Millisecond,
 	}
-	requireNoError(t, client.Import(t.Context(), log.getLastIndex))
+	require.NoError(t, client.Import(t.Context(), log.getLastIndex))
 	if machine.Applied().Index != log.getLastIndex() || machine.Store().HasCompleteHistory() {
 		t.Fatalf("index %d after the import, expected %d and a pending backfill", machine.Applied().Index, log.getLastIndex())
 	}
-	requireNoError(t, client.Backfill(t.Context()))
+	require.NoError(t, client.Backfill(t.Context()))
 	requireSameState(t, machine, log.machine)
 	if dialCounts[0] == 0 || dialCounts[1] == 0 || dialCounts[2] < 5 || transferredBytes > 2e6 {
 		t.Fatalf("dials by source = %v, transferred bytes = %d", dialCounts, transferredBytes)
@@ -116,11 +117,11 @@ func TestLearnersTakeNoStreamFromAVoter(t *testing.T) {
 		isLearner.Store(index < 2*maxStreams)
 		var err error
 		connection, err = net.Dial("tcp", listener.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer connection.Close()
-		requireNoError(t, writeFrame(connection, newFirstRequest(t)))
+		require.NoError(t, writeFrame(connection, newFirstRequest(t)))
 		<-classified
 	}
 	_, err := readFrame(connection, maxMessageBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // runImport returns the first error of an import and its backfill from log in chunks of chunkBytes.
@@ -33,7 +34,7 @@ func TestSourceRefusesAfterPartlyAppliedEntry(t *testing.T) {
 	if errors.Is(err, ErrRefused) {
 		return
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	log.entries = append(log.entries, state.AppendBatch(nil, header, []state.Command{put, put}))
 	member.follow(log, index)
 	t.Fatalf("the importer has revision %d instead of 8 after the intact entry, expected %v", member.getMachine().Store().Revision(), ErrRefused)

@@ -17,14 +17,8 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/testing/require"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // testLog is a committed log and the machine that has applied all of it.
 type testLog struct {
@@ -77,7 +71,7 @@ func (l *testLog) commit(command state.Command) {
 func (l *testLog) advance(machine *state.Machine, lastIndex uint64) {
 	for index := machine.Applied().Index + 1; index <= lastIndex; index++ {
 		_, err := machine.Apply(l.getEntry(index), 0)
-		requireNoError(l.t, err)
+		require.NoError(l.t, err)
 	}
 }
 
@@ -146,7 +140,7 @@ func newTestMember(t testing.TB) *testMember {
 		SegmentBytes: 16 << 10, MinReplayBytes: 32 << 10, StepBytes: 2048,
 	}
 	m.open()
-	requireNoError(t, m.storage.WriteIdentity([]byte("member")))
+	require.NoError(t, m.storage.WriteIdentity([]byte("member")))
 	t.Cleanup(func() { m.storage.CloseWithoutFlush() })
 	return m
 }
@@ -157,7 +151,7 @@ func (m *testMember) open() {
 	m.config.RunID++
 	var err error
 	m.storage, err = storage.Open(m.config)
-	requireNoError(m.t, err)
+	require.NoError(m.t, err)
 	if reason := m.storage.GetQuarantineReason(); reason != "" {
 		m.t.Fatal(reason)
 	}
@@ -174,12 +168,12 @@ func (m *testMember) losePower(random *rand.Rand) {
 func (m *testMember) sync() {
 	for {
 		hasBatch, err := m.storage.WriteBatch()
-		requireNoError(m.t, err)
+		require.NoError(m.t, err)
 		if !hasBatch {
 			return
 		}
 		_, err = m.storage.SyncBatch()
-		requireNoError(m.t, err)
+		require.NoError(m.t, err)
 	}
 }
 
@@ -188,7 +182,7 @@ func (m *testMember) maintain(stepCount int) {
 	for range stepCount {
 		m.sync()
 		didWork, err := m.storage.Maintain()
-		requireNoError(m.t, err)
+		require.NoError(m.t, err)
 		if !didWork {
 			return
 		}
@@ -202,7 +196,7 @@ func (m *testMember) follow(log *testLog, lastIndex uint64) {
 		m.writeID++
 		m.storage.Append(&raft.HardState{Term: 1}, []*raft.Entry{entry}, m.writeID)
 		_, err := m.getMachine().Apply(entry, 0)
-		requireNoError(m.t, err)
+		require.NoError(m.t, err)
 	}
 }
 
@@ -215,7 +209,7 @@ func (m *testMember) transfer(source *Source, maxResponses int, afterResponse fu
 		byteCount += len(message)
 		isLast, err := m.receiver.HandleResponse(m.now, message)
 		if !errors.Is(err, ErrRefused) {
-			requireNoError(m.t, err)
+			require.NoError(m.t, err)
 		}
 		if isLast {
 			break
@@ -256,9 +250,9 @@ func compareAt(t testing.TB, actual, expected *mvcc.Store, revision int64) {
 func requireSameState(t testing.TB, actual, expected *state.Machine) {
 	t.Helper()
 	actualHash, err := actual.Store().HashKV(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectedHash, err := expected.Store().HashKV(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actualHash != expectedHash || actual.Store().Hash() != expected.Store().Hash() {
 		t.Fatalf("HashKV = %+v, expected %+v", actualHash, expectedHash)
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // recordTransfer returns a log and the messages, without their checksums, of a
@@ -24,7 +25,7 @@ func recordTransfer(f *testing.F) (log *testLog, requests, responses [][]byte) {
 			message, isLast = stream.Next()
 			responses = append(responses, message[:len(message)-checksumBytes])
 			_, err := receiver.HandleResponse(0, message)
-			requireNoError(f, err)
+			require.NoError(f, err)
 		}
 	}
 	return log, requests, responses
@@ -45,7 +46,7 @@ func FuzzRequest(f *testing.F) {
 		for range 1000 {
 			message, isLast := stream.Next()
 			if _, err := decodeResponse(message); err != nil || isLast {
-				requireNoError(t, err)
+				require.NoError(t, err)
 				return
 			}
 		}

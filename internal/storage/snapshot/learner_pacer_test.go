@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func TestPauseGrowsWithTheWaitForAProcessor(t *testing.T) {
@@ -23,7 +24,7 @@ func newFirstRequest(t *testing.T) []byte {
 
 func TestOnlyTheFirstRoundAndTheHistoryArePaced(t *testing.T) {
 	first, err := decodeRequest(newFirstRequest(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	history := request{importedIndex: 1, chunks: mvcc.ChunkRequest{IsHistory: true}}
 	if !isBulkRequest(first) || !isBulkRequest(history) || isBulkRequest(request{importedIndex: 1}) || isBulkRequest(request{isFinal: true}) {
 		t.Error("expected that only the first round and the history are paced")

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // throttledConnection delivers bytesPerSecond.
@@ -55,7 +57,7 @@ func TestSlowSourceIsReplacedOnlyByAFasterOne(t *testing.T) {
 					OnProgress:       func(Progress, error) {},
 					Logger:           slog.New(slog.DiscardHandler),
 				}
-				requireNoError(t, client.Import(ctx, log.getLastIndex))
+				require.NoError(t, client.Import(ctx, log.getLastIndex))
 			})
 		})
 	}

@@ -14,6 +14,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 var seedCount = flag.Uint64("transfer-seeds", 24, "number of seeds for TestInterruptedTransfersConverge")
@@ -103,7 +104,7 @@ func (s *transferScenario) runStep() {
 		})
 		// This workload is too small to need a rewind, which must be correct at any cursor.
 		if member.getMachine().IsImporting() && s.getLastIndex()%8 == 0 {
-			requireNoError(s.t, member.receiver.rewindCursor())
+			require.NoError(s.t, member.receiver.rewindCursor())
 		}
 	}
 	s.checkReads(index)

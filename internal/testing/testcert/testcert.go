@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/localca"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // Certificate is a certificate and its key, in memory and in PEM files.
@@ -21,14 +22,14 @@ type Certificate struct {
 // NewAuthority returns a self-signed certificate that can issue others.
 func NewAuthority(t testing.TB) *Certificate {
 	identity, err := localca.NewAuthority()
-	failOnError(t, err)
+	require.NoError(t, err)
 	return writeFiles(t, identity)
 }
 
 // Issue returns a client and server certificate for commonName and hosts, which are addresses or DNS names.
 func (c *Certificate) Issue(t testing.TB, commonName string, hosts ...string) *Certificate {
 	identity, err := c.Identity.Issue(commonName, hosts...)
-	failOnError(t, err)
+	require.NoError(t, err)
 	return writeFiles(t, identity)
 }
 
@@ -40,9 +41,9 @@ func (c *Certificate) WriteRevocationList(t testing.TB, revoked ...*Certificate)
 		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, entry)
 	}
 	encoded, err := x509.CreateRevocationList(rand.Reader, list, c.Parsed, c.Key)
-	failOnError(t, err)
+	require.NoError(t, err)
 	path := newFilePath(t)
-	failOnError(t, localca.WritePEM(path, "X509 CRL", encoded))
+	require.NoError(t, localca.WritePEM(path, "X509 CRL", encoded))
 	return path
 }
 
@@ -57,15 +58,8 @@ func (c *Certificate) NewClientConfig(identity *Certificate) *tls.Config {
 
 func writeFiles(t testing.TB, identity *localca.Identity) *Certificate {
 	certificate := &Certificate{CertFile: newFilePath(t), KeyFile: newFilePath(t), Identity: identity}
-	failOnError(t, identity.WriteFiles(certificate.CertFile, certificate.KeyFile))
+	require.NoError(t, identity.WriteFiles(certificate.CertFile, certificate.KeyFile))
 	return certificate
 }
 
 func newFilePath(t testing.TB) string { return filepath.Join(t.TempDir(), "file.pem") }
-
-func failOnError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
