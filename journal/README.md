@@ -8,6 +8,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [A Raft core of our own](own-raft-core.md)
 - [One deterministic replica, driven by goroutines or by the simulator](deterministic-replica.md)
 - [The applier, the API's interfaces and the parts of a Replica](replica-parts.md)
+- [One type per protocol in the Raft core, and shared steps](raft-protocols.md)
 - [Election timing](election-timing.md)
 - [Restart and promotion rules](restart-rules.md)
 - [One model of the restart rules](restart-model.md)
