@@ -184,7 +184,7 @@ func (n *node) validateDirectory() error {
 	// grown since, its other members dial this one.
 	if n.isRepair && configuration.CountVoters() == 1 && len(n.config.InitialCluster) == 1 &&
 		n.transport.WaitForDialingCluster(n.ctx) != n.identity.ClusterID {
-		return n.newUnrepairableError(n.storage)
+		return n.member.newUnrepairableError(n.storage)
 	}
 	for _, other := range configuration.Members {
 		if other.Name == n.config.Name && other.ID != n.identity.ID && n.identity.Name != n.config.Name {

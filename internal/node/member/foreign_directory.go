@@ -23,7 +23,7 @@ const maxUnaddedDialers = 64
 
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
 	identity := n.identity
-	identity.Succession = n.GetSuccession()
+	identity.Succession = n.member.GetSuccession()
 	return formation.Directory{Identity: identity, Latest: status.Configuration, OwnURLs: n.config.getOwnURLs(), Others: n.config.listOthers(n.config.InitialCluster)}
 }
 
@@ -120,7 +120,7 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 			return nil, err
 		}
 		isOutdated := directory.IsOutdatedBy(answer, status.LastIndex)
-		if n.node.Load() != nil {
+		if n.member.node.Load() != nil {
 			// A learner can hear of a commit or a promotion before the status of its running leader has the entry.
 			isOutdated = directory.LacksSender(answer)
 		}

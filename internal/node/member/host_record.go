@@ -151,7 +151,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		}
 		n.hostRecords.membershipMutex.Lock()
 		previous, _ := n.hostRecords.readMembershipRecord()
-		written = n.newHostRecord(status)
+		written = n.member.newHostRecord(status)
 		written.KeepJoiners(previous, configuration)
 		var content []byte
 		if len(n.config.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.JoinerURLs) > 0 || len(written.Succession.Replaced) > 0) {
@@ -161,9 +161,9 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		n.hostRecords.membershipMutex.Unlock()
 	}
 	status := n.replica.GetRaftStatus()
-	isRemoved := errors.Is(n.Err(), ErrRemoved) || status.IsRemoved
+	isRemoved := errors.Is(n.member.Err(), ErrRemoved) || status.IsRemoved
 	if isRemoved {
-		_ = writeRecord(removalName, formation.AppendHostRecord(nil, n.newHostRecord(status)))
+		_ = writeRecord(removalName, formation.AppendHostRecord(nil, n.member.newHostRecord(status)))
 	}
 	if isRemoved || n.guard.hasYielded.Load() {
 		_ = writeRecord(membershipName, nil)
@@ -175,7 +175,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 // It listens elsewhere, so it has replaced nothing, but its record would stop this member's next start.
 func (n *node) hasRecordOfDrill() bool {
 	record, _ := n.hostRecords.readMembershipRecord()
-	return record.Replaces(*n.describeSelf())
+	return record.Replaces(*n.member.describeSelf())
 }
 
 // isRemovedPredecessor reports whether memberID ran on this host until another cluster than the present one removed it.

@@ -75,7 +75,7 @@ func (n *node) compactHistory(ctx context.Context, revision int64, cause string)
 
 // proposeInternal proposes a command that a later round repeats if it fails.
 func (n *node) proposeInternal(ctx context.Context, command state.Command) (isApplied bool) {
-	_, err := n.Propose(ctx, command)
+	_, err := n.member.Propose(ctx, command)
 	if err != nil && ctx.Err() == nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		n.logger.Info("a maintenance command failed and will be repeated", "error", err)
 	}

@@ -35,7 +35,7 @@ func (n *node) admitCommand(ctx context.Context, command state.Command) (admitte
 	err = n.admitAddition(ctx, &addition, &admitted)
 	if errors.Is(err, limit.ErrExceeded) || errors.Is(err, rpctypes.ErrGRPCNoSpace) {
 		// Another member may have acknowledged a delete, a higher limit or a disarm.
-		err = n.WaitLinearizable(ctx)
+		err = n.member.WaitLinearizable(ctx)
 		if err == nil {
 			err = n.admitAddition(ctx, &addition, &admitted)
 		}

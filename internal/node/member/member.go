@@ -26,9 +26,26 @@ var (
 
 // Member is one running member. Its methods are safe for concurrent use.
 type Member struct {
+	resources
+	collector   *collector
+	cancelReads context.CancelFunc
+	leaseLister leaseLister
+	// finished is closed when run returns.
+	finished chan struct{}
+
+	// identity is nil until the data directory is open.
+	identity atomic.Pointer[formation.Identity]
+	// loadedNode is the node of a formed directory, also while that is being validated.
+	loadedNode atomic.Pointer[node]
+	// node is nil until the member belongs to a cluster. started is closed then.
+	node    atomic.Pointer[node]
+	started chan struct{}
+}
+
+// resources exist from Start, and are shared by a Member and its node.
+type resources struct {
 	config       Config
 	transport    *transport.Transport
-	collector    *collector
 	cpuMonitor   *processors.Monitor
 	priorityGate processors.Gate
 	// requestGate delays reading from clients. The consensus loop owns it too.
@@ -37,32 +54,23 @@ type Member struct {
 	cancel      context.CancelCauseFunc
 	disk        *diskState
 	// readCtx ends when reads of values no longer wait for a slow disk.
-	readCtx     context.Context
-	cancelReads context.CancelFunc
-	leaseLister leaseLister
+	readCtx context.Context
 	// maxVersions has the result of collectMaxVersions by member ID.
 	maxVersions atomic.Pointer[map[uint64]version.Cluster]
-	// finished is closed when run returns, and stopping by Stop.
-	finished, stopping chan struct{}
+	// stopping is closed by Stop.
+	stopping chan struct{}
 
-	// identity is nil until the data directory is open.
-	identity    atomic.Pointer[formation.Identity]
 	guard       identityGuard
 	lineage     lineageState
 	hostRecords *hostRecords
 	querier     peerQuerier
-	// loadedNode is the node of a formed directory, also while that is being validated.
-	loadedNode atomic.Pointer[node]
-	// node is nil until the member belongs to a cluster. started is closed then.
-	node    atomic.Pointer[node]
-	started chan struct{}
 }
 
 // Start binds the peer URLs and returns. The member then loads its data and forms
 // or joins its cluster in routing.ModeUnavailable, and reports a failure through Done.
 func Start(config Config) (*Member, error) {
 	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
-	m := &Member{config: config, finished: make(chan struct{}), stopping: make(chan struct{}), started: make(chan struct{})}
+	m := &Member{resources: resources{config: config, stopping: make(chan struct{})}, finished: make(chan struct{}), started: make(chan struct{})}
 	m.disk, m.hostRecords, m.lineage.config = newDiskState(&m.config), newHostRecords(&m.config), &m.config
 	m.leaseLister = newLeaseLister()
 	m.guard.foreignPeerFound = make(chan struct{}, 1)

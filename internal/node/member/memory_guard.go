@@ -63,9 +63,9 @@ func (m *Member) newLoadingCheck() func(*state.Machine) error {
 // guardMemory returns a MemoryShortage, or nil once ctx ends.
 func (n *node) guardMemory(ctx context.Context) error {
 	for wait.Sleep(ctx, memoryCheckInterval) == nil {
-		if err := n.checkMemory(n.machine, indexExcessDivisor); err != nil {
+		if err := n.member.checkMemory(n.machine, indexExcessDivisor); err != nil {
 			handoffCtx, cancel := context.WithTimeout(ctx, shortageHandoffTimeout)
-			n.Resign(handoffCtx)
+			n.member.Resign(handoffCtx)
 			cancel()
 			return err
 		}

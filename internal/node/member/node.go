@@ -33,9 +33,10 @@ const (
 	stopTimeout = 5 * time.Second
 )
 
-// node is a Member that belongs to a cluster. Its goroutines are listed in run.
+// node is the part of a Member that exists once it belongs to a cluster. Its goroutines are listed in run.
 type node struct {
-	*Member
+	*resources
+	member    *Member
 	identity  formation.Identity
 	logger    *slog.Logger
 	startedAt time.Time
@@ -74,7 +75,7 @@ type node struct {
 
 func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isFounder bool) *node {
 	n := &node{
-		Member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
+		resources: &m.resources, member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
 		isRepair: store.GetQuarantineReason() != "",
 	}
@@ -151,7 +152,7 @@ func (n *node) run() {
 }
 
 func (n *node) closeStorage() error {
-	if n.Err() == nil {
+	if n.member.Err() == nil {
 		return n.storage.Close()
 	}
 	n.storage.CloseWithoutFlush()

@@ -82,7 +82,7 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
 		return n.checkDeferredDial(dial)
 	}
-	dialer, hasName := n.identifyDialer(dial)
+	dialer, hasName := n.member.identifyDialer(dial)
 	if err := n.checkDialOfPredecessor(dialer); err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)
 	}
 	// A stale disk may lack the entries that added members.
-	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder() && !n.describeSelf().HasServedSinceBefore(dialer)
+	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder() && !n.member.describeSelf().HasServedSinceBefore(dialer)
 	if !mayBeWiped || !dialer.IsFormerClusterOf(n.config.describeFounder(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
 		return nil
 	}

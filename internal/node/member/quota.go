@@ -134,7 +134,7 @@ func (q *quota) checkUsage(ctx context.Context) {
 // raiseAlarm first applies all committed entries, which may include the alarm, the deletes and the disarm.
 func (q *quota) raiseAlarm(ctx context.Context, leader uint64) {
 	n := q.node
-	if n.WaitLinearizable(ctx) != nil {
+	if n.member.WaitLinearizable(ctx) != nil {
 		return
 	}
 	if sample := q.takeSample(); sample.getLevel(q.toleratedFileBytes.Load()) == levelFull && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {

@@ -52,7 +52,7 @@ func (q *quota) disarmIfSpaceWasAdded(ctx context.Context, sample *quotaSample, 
 		return
 	}
 	// A member that replays its log may see an alarm that was cleared, and raised again for another cause.
-	if q.shortage != shortage && (n.WaitLinearizable(ctx) != nil || n.machine.GetDiskShortage() != shortage) {
+	if q.shortage != shortage && (n.member.WaitLinearizable(ctx) != nil || n.machine.GetDiskShortage() != shortage) {
 		return
 	}
 	if n.proposeInternal(ctx, state.NewAlarmCommand(shortage.GetAlarm(), false)) {

@@ -19,7 +19,7 @@ const (
 
 // stopConsensus lets a member that has not failed leave a token with a peer, if it needs one.
 func (n *node) stopConsensus() {
-	if n.Err() != nil {
+	if n.member.Err() != nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(n.disk.ctx, stopTimeout)

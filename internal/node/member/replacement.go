@@ -65,12 +65,12 @@ func (m *Member) recordConflict(store *storage.Storage, reason string, reinstate
 func (n *node) stopAsReplaced(own, replacement formation.Identity) error {
 	reason := fmt.Sprintf("its cluster %x was replaced by cluster %x at the peer URL of member %q; "+
 		"to join that cluster, move the directory away and add this machine with `etcdctl member add`", own.ClusterID, replacement.ClusterID, replacement.Name)
-	return n.recordConflict(n.storage, reason, own.PlanReinstatement(replacement))
+	return n.member.recordConflict(n.storage, reason, own.PlanReinstatement(replacement))
 }
 
 // checkRestoreMistake stops this member if it yields to the cluster of other, which has answered or dialed.
 func (n *node) checkRestoreMistake(other formation.Identity) error {
-	own := *n.describeSelf()
+	own := *n.member.describeSelf()
 	if own.IsUndoneBy(other) {
 		return n.stopAsReplaced(own, other)
 	}
@@ -78,17 +78,17 @@ func (n *node) checkRestoreMistake(other formation.Identity) error {
 		return nil
 	}
 	n.guard.hasYielded.Store(true)
-	return n.recordConflict(n.storage, describeServingPredecessor(other), own.PlanReinstatement(other))
+	return n.member.recordConflict(n.storage, describeServingPredecessor(other), own.PlanReinstatement(other))
 }
 
 // checkDialOfPredecessor is checkRestoreMistake for a dialer, which can be any holder of a certificate.
 // It believes a reinstatement only if a member of the backup reports it at its own peer URL.
 func (n *node) checkDialOfPredecessor(dialer formation.Identity) error {
-	own := *n.describeSelf()
+	own := *n.member.describeSelf()
 	if !own.IsUndoneBy(dialer) {
 		return n.checkRestoreMistake(dialer)
 	}
-	peers := formation.ListPredecessorPeers(own, []formation.Identity{n.describeBackup()}, nil)
+	peers := formation.ListPredecessorPeers(own, []formation.Identity{n.member.describeBackup()}, nil)
 	answers, _ := splitResults(n.querier.queryEach(n.ctx, peers, own.IsUndoneBy))
 	if index := slices.IndexFunc(answers, own.IsUndoneBy); index >= 0 {
 		return n.stopAsReplaced(own, answers[index])
@@ -120,7 +120,7 @@ func (n *node) checkReplacementAtStart() error {
 		return answer.ClusterID == n.identity.ClusterID && answer.IsServing
 	}))
 	record, _ := n.hostRecords.readMembershipRecord()
-	own, reinstatement := *n.describeSelf(), n.lineage.current.Load().Reinstatement
+	own, reinstatement := *n.member.describeSelf(), n.lineage.current.Load().Reinstatement
 	survey := formation.Survey{Own: own, Answers: answers, HostRecord: record.Identity, IsStarting: true}
 	if reinstatement.Epoch != 0 {
 		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))
@@ -148,8 +148,8 @@ func (n *node) detectReplacement(ctx context.Context) error {
 			continue
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
-		survey.Answers, _ = n.querier.queryPeers(ctx, n.describeSelf().ListPeers())
-		survey.Own = *n.describeSelf()
+		survey.Answers, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
+		survey.Own = *n.member.describeSelf()
 		_, survey.ConnectedIDs = n.listUnconnectedPeers()
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {
 			return n.stopAsReplaced(survey.Own, *replacement)

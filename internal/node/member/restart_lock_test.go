@@ -16,7 +16,7 @@ import (
 func TestRestartWaitsForLockOfPreviousMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := storage.Config{FS: vfs.NewMemory(), Directory: "/data"}
-		m := &Member{config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context()}
+		m := &Member{resources: resources{config: Config{Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context()}}
 		m.disk = newDiskState(&m.config)
 		previous, err := m.openStorage(config)
 		if err != nil {

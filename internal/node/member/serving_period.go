@@ -67,7 +67,7 @@ func (n *node) inheritServingPeriod(ctx context.Context) {
 	// An unreachable peer must not cause a gap in this member's own period.
 	ctx, cancel := context.WithTimeout(ctx, maxServingGap/2)
 	defer cancel()
-	n.querier.queryEach(ctx, n.config.listOthers(n.describeSelf().ListPeers()), func(answer formation.Identity) bool {
+	n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(answer formation.Identity) bool {
 		if answer.ClusterID == n.identity.ClusterID {
 			n.guard.serving.extendStart(time.Now().Add(-answer.ServingDuration))
 		}

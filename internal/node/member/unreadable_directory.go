@@ -15,7 +15,7 @@ const minUnreadableOpenCount = 10
 // isServing returns formation.Identity.IsServing.
 func (n *node) isServing(status raft.Status) bool {
 	return n.ctx.Err() == nil && status.Leader != 0 && status.IsPromoted && status.DiskStatus == raft.DiskVerified &&
-		n.CheckDisk() == nil && n.machine.Store().HasCompleteHistory()
+		n.member.CheckDisk() == nil && n.machine.Store().HasCompleteHistory()
 }
 
 // canPeersReplaceData implements storage.Config.IsReplaceable. During an outage
