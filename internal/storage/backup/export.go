@@ -51,8 +51,8 @@ func Export(ctx context.Context, options ExportOptions) (ExportReport, error) {
 		return ExportReport{}, err
 	}
 	defer opened.Close()
-	report := ExportReport{Position: opened.Machine.Applied(), Losses: opened.Losses, Notes: opened.Notes}
-	if err := report.discardUnreadable(ctx, opened.Machine); err != nil {
+	report, err := prepareExport(ctx, opened)
+	if err != nil {
 		return report, err
 	}
 	if len(report.Losses) > 0 && !options.AllowsIncomplete {
@@ -61,6 +61,13 @@ func Export(ctx context.Context, options ExportOptions) (ExportReport, error) {
 	return report, CreateFile(ctx, options.Path, func(destination io.Writer) error {
 		return WriteEtcd(destination, opened.Machine, Progress{Pace: ctx.Err, Report: options.ReportProgress})
 	})
+}
+
+// prepareExport discards the unreadable values of opened, and reports what an export then lacks.
+func prepareExport(ctx context.Context, opened *storage.ReadOnly) (ExportReport, error) {
+	report := ExportReport{Position: opened.Machine.Applied(), Losses: opened.Losses, Notes: opened.Notes}
+	err := report.discardUnreadable(ctx, opened.Machine)
+	return report, err
 }
 
 func (r *ExportReport) addLoss(format string, arguments ...any) {

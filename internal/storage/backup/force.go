@@ -109,8 +109,8 @@ func exportOwnState(ctx context.Context, replacement *storage.Replacement, path 
 		return ExportReport{}, err
 	}
 	defer opened.Close()
-	report := ExportReport{Position: opened.Machine.Applied(), Losses: opened.Losses, Notes: opened.Notes}
-	if err := report.discardUnreadable(ctx, opened.Machine); err != nil {
+	report, err := prepareExport(ctx, opened)
+	if err != nil {
 		return report, err
 	}
 	if len(report.Losses) > 0 {
