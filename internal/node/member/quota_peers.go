@@ -139,7 +139,8 @@ func (p *quotaPeer) isFailing(now time.Duration) bool {
 func (p *quotaPeer) recordCall(startTime, now time.Duration, answer *quotaAnswer) {
 	if answer == nil {
 		if !p.isFailing(startTime) {
-			p.failingSince.Store(int64(startTime))
+			// A call lasts beyond its timeout only while this member is paused.
+			p.failingSince.Store(int64(max(startTime, now-quotaCallTimeout)))
 		}
 		p.failedAt.Store(int64(now))
 		return

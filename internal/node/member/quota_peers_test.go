@@ -29,3 +29,12 @@ func TestSilentVoterCountsAsFullOnlyAfterARestartWouldHaveEnded(t *testing.T) {
 	peer.recordCall(now, now, &quotaAnswer{level: levelFull})
 	requireLevel("a silence after the answer levelFull", failCalls(2*quotaCallTimeout), levelFull)
 }
+
+func TestCallThatOutlastsAPauseOfThisMemberIsNoSilenceOfItsPeer(t *testing.T) {
+	var peer quotaPeer
+	now := time.Hour + 2*maxQuotaSilence
+	peer.recordCall(time.Hour, now, nil)
+	if level := peer.getLevel(now, 0); level != levelNormal {
+		t.Errorf("level=%d after one failed call, expected %d", level, levelNormal)
+	}
+}
