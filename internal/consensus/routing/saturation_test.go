@@ -189,6 +189,25 @@ func TestLargeWritesThatSaturateSlowLinksCauseNoHandoffUntilTheirRateFalls(t *te
 	c.expectHandoffs(1)
 }
 
+// commitLargeWrites commits one put of 1.4 MB in each period.
+func (c *cluster) commitLargeWrites(period, duration time.Duration) {
+	for range duration / period {
+		c.run(period)
+		c.committedBytes += 1_400_000
+	}
+}
+
+func TestLinkThatSlowsDownUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.byteRate = 0
+	c.run(time.Minute)
+	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
+	c.commitLargeWrites(500*millisecond, 20*time.Second)
+	c.expectHandoffs(0)
+	c.commitLargeWrites(3*time.Second, 3*largeWriteBudget)
+	c.expectHandoffs(1)
+}
+
 func TestLargeCopiesExcusePausesOnlyForTheirBudget(t *testing.T) {
 	c := newCluster(t, 1, 5, 0)
 	c.setFault(1, fault{pauseHasLargeCopy: true, stopDuration: 300 * millisecond, stopPeriod: 400 * millisecond})
