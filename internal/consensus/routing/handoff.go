@@ -92,11 +92,13 @@ func (p *Policy) decideHandoff(s *Signals, slowness health.Slowness) Handoff {
 func (p *Policy) decidePlannedHandoff(s *Signals) Handoff {
 	handoff := Handoff{Cause: "the member is cordoned", Record: health.HandoffRecord{Term: s.Self.Report.Term, Time: s.Now}}
 	if !s.getPlacement(s.Self.ID).IsCordoned {
-		if s.Now-p.followerTime < p.config.HoldDown || p.isChosenLeader(s) || p.surges.isSurging {
+		isPreferred := func(id uint64) bool { return p.preference.isPreferred(s, id, p.config.HoldDown) }
+		// Without a handoff, selectStandby needs all of s.Successors.
+		if s.Now-p.followerTime < p.config.HoldDown || p.isChosenLeader(s) || p.surges.isSurging || !slices.ContainsFunc(s.Successors, isPreferred) {
 			return Handoff{}
 		}
 		handoff.Cause = "a healthy voter has a higher leader priority"
-		s.Successors = slices.DeleteFunc(s.Successors, func(id uint64) bool { return !p.preference.isPreferred(s, id, p.config.HoldDown) })
+		s.Successors = slices.DeleteFunc(s.Successors, func(id uint64) bool { return !isPreferred(id) })
 	}
 	handoff.Successors = s.OrderSuccessors(s.Successors, false)
 	return handoff

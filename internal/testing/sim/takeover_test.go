@@ -18,10 +18,11 @@ func configureTakeovers(p *parameters) {
 func runWithTakeovers(t *testing.T, script func(s *simulation, leader *host)) {
 	t.Parallel()
 	for _, founderCount := range []int{3, 5} {
-		for seed := range uint64(3) {
+		// After the hold-down, the leader also considers planned handoffs.
+		for seed, duration := range []time.Duration{3 * time.Second, 3 * time.Second, 3 * time.Second, routing.DefaultHoldDown} {
 			t.Run(fmt.Sprintf("founderCount=%d,seed=%d", founderCount, seed), func(t *testing.T) {
-				runSeeded(t, seed, founderCount, configureTakeovers, func(s *simulation) {
-					s.runFor(3 * time.Second)
+				runSeeded(t, uint64(seed), founderCount, configureTakeovers, func(s *simulation) {
+					s.runFor(duration)
 					script(s, s.findLeader().host)
 				})
 			})
