@@ -6,7 +6,7 @@ A model reduced public charts, operators and entry points to their steps, and ra
 
 | Step | Choice | Rejected |
 |---|---|---|
-| A generated file has a key of another release or fork | Log it. Refuse it within two edits of a known key, above one, or in a TLS section. | Ignoring all, as etcd does: `data_dir` would start an empty store, and a misspelled section would turn off TLS |
+| A generated file has a key of another release or fork | Log it. Refuse it within two edits of a known key, above one, or if it is about security. | Ignoring all, as etcd does: `data_dir` would start an empty store, and a misspelled section would turn off TLS |
 | `--max-request-bytes` of 100 MiB | Lower it to 32 MiB, and log that | Larger log entries |
 | An entry point waits for etcd's log messages | Use etcd's texts for a peer connection and a removal, and its JSON fields | A second line for each, which would repeat the first |
 | An alert on the used share of the database | Omit the free files, as etcd omits its preallocated log. The 50 MB that were reported for 15 MB of values included one of them. | A `Defragment` that deletes those files, which the log creates again |

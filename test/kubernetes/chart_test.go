@@ -20,6 +20,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -285,6 +286,40 @@ func TestChartFoundsNoClusterBesideOlderClaims(t *testing.T) {
 			t.Fatalf("the empty pod at %s is ready", addresses)
 		}
 		r.scaleWithKubectl(3)
+		r.acceptUnverifiedDisks()
 		r.requireCluster(3)
+	})
+}
+
+// acceptUnverifiedDisks follows the runbook for new pods beside a lost volume.
+func (r *release) acceptUnverifiedDisks() {
+	harness.WaitUntil(r.t, "accept-unverified-disks succeeds", func() bool {
+		r.mutex.Lock()
+		address := r.addresses[releaseName+"-1."+memberDomain]
+		r.mutex.Unlock()
+		if address == "" {
+			return false
+		}
+		return exec.CommandContext(r.t.Context(), r.program, "member", "accept-unverified-disks", "--endpoints="+address+":2379").Run() == nil
+	})
+}
+
+func TestChartGrowsFromZeroOntoTheClaimsOfRemovedMembers(t *testing.T) {
+	knownbug.ExpectFailure(t, 1003, "no pod is ready")
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=2")
+		r.requireCluster(2)
+		for range 2 {
+			r.scaleWithKubectl(1)
+			r.requireCluster(1)
+			r.scaleWithKubectl(0)
+			r.waitForPods(0)
+		}
+		r.scaleWithKubectl(2)
+		time.Sleep(10 * time.Second) // A start takes 2 s.
+		if len(r.listReadyAddresses()) == 0 {
+			t.Fatal("no pod is ready")
+		}
+		r.requireCluster(2)
 	})
 }
