@@ -217,7 +217,7 @@ func (h *host) discoverConfiguration() *raft.Configuration {
 func (h *host) killProcess() {
 	h.disk.CrashProcess()
 	if p := h.process; p != nil {
-		h.process = nil
+		h.process, p.killedAt = nil, h.now
 		p.closeTransfer()
 		p.storage.CloseWithoutFlush()
 		h.breakLinks()

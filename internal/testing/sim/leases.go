@@ -132,6 +132,9 @@ func (s *simulation) checkExpiry(client *leaseClient) {
 // measureRunningTime returns the time from start to end, after the election, in which the leader ran.
 func (l leadership) measureRunningTime(start, end time.Duration) time.Duration {
 	start = max(start, l.electedAt)
+	if l.leader.killedAt != 0 {
+		end = min(end, l.leader.killedAt)
+	}
 	runningTime := end - start
 	var longestUndetected time.Duration
 	for _, gap := range l.leader.clockGaps {

@@ -62,6 +62,8 @@ type process struct {
 	// pendingChangeCount counts the membership changes among them.
 	pendingChangeCount int
 	hasCheckpointGate  bool
+	// killedAt is 0 while the process runs.
+	killedAt time.Duration
 	// clockGaps lists the pauses and clock jumps, for the check of lease expiry.
 	clockGaps          []clockGap
 	stats              storage.Stats
