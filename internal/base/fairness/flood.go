@@ -52,6 +52,17 @@ func (g *Gate) detectFlood(added *waiter, now time.Time) {
 	}
 }
 
+// recordUsualCall follows a call that was usual together with the refusals before it. Without this, the suspicion
+// of a flood would never end: each delayed read has several calls, and the refusal of the second renews it.
+func (g *Gate) recordUsualCall(source *Source, now time.Time) {
+	if source.waitingCount.Load() > 0 {
+		source.mixedAt.Store(int64(now.Sub(g.startTime)))
+	} else {
+		source.floodedAt.Store(0)
+		source.lastingFloodAt.Store(0)
+	}
+}
+
 func (g *Gate) recordRefusal(source *Source, now time.Time) {
 	offset := int64(now.Sub(g.startTime))
 	if previous := g.refusedAt.Swap(offset); previous == 0 || offset-previous > int64(maxRefusalGap) {

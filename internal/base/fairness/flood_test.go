@@ -3,6 +3,7 @@ package fairness
 import (
 	"cmp"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -127,4 +128,54 @@ func TestOnlyALongSeriesOfRefusalsIsALastingFlood(t *testing.T) {
 	if gate.IsInLastingFlood(source, now) {
 		t.Error("a source with usual load was in a lasting flood")
 	}
+}
+
+// startFloodBesideUsualLoad returns a gate with a full window and a long queue, and a function that adds a call of the protected prefix.
+func startFloodBesideUsualLoad(t *testing.T) (gate *Gate, addProtectedCall func(*Source) (isWaiting bool)) {
+	gate = NewGate(nil)
+	gate.startTime = gate.startTime.Add(-time.Second)
+	gate.occupiedCost, gate.isSweeping = maxWindowCost, true
+	addCall := func(key string, source *Source) bool {
+		call := &Call{Class: Class{Key: []byte(key), Cost: CallCost}, Source: source}
+		return gate.admitOrQueue(call, new(NewFlow(call.Class)), time.Now()) != nil
+	}
+	gate.history.addSample(new(NewFlow(Class{Key: []byte("/registry/key")})), 2000*CallCost*historyPeriod.Seconds())
+	gate.history.clock += minUsualAge
+	flooding := new(Source)
+	for range 2 * maxOverflowCalls {
+		addCall("/flood/key", flooding)
+	}
+	if !gate.ShouldRefuse(flooding, time.Now(), PressureCongested) {
+		t.Fatal("the flood was not refused")
+	}
+	return gate, func(source *Source) bool { return addCall("/registry/key", source) }
+}
+
+func TestUsualCallEndsTheSuspicionOfAFlood(t *testing.T) {
+	gate, addProtectedCall := startFloodBesideUsualLoad(t)
+	suspected := new(Source)
+	gate.recordRefusal(suspected, time.Now())
+	if addProtectedCall(suspected) {
+		t.Fatal("the call waits, expected it to be usual")
+	}
+	for index := range maxOverflowCalls {
+		if gate.ShouldRefuse(suspected, time.Now(), PressureCongested) {
+			t.Fatalf("call %d of the next read was refused", index)
+		}
+	}
+}
+
+func TestBacklogAfterAStallIsNoFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for callCount, expected := range map[int]bool{3000: false, 8000: true} {
+			gate, addProtectedCall := startFloodBesideUsualLoad(t)
+			source := new(Source)
+			for range callCount {
+				addProtectedCall(source)
+			}
+			if actual := gate.ShouldRefuse(source, time.Now(), PressureCongested); actual != expected {
+				t.Errorf("ShouldRefuse returned %t after %d calls at once, expected %t", actual, callCount, expected)
+			}
+		}
+	})
 }

@@ -183,9 +183,7 @@ func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
 func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 	if g.history.checkUsual(flow, call.Cost*g.countOffered(call.Source), now, &g.queue) {
 		call.startTime, call.occupiedCost = now, 0
-		if call.Source.waitingCount.Load() > 0 {
-			call.Source.mixedAt.Store(int64(now.Sub(g.startTime)))
-		}
+		g.recordUsualCall(call.Source, now)
 		return nil
 	}
 	if g.queue.getNext() == nil && g.tryAdmit(call, now) {
@@ -196,7 +194,9 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 	g.history.setShares(flow)
 	g.queue.add(flow, added)
 	g.countWaiting(call.Source, 1)
-	g.detectFlood(added, now)
+	if !g.history.isBacklog(flow) {
+		g.detectFlood(added, now)
+	}
 	if g.arrivals.Len() > maxWaitingCalls {
 		g.refuseOldest(now)
 	}

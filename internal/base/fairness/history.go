@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -26,6 +27,8 @@ const (
 	// and may exceed that by sharedBurstDuration of it, and minSharedBurst.
 	sharedBurstDuration = 100 * time.Millisecond
 	minSharedBurst      = 64 * CallCost
+	// maxBacklogDuration of a flow's usual rate can arrive at once after a stall.
+	maxBacklogDuration = time.Second
 	// minUsualAge excludes the flows of a flood's first calls, which precede its detection.
 	minUsualAge = time.Second
 )
@@ -46,6 +49,8 @@ type usage struct {
 	createdAt, sampledAt time.Duration
 	// offered has all calls below the node, and shared those that have passed by the minimums of a descendant.
 	offered, shared leakyBucket
+	// backlog is offered with the burst of maxBacklogDuration.
+	backlog leakyBucket
 }
 
 // leakyBucket has the cost beyond a rate, as of updatedAt.
@@ -72,6 +77,7 @@ func (u *usage) addSample(clock time.Duration, cost float64) {
 func (u *usage) spend(clock time.Duration, now time.Time, cost float64) bool {
 	rate := u.getUsualRate(clock)
 	burst := rate*usualBurstDuration.Seconds() + minUsualBurst
+	u.backlog.cost = min(u.backlog.drain(now, rate)+cost, 2*rate*maxBacklogDuration.Seconds())
 	u.offered.cost = min(u.offered.drain(now, rate)+cost, 2*burst)
 	return u.offered.cost <= burst
 }
@@ -174,4 +180,18 @@ func (h *history) checkUsual(flow *Flow, cost int64, now time.Time, waiting *que
 		}
 	}
 	return isUsual
+}
+
+// isBacklog follows checkUsual, and reports whether a stall explains the recent calls of the longest prefix of flow that is not sparse.
+func (h *history) isBacklog(flow *Flow) bool {
+	for _, id := range slices.Backward(flow.ids[1 : 1+PrefixDepth]) {
+		entry := h.findEstablished(id)
+		if entry == nil {
+			return false
+		}
+		if !entry.isSparse(h.clock) {
+			return entry.backlog.cost <= entry.getUsualRate(h.clock)*maxBacklogDuration.Seconds()
+		}
+	}
+	return false
 }
