@@ -22,6 +22,8 @@ const (
 	maxExplainedLatency = 200 * time.Millisecond
 	// ownDelayHoldTime is for how long the latency of calls may include a congestion of the proxy's CPU.
 	ownDelayHoldTime = 3 * time.Second
+	// Reads of single keys pass the gate while minGatedReadCount are open. Fewer do not make a member refuse the proxy's connection.
+	minGatedReadCount = 512
 )
 
 // remoteCluster implements fairness.Cluster. The proxy knows only the latency of its calls.
@@ -60,8 +62,8 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 		pressure = fairness.PressureCongested
 	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
-	isWrite := class == admission.CallWorking && fairness.MayWrite(fullMethodName)
-	if isWrite && s.gate.ShouldRefuse(&account.Source, now, pressure) {
+	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCount.Load() >= minGatedReadCount
+	if class == admission.CallWorking && isGated && s.gate.ShouldRefuse(&account.Source, now, pressure) {
 		s.shedCount.Add(1)
 		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
 			account.Source.CountRefusals(callCount)
@@ -74,7 +76,12 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 // callInTurn is callWithinBudget behind the gate. The proxy cannot verify a token, so each is a user.
 func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
 	gated := &fairness.Call{Class: fairness.Classify(c.method.fullName, request), Source: &c.account.Source}
-	if gated.Kind != fairness.KindWrite {
+	isGated := gated.Kind == fairness.KindWrite
+	if gated.Kind == fairness.KindRead {
+		isGated = c.service.readCount.Add(1) >= minGatedReadCount
+		defer c.service.readCount.Add(-1)
+	}
+	if !isGated {
 		return c.callWithinBudget(request)
 	}
 	token := serving.GetToken(c.Context())
@@ -87,7 +94,7 @@ func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
 	}
 	response, err := c.callWithinBudget(request)
 	c.gate.Leave(gated, err == nil)
-	if err == nil && c.priority.IsCritical != gated.IsCritical {
+	if err == nil && gated.Kind == fairness.KindWrite && c.priority.IsCritical != gated.IsCritical {
 		c.service.priorities.recordPriority(token, gated.Key, c.priority)
 	}
 	return response, err

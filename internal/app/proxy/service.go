@@ -37,6 +37,8 @@ type service struct {
 	priorities priorities
 	// shedCount counts the calls that gate has refused.
 	shedCount atomic.Uint64
+	// readCount is the number of open reads of single keys.
+	readCount atomic.Int64
 	// watchBudget pays for the state of watches.
 	watchBudget *admission.ByteBudget
 	// Sidecars have no gateway, pipe or pipeCaller.
