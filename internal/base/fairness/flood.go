@@ -15,6 +15,8 @@ const (
 	// A delay below minReadDelay saves less than its timer costs. maxReadDelay bounds the wait of a renewal on such a connection.
 	minReadDelay = 2 * time.Millisecond
 	maxReadDelay = 200 * time.Millisecond
+	// maxEntrants belongs to waitForEntrants.
+	maxEntrants = 128
 	// A series of refusals ends with a gap of maxRefusalGap. That of the backlog after a pause is shorter than minLastingFloodDuration.
 	maxRefusalGap           = maxReadDelay
 	minLastingFloodDuration = 400 * time.Millisecond
@@ -124,8 +126,9 @@ func (g *Gate) getCongestionDelay(now time.Time) time.Duration {
 }
 
 // ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.
-// That applies once a long queue has overflowed or meets a congested CPU, and at PressureExcessive. It takes no lock.
+// That applies once a long queue has overflowed or meets a congested CPU, and at PressureExcessive. It waits only for waitForEntrants.
 func (g *Gate) ShouldRefuse(source *Source, now time.Time, pressure Pressure) bool {
+	g.waitForEntrants()
 	if !g.isRecent(source.floodedAt.Load(), now) {
 		return false
 	}
@@ -139,6 +142,15 @@ func (g *Gate) ShouldRefuse(source *Source, now time.Time, pressure Pressure) bo
 	source.unqueuedCount.Store(0)
 	source.CountRefusals(1)
 	return true
+}
+
+// waitForEntrants lets the calls that have been read join the queue before more are read, which takes about a millisecond.
+// Several readers are faster than the one mutex, and a source is known as a flood only once its calls have passed that.
+func (g *Gate) waitForEntrants() {
+	if g.entrantCount.Load() > maxEntrants {
+		g.entryMutex.Lock()
+		defer g.entryMutex.Unlock()
+	}
 }
 
 // hasMuchOfTheQueue reports whether source has at least half as many waiting calls as the mean Source

@@ -170,11 +170,13 @@ func TestBacklogAfterAStallIsNoFlood(t *testing.T) {
 		for callCount, expected := range map[int]bool{3000: false, 8000: true} {
 			gate, addProtectedCall := startFloodBesideUsualLoad(t)
 			source := new(Source)
+			addProtectedCall(source)
+			time.Sleep(time.Second)
 			for range callCount {
 				addProtectedCall(source)
 			}
 			if actual := gate.ShouldRefuse(source, time.Now(), PressureCongested); actual != expected {
-				t.Errorf("ShouldRefuse returned %t after %d calls at once, expected %t", actual, callCount, expected)
+				t.Errorf("ShouldRefuse returned %t after %d calls that followed a stall of 1s, expected %t", actual, callCount, expected)
 			}
 		}
 	})

@@ -87,6 +87,11 @@ type Gate struct {
 	// firstRefusedAt is the start of the last series of refusals.
 	firstRefusedAt atomic.Int64
 
+	// entryMutex precedes mutex in Enter while calls wait, or each Leave would wait behind all arrivals of a flood.
+	entryMutex sync.Mutex
+	// entrantCount is the number of calls that hold entryMutex or wait for it.
+	entrantCount atomic.Int32
+
 	mutex        sync.Mutex
 	window       window
 	occupiedCost int64
@@ -125,6 +130,35 @@ func NewGate(cluster Cluster) *Gate {
 // of getUser, but only for the calls that it must tell apart, which are few without an overload.
 // It calls beginWait only if call joins the queue.
 func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string, beginWait func()) error {
+	var waiting *waiter
+	if g.waitingCount.Load() > 0 {
+		waiting = g.enterBehindQueue(call, getUser)
+	} else {
+		waiting = g.enterWithoutQueue(call, getUser)
+	}
+	if waiting == nil {
+		return nil
+	}
+	beginWait()
+	return g.waitForAdmission(ctx, waiting)
+}
+
+// enterBehindQueue returns nil if call need not wait.
+func (g *Gate) enterBehindQueue(call *Call, getUser func() string) *waiter {
+	call.User = getUser()
+	flow := NewFlow(call.Class)
+	g.entrantCount.Add(1)
+	defer g.entrantCount.Add(-1)
+	g.entryMutex.Lock()
+	defer g.entryMutex.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.learnedAt = time.Now()
+	return g.admitOrQueue(call, &flow, g.learnedAt)
+}
+
+// enterWithoutQueue returns nil if call need not wait.
+func (g *Gate) enterWithoutQueue(call *Call, getUser func() string) (waiting *waiter) {
 	now := time.Now()
 	g.mutex.Lock()
 	var sampleCost float64
@@ -143,19 +177,14 @@ func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string, beg
 	call.User = getUser()
 	flow := NewFlow(call.Class)
 	g.mutex.Lock()
-	var waiting *waiter
+	defer g.mutex.Unlock()
 	if !isAdmitted {
 		waiting = g.admitOrQueue(call, &flow, now)
 	}
 	if waiting == nil && sampleCost > 0 {
 		g.history.addSample(&flow, sampleCost)
 	}
-	g.mutex.Unlock()
-	if waiting == nil {
-		return nil
-	}
-	beginWait()
-	return g.waitForAdmission(ctx, waiting)
+	return waiting
 }
 
 func (g *Gate) isContended(now time.Time) bool {

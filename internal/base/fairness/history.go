@@ -27,8 +27,8 @@ const (
 	// and may exceed that by sharedBurstDuration of it, and minSharedBurst.
 	sharedBurstDuration = 100 * time.Millisecond
 	minSharedBurst      = 64 * CallCost
-	// maxBacklogDuration of a flow's usual rate can arrive at once after a stall.
-	maxBacklogDuration = time.Second
+	// maxBacklogDuration bounds the stall whose backlog is no flood.
+	maxBacklogDuration = 2 * time.Second
 	// minUsualAge excludes the flows of a flood's first calls, which precede its detection.
 	minUsualAge = time.Second
 )
@@ -49,8 +49,8 @@ type usage struct {
 	createdAt, sampledAt time.Duration
 	// offered has all calls below the node, and shared those that have passed by the minimums of a descendant.
 	offered, shared leakyBucket
-	// backlog is offered with the burst of maxBacklogDuration.
-	backlog leakyBucket
+	// backlogCost is the usual cost of the last long gap between calls, less that of the calls since.
+	backlogCost float64
 }
 
 // leakyBucket has the cost beyond a rate, as of updatedAt.
@@ -61,7 +61,10 @@ type leakyBucket struct {
 
 // drain returns the cost that remains at now.
 func (b *leakyBucket) drain(now time.Time, rate float64) float64 {
-	b.cost, b.updatedAt = max(b.cost-rate*now.Sub(b.updatedAt).Seconds(), 0), now
+	// A call that has waited for the mutex has an earlier time than its predecessor.
+	if now.After(b.updatedAt) {
+		b.cost, b.updatedAt = max(b.cost-rate*now.Sub(b.updatedAt).Seconds(), 0), now
+	}
 	return b.cost
 }
 
@@ -77,7 +80,10 @@ func (u *usage) addSample(clock time.Duration, cost float64) {
 func (u *usage) spend(clock time.Duration, now time.Time, cost float64) bool {
 	rate := u.getUsualRate(clock)
 	burst := rate*usualBurstDuration.Seconds() + minUsualBurst
-	u.backlog.cost = min(u.backlog.drain(now, rate)+cost, 2*rate*maxBacklogDuration.Seconds())
+	if gap := now.Sub(u.offered.updatedAt); gap > usualBurstDuration && gap <= maxBacklogDuration {
+		u.backlogCost = max(u.backlogCost, rate*gap.Seconds())
+	}
+	u.backlogCost -= cost
 	u.offered.cost = min(u.offered.drain(now, rate)+cost, 2*burst)
 	return u.offered.cost <= burst
 }
@@ -190,7 +196,7 @@ func (h *history) isBacklog(flow *Flow) bool {
 			return false
 		}
 		if !entry.isSparse(h.clock) {
-			return entry.backlog.cost <= entry.getUsualRate(h.clock)*maxBacklogDuration.Seconds()
+			return entry.backlogCost >= 0
 		}
 	}
 	return false
