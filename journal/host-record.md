@@ -77,4 +77,4 @@ etcdctl member remove OLD_ID
 an empty data directory to be added again. Update `--initial-cluster` on all members afterwards, for the day that one
 starts empty, or on an old copy of its disk. After a reboot, a sole voter waits for each listed peer whose URL no member has had
 since its previous start, unless the flag listed a former member at that URL then too. It also waits for each listed learner, which may have become a voter.
-Without auth, the first wait ends once it and the listed peers for which `member add` is called are a majority.
+A `member add` ended the first wait at this commit; [that rule was removed](etcd-habits.md).
