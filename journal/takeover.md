@@ -39,6 +39,21 @@ In the first two quota runs after the change, an ordinary election came first. T
 - Below 128 KiB/s of commits, and during a hold-down, only the leader decides. A delay that keeps moving to the leader therefore costs as much as [before](zones.md#a-delay-that-moves).
 - The standby does not know the fault, so its record holds down handoffs for both pauses and slow links.
 
+## After the first 10 s
+
+Until [bug 985](bugs/bug-985-no-standby-after-ten-seconds.md) was fixed, a leader named a standby only in its first 10 s. The other runs in this file precede that fix, so some may have had none.
+A model then simulated five voters in three zones, with three seeds for each case and a leader of 29 s:
+
+| Mean time to a new leader under a delay that rises to 100 ms each way, in ms | Without takeovers | With |
+|---|---|---|
+| Zones 10 ms apart each way | 487 | 250 |
+| One zone with a higher priority | 420 | 173 |
+| One voter 35 ms away | 397 | 173 |
+
+Each fault of the leader caused one leader change, and faults of all links, all disks or a follower caused none. On real processes, with one run each, no follower took over under
+`bulk-load`, `all-disks-slow`, `all-links-loss`, `all-links-delay`, `loss-spike`, `cpu-saturation`, a paused or throttled follower, or floods of small puts, large puts and gets.
+With two of five members at 0.4.0, a cap and a delay of the leader each caused one takeover.
+
 ## At the reference load
 
 Commit `b14aebb7` on an idle machine with 32 cores and at most 4% steal; `faults --keys 100000 --warmup 7s --duration 15s --fresh-clusters`, or `fleet --shape 15000x5` with TLS. One run each.
