@@ -126,6 +126,8 @@ func TestRandomRequestsDoNotStopAMember(t *testing.T) {
 	txn := methods[slices.IndexFunc(methods, func(method protoreflect.MethodDescriptor) bool { return method.Name() == "Txn" })]
 	successCount := 0
 	for range 20 {
+		// The timeout detects a call that hangs, and does not limit the duration of all rounds.
+		ctx := newContext(t)
 		for _, method := range slices.Concat(methods, slices.Repeat([]protoreflect.MethodDescriptor{txn}, 30)) {
 			switch err := sendRandomRequest(ctx, conn, random, method); {
 			case errors.Is(err, io.EOF):
