@@ -40,3 +40,6 @@ now announces it in its probes for 30 ms, and all members give the leader the 60
 **Slow links.** Puts that added under 4 MB/s did not count as load, so on links of 4 MiB/s a loop of 1 MiB puts caused two handoffs in 21 s. Large writes now use none of the 7 s while they occupy
 the links for a third of the time and the committed rate is 1.5 times its earlier value (`routing/large_write_load.go`). A fault raises no rate, so it still ends in a handoff, unless it begins during such a load and leaves that much of it.
 The tests are `TestLargePutsThatSaturateSlowLinksKeepTheLeader` and `routing.TestLargeWritesThatSaturateSlowLinksCauseNoHandoffUntilTheirRateFalls`. The leader sees only the first link of a relayed route.
+
+**Open.** With links of 16 MiB/s and a loop of 1 MiB puts, 30% loss on the leader's links lowered the rate from 4.1 to 3.2 puts/s and caused no handoff in 30 s. Release 0.4.0 handed off after 1.4 s.
+A cap of 2 MiB/s and a delay of 60 ms caused one within 4 s. Each figure is one run. The test is `routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`.
