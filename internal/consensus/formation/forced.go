@@ -20,22 +20,41 @@ import (
 type ForcedState struct {
 	ClusterID uint64
 	LogEnd    raft.LogEnd
+	// WriteEnd is LogEnd without trailing recovery entries.
+	WriteEnd raft.LogEnd
+}
+
+// NewForcedState describes a member of the cluster with clusterID whose log ends at position.
+func NewForcedState(clusterID uint64, position raft.Position) ForcedState {
+	logEnd := raft.LogEnd{Index: position.Index, Term: position.Term}
+	return ForcedState{ClusterID: clusterID, LogEnd: logEnd, WriteEnd: logEnd.TrimRecoveryEntries(position.Configuration)}
+}
+
+// selectLogEnds returns the ends by which the log in answer is compared with the forced member's.
+// A recovery entry has a high term and no write, so it must not hide the writes of the other log. But if it was
+// committed, it has committed the entries before it. So if the logs may have diverged, the later end by either order counts.
+func (f ForcedState) selectLogEnds(answer Identity) (other, own raft.LogEnd) {
+	if !answer.StopsIfReplaced {
+		// Release 0.4.0 reports no term.
+		return raft.LogEnd{Index: answer.Position.Index, Term: f.LogEnd.Term}, f.LogEnd
+	}
+	writeEnd := answer.WriteEnd.TrimRecoveryEntries(answer.Position.Configuration)
+	if writeEnd.Term >= f.WriteEnd.Term {
+		return writeEnd, f.WriteEnd
+	}
+	return answer.WriteEnd, f.LogEnd
 }
 
 // CheckSurvivor returns an error if answer, from another member of the earlier cluster, forbids the
 // forced member to form its cluster. Unless isFinal, that lasts only while the other member runs.
 func (f ForcedState) CheckSurvivor(answer Identity) (isFinal bool, err error) {
-	logEnd := answer.WriteEnd
-	if !answer.StopsIfReplaced {
-		// Release 0.4.0 reports no term.
-		logEnd = raft.LogEnd{Index: answer.Position.Index, Term: f.LogEnd.Term}
-	}
+	logEnd, ownEnd := f.selectLogEnds(answer)
 	switch isEarlier := answer.IsFormed && answer.ClusterID == f.ClusterID; {
 	case f.ClusterID == 0:
 		return false, nil
-	case isEarlier && logEnd.Compare(f.LogEnd) > 0:
+	case isEarlier && logEnd.Compare(ownEnd) > 0:
 		return false, fmt.Errorf("the log of member %q ends at term %d and index %d, and this one's at term %d and index %d; stop this member and start that one with "+
-			"--force-new-cluster, or stop that one, which loses the writes that only it has", answer.Name, logEnd.Term, logEnd.Index, f.LogEnd.Term, f.LogEnd.Index)
+			"--force-new-cluster, or stop that one, which loses the writes that only it has", answer.Name, logEnd.Term, logEnd.Index, ownEnd.Term, ownEnd.Index)
 	case isEarlier || answer.StateDigest == 0:
 		return false, nil
 	case answer.IsFormed:

@@ -204,7 +204,7 @@ func TestPredecessorTable(t *testing.T) {
 
 func FuzzDecodeLineage(f *testing.F) {
 	succession := Succession{Epoch: 1, Replaced: []ReplacedMember{{2, 3}}}
-	f.Add(AppendLineage(nil, Lineage{succession, formationTime, succession, createIdentity(f, listPeers(3), 0, 1, 2).Position.Configuration, ForcedState{1, raft.LogEnd{Index: 2, Term: 3}}}))
+	f.Add(AppendLineage(nil, Lineage{succession, formationTime, succession, createIdentity(f, listPeers(3), 0, 1, 2).Position.Configuration, ForcedState{1, raft.LogEnd{Index: 2, Term: 3}, raft.LogEnd{Index: 1, Term: 2}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		lineage, err := DecodeLineage(data)
 		if err != nil {

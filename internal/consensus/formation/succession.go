@@ -118,7 +118,7 @@ func readSuccession(reader *wire.Reader) Succession {
 // AppendLineage appends the encoding of lineage:
 //
 //	version byte | succession | adoption time in Unix milliseconds varint | reinstatement | length-prefixed source configuration, or length 0 |
-//	forced cluster ID, last index, last term uint64
+//	forced cluster ID, log end index, term, write end index, term uint64
 func AppendLineage(destination []byte, lineage Lineage) []byte {
 	destination = appendSuccession(append(destination, lineageVersion), lineage.Succession)
 	destination = binary.AppendVarint(destination, lineage.AdoptedAt.UnixMilli()) //nolint:forbidigo // It must outlast the process.
@@ -127,7 +127,8 @@ func AppendLineage(destination []byte, lineage Lineage) []byte {
 	if lineage.Source != nil {
 		source = raft.AppendConfiguration(nil, lineage.Source)
 	}
-	return appendUint64s(wire.AppendBytes(destination, source), lineage.Forced.ClusterID, lineage.Forced.LogEnd.Index, lineage.Forced.LogEnd.Term)
+	forced := lineage.Forced
+	return appendUint64s(wire.AppendBytes(destination, source), forced.ClusterID, forced.LogEnd.Index, forced.LogEnd.Term, forced.WriteEnd.Index, forced.WriteEnd.Term)
 }
 
 // DecodeLineage decodes the output of AppendLineage.
@@ -137,6 +138,7 @@ func DecodeLineage(data []byte) (Lineage, error) {
 	lineage := Lineage{Succession: readSuccession(reader), AdoptedAt: time.UnixMilli(reader.Varint()), Reinstatement: readSuccession(reader)} //nolint:forbidigo // See AppendLineage.
 	source := reader.Bytes()
 	lineage.Forced = ForcedState{ClusterID: reader.Uint64(), LogEnd: raft.LogEnd{Index: reader.Uint64(), Term: reader.Uint64()}}
+	lineage.Forced.WriteEnd = raft.LogEnd{Index: reader.Uint64(), Term: reader.Uint64()}
 	err := reader.Finish()
 	if err == nil && len(source) > 0 {
 		lineage.Source, err = raft.DecodeConfiguration(source)

@@ -25,6 +25,19 @@ func (e LogEnd) trimRecoverySuffix(first RecoveryEntry) LogEnd {
 	return LogEnd{first.Index - 1, first.PreviousTerm}
 }
 
+// TrimRecoveryEntries returns e without the recovery entries at its end, which hold no write. latest is the log's last configuration, or nil.
+func (e LogEnd) TrimRecoveryEntries(latest *Configuration) LogEnd {
+	if latest == nil {
+		return e
+	}
+	for _, entry := range slices.Backward(append(slices.Clone(latest.EarlierRecoveries), latest.RecoveryEntry)) {
+		if e == (LogEnd{entry.Index, entry.Term}) {
+			e = e.trimRecoverySuffix(entry)
+		}
+	}
+	return e
+}
+
 func (l *raftLog) getEnd() LogEnd { return LogEnd{l.getLastIndex(), l.getLastTerm()} }
 
 // getWriteEnd returns the last entry that can hold an acknowledged write.

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"steadykv.example/steadykv/internal/consensus/formation"
-	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
 )
@@ -96,7 +95,7 @@ func restoreOwnState(ctx context.Context, replacement *storage.Replacement, clus
 		"revision", report.Revision, "term", report.Position.Term, "index", report.Position.Index, "notes", report.Notes)
 	// The log can end with entries that never committed, so no client may resume from its history.
 	options := RestoreOptions{Source: source, Directory: workDirectory, Jump: state.JumpCompactingHistory}
-	options.forced = formation.ForcedState{ClusterID: clusterID, LogEnd: raft.LogEnd{Index: report.Position.Index, Term: report.Position.Term}}
+	options.forced = formation.NewForcedState(clusterID, report.Position)
 	if _, err := Restore(ctx, options); err != nil {
 		return err
 	}
