@@ -63,6 +63,10 @@ type pod struct {
 
 // Run is server.Run for a pod. It replaces the initial cluster of options.Settings.
 func Run(ctx context.Context, options Options) error {
+	return runPod(ctx, options, serviceAccountDirectory)
+}
+
+func runPod(ctx context.Context, options Options, accountDirectory string) error {
 	podNames, err := parseNames(options.Settings)
 	if err != nil {
 		return err
@@ -70,7 +74,7 @@ func Run(ctx context.Context, options Options) error {
 	if options.Settings.ForcesNewCluster && podNames.ordinal != 0 {
 		return errors.New("--force-new-cluster would make each pod a cluster of its own; use it only with a replica count of 1")
 	}
-	scale, err := newScaleReader(podNames.setName)
+	scale, err := newScaleReader(podNames.setName, accountDirectory)
 	if err != nil {
 		return err
 	}

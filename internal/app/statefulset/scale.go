@@ -28,11 +28,12 @@ const (
 type scaleReader struct {
 	client              *http.Client
 	scaleURL, claimsURL string
+	tokenPath           string
 }
 
-func newScaleReader(setName string) (*scaleReader, error) {
-	namespace, namespaceErr := os.ReadFile(filepath.Join(serviceAccountDirectory, "namespace"))
-	authorities, authorityErr := config.ReadAuthorities(filepath.Join(serviceAccountDirectory, "ca.crt"))
+func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
+	namespace, namespaceErr := os.ReadFile(filepath.Join(accountDirectory, "namespace"))
+	authorities, authorityErr := config.ReadAuthorities(filepath.Join(accountDirectory, "ca.crt"))
 	if err := errors.Join(namespaceErr, authorityErr); err != nil {
 		return nil, fmt.Errorf("this command runs only in a Kubernetes pod with a service account: %w", err)
 	}
@@ -42,6 +43,7 @@ func newScaleReader(setName string) (*scaleReader, error) {
 		client:    &http.Client{Timeout: scaleTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
 		scaleURL:  fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s/scale", host, namespacePath, setName),
 		claimsURL: fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
+		tokenPath: filepath.Join(accountDirectory, "token"),
 	}, nil
 }
 
@@ -76,7 +78,7 @@ func (r *scaleReader) listClaims(ctx context.Context) ([]claim, error) {
 
 func (r *scaleReader) getJSON(ctx context.Context, address string, result any) error {
 	// The kubelet rotates the token.
-	token, err := os.ReadFile(filepath.Join(serviceAccountDirectory, "token"))
+	token, err := os.ReadFile(r.tokenPath)
 	if err != nil {
 		return err
 	}
