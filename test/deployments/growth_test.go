@@ -58,6 +58,9 @@ func TestOldCopyOfSoleVoterKeepsWaitingAfterAnAddition(t *testing.T) {
 			t.Fatalf("the old copy added %s, and answers a get of an acknowledged key with %v, error %v", peer.Name, response, err)
 		}
 	}
+	if phase := cluster.ReadStatus(first).Phase; phase == "running" {
+		t.Errorf("the phase is %q, expected the member to wait for its peers", phase)
+	}
 }
 
 // listNewPeers adds peerCount members to the first member's --initial-cluster, and not to the cluster.
