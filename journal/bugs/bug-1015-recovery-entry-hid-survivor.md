@@ -1,10 +1,12 @@
 # Bug 1015: a recovery entry hid a survivor's writes from `--force-new-cluster` (fixed)
 
-- **Found by** a model that read the fix of bug 945. No release has the bug. It was reproduced on the comparison alone, not on real processes.
+- **Found by** a model that read the fix of bug 945. No release has the bug. With three processes, killed 15 ms after the election, the forced member served in 4 of 4 runs, and waits in 4 of 4 with the fix.
+  That test depends on timing, so it was not kept.
 - **Symptom.** `accept-unverified-disks` elects a member while a survivor with more writes is down, and the recovery is interrupted.
   Forced later, that member did not wait for the running survivor, and its cluster lacked those writes.
 - **Cause.** The recovery entry has a high term and no write, and the forced member counted it as the end of its log.
 - **Fix.** Both logs are compared without their trailing recovery entries.
 - **What remains.** A stopped member does not know whether its recovery entry was committed, which would commit the entries before it. So if the two logs end in different
   terms without those entries, each member can wait for the other. The operator then stops one. After a restart, `steadykv status` counts the entry too.
+  Any later entry, also one without a write, makes the recovery count as completed.
 - **Test.** Four cases of `formation.TestRecoveryEntriesHideNoWritesFromForcedMember` fail without the fix.
