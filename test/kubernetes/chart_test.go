@@ -224,7 +224,7 @@ func TestChartRollsOutAndEvictsWithTLSAndAuth(t *testing.T) {
 		// Only the test's client, which has no DNS, needs the addresses.
 		var addresses []string
 		for hostNumber := range 20 {
-			addresses = append(addresses, fmt.Sprint("10.77.0.", hostNumber))
+			addresses = append(addresses, fmt.Sprint("10.213.0.", hostNumber))
 		}
 		for name, hosts := range map[string][]string{"client": addresses, "peer": nil} {
 			identity := r.authority.Issue(t, name, append(hosts, "*."+memberDomain)...)

@@ -30,7 +30,7 @@ const (
 	chartNamespace = "store"
 	namespacePath  = "/api/v1/namespaces/" + chartNamespace
 	// bridgeAddress is the test's address in the pods' network.
-	bridgeAddress   = "10.77.0.1"
+	bridgeAddress   = "10.213.0.1"
 	podPollInterval = 200 * time.Millisecond
 )
 
@@ -147,7 +147,7 @@ func (k *processKubelet) waitForDeletion(ctx context.Context, pod corev1.Pod) (i
 
 func (k *processKubelet) runPod(pod corev1.Pod, hostNumber int) {
 	path, host := namespacePath+"/pods/"+pod.Name, fmt.Sprintf("%s.%s.%s.svc.cluster.local", pod.Spec.Hostname, pod.Spec.Subdomain, pod.Namespace)
-	pod.Status.PodIP = fmt.Sprint("10.77.0.", hostNumber)
+	pod.Status.PodIP = fmt.Sprint("10.213.0.", hostNumber)
 	network := fmt.Sprint("pod", hostNumber)
 	k.reportError(k.exchangeJSON(http.MethodPost, path+"/binding", corev1.Binding{ObjectMeta: metav1.ObjectMeta{Name: pod.Name}, Target: corev1.ObjectReference{Name: "node"}}, nil))
 	runShell(k.t, fmt.Sprintf(`ip netns add %[1]s; ip link add %[1]s type veth peer name eth0 netns %[1]s; ip link set %[1]s master pods up
