@@ -35,7 +35,7 @@ func startSeaweed(t *testing.T) *seaweedServer {
 	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port s3.port.grpc") {
 		port, reservation, err := localcluster.ReservePort()
 		harness.RequireNoError(t, err)
-		harness.RequireNoError(t, reservation.Close())
+		t.Cleanup(func() { reservation.Close() })
 		server.arguments, urls[flag] = append(server.arguments, fmt.Sprintf("-%s=%d", flag, port)), fmt.Sprint("http://127.0.0.1:", port)
 	}
 	server.location = &location{t: t, path: "s3://backups/cluster/one", environment: []string{
