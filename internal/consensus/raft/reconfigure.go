@@ -52,6 +52,9 @@ func (c *Core) handleConfigurationCommit() {
 // committed. InitialConfiguration does not prove that: it is a peer's latest one.
 func (c *Core) IsRemovalCommitted(id uint64) bool { return c.isRemovalCommitted(id) }
 
+// IsRemovalAppended reports whether the latest configuration, which may be uncommitted, has removed id.
+func (c *Core) IsRemovalAppended(id uint64) bool { return c.members.getLatest().IsRemoved(id) }
+
 func (c *Core) handleRemoved() {
 	c.config.Logger.Warn("this member was removed from the cluster")
 	c.election.becomeFollower()

@@ -134,7 +134,7 @@ func (l *leaderRole) startRequests() bool {
 	removedCount := 0
 	for index := range l.backlog {
 		pending := &l.backlog[index]
-		if !pending.skipExpired(l.clocks.readClock()) {
+		if l.isProposerRemoved(pending.header) || !pending.skipExpired(l.clocks.readClock()) {
 			l.markExpired(pending.header)
 		} else if l.applier.IsFull() || l.core.Propose(pending.buffer.Data) != nil {
 			break

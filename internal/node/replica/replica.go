@@ -266,6 +266,7 @@ func (r *Replica) Step(now time.Duration) {
 		r.serving.signals.IsSendingLargeWrite = r.links.update()
 		r.updateRouting()
 		r.proposals.decayRecentBytes()
+		r.redirectAfterRemoval()
 		r.proposals.failExpired()
 		r.queries.failExpired()
 		r.publishIdentity()
@@ -419,6 +420,7 @@ func (r *Replica) Stop(err error) {
 	r.publishDecision(routing.Decision{Mode: routing.ModeUnavailable, Cause: "stopped", MayRedirect: true, HasNoState: true})
 	r.queries.redirect()
 	r.queries.failCreatedBefore(math.MaxInt64, err)
+	r.redirectAfterRemoval()
 	r.proposals.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	r.proposals.failSent(func(*batch) bool { return true }, err)
 }
