@@ -13,6 +13,8 @@ const (
 	// minMaxDials is the lowest result of getMaxDials. A dial that has taken dialStagger no longer delays the next.
 	minMaxDials = 4
 	dialStagger = 500 * time.Millisecond
+	// maxStaggerDoublings bounds the result of getDialStagger.
+	maxStaggerDoublings = 5
 	// dialSpread is the period over which proxies that still have a member replace another: 2,000
 	// handshakes a second if 40,000 use five members. A busy proxy dials after callsPerDial calls.
 	dialSpread   = 8 * time.Second
@@ -139,15 +141,40 @@ func (p *Policy) countCallBeforeDial(now time.Time) {
 func (p *Policy) canDial(parallelCount int, now time.Time) bool {
 	totalCount, recentCount := 0, 0
 	for _, e := range p.endpoints {
-		if e.dialTime.IsZero() {
-			continue
+		if !e.dialTime.IsZero() {
+			totalCount++
 		}
-		totalCount++
-		if !p.isDue(e.dialTime.Add(dialStagger+p.ownDelay.getMargin()), now) {
+	}
+	stagger := p.getDialStagger(totalCount)
+	for _, e := range p.endpoints {
+		if !e.dialTime.IsZero() && !p.isDue(e.dialTime.Add(stagger), now) {
 			recentCount++
 		}
 	}
 	return totalCount < p.getMaxDials() && recentCount < parallelCount
+}
+
+// getDialStagger returns for how long each of dialCount dials in progress delays the next. One unanswered dial may have met a frozen
+// member, but many probably wait behind a fleet's handshakes, so the delay doubles. That begins later for a client whose members have all failed.
+func (p *Policy) getDialStagger(dialCount int) time.Duration {
+	promptCount := targetMembers
+	if p.clusterID != 0 && !p.IsReady() {
+		promptCount = minMaxDials
+	}
+	return dialStagger<<min(max(dialCount-promptCount, 0), maxStaggerDoublings) + p.ownDelay.getMargin()
+}
+
+// abandonSurplusDials selects the overdue dials whose connections retireSurplus would close.
+func (p *Policy) abandonSurplusDials(now time.Time, plan *Plan) {
+	if len(p.members) < targetMembers || slices.ContainsFunc(p.members, (*Member).IsSuspect) {
+		return
+	}
+	for _, e := range p.endpoints {
+		isOutranked := func(m *Member) bool { return compareRanks(e, m.Endpoint) < 0 }
+		if p.isDialOverdue(e, now) && !slices.ContainsFunc(p.members, isOutranked) {
+			plan.Abandoned = append(plan.Abandoned, e)
+		}
+	}
 }
 
 // startDial returns false if e is nil.

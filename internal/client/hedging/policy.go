@@ -65,6 +65,8 @@ func New(urls []string, seed uint64, now time.Time) *Policy {
 type Plan struct {
 	// Each of Dials ends with RecordConnection or RecordDialFailure.
 	Dials []*Endpoint
+	// The dials of Abandoned are no longer needed. Canceling them spares their members the handshakes.
+	Abandoned []*Endpoint
 	// Retired members get no further calls. Their connections close when the current ones have ended.
 	Retired []*Member
 	// Each of Trials needs a linearizable read, run as the Call of NewTrial.
@@ -80,6 +82,7 @@ func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	p.checkPings(now)
 	p.checkStrandedStreams(now)
 	p.retireSurplus(now, &plan)
+	p.abandonSurplusDials(now, &plan)
 	p.planDials(now, &plan)
 	p.planTrials(now, &plan)
 	return plan

@@ -103,3 +103,37 @@ func TestClientsLeaveAFrozenThirdOfTheReplicas(t *testing.T) {
 		}
 	}
 }
+
+// startSlowDials returns a new client of 36 endpoints that answer no dial for duration, and its dials in order.
+func startSlowDials(duration time.Duration) (p *Policy, dials []*Endpoint) {
+	var urls []string
+	for i := range 36 {
+		urls = append(urls, strconv.Itoa(i))
+	}
+	p = New(urls, 1, startTime)
+	for now := startTime; now.Sub(startTime) < duration; now = now.Add(tierStep) {
+		if wakeTime := p.GetWakeTime(); !wakeTime.IsZero() && !wakeTime.After(now) {
+			dials = append(dials, p.Maintain(now).Dials...)
+		}
+	}
+	return p, dials
+}
+
+func TestStartingClientBacksOffWhileHandshakesQueue(t *testing.T) {
+	for duration, expectedCount := range map[time.Duration]int{600 * time.Millisecond: 3, 2 * time.Second: 4, 8 * time.Second: 6} {
+		if _, dials := startSlowDials(duration); len(dials) != expectedCount {
+			t.Errorf("%d dials within %s, expected %d", len(dials), duration, expectedCount)
+		}
+	}
+}
+
+func TestConnectedClientAbandonsOnlyTheDialsThatItWouldNotUse(t *testing.T) {
+	p, dials := startSlowDials(2 * time.Second)
+	now := startTime.Add(2 * time.Second)
+	for _, e := range dials[1:3] {
+		p.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, 0, now)
+	}
+	if abandoned := p.Maintain(now).Abandoned; !slices.Equal(abandoned, dials[3:]) {
+		t.Errorf("abandoned %v, expected %v", abandoned, dials[3:])
+	}
+}

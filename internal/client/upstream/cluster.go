@@ -44,6 +44,8 @@ type Cluster struct {
 	clusterID uint64
 	// links has the open connections, including those of retired members.
 	links []*link
+	// dials has the function that cancels each dial in progress.
+	dials map[*hedging.Endpoint]context.CancelFunc
 	// maintenanceTimer is set for maintenanceTime.
 	maintenanceTimer, refreshTimer *time.Timer
 	maintenanceTime                time.Time
@@ -68,7 +70,7 @@ func New(config Config) (*Cluster, error) {
 		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	config.Logger, config.RefreshInterval = cmp.Or(config.Logger, discardingLogger), cmp.Or(config.RefreshInterval, defaultRefreshInterval)
-	c := &Cluster{config: config, requiresTLS: requiresTLS}
+	c := &Cluster{config: config, requiresTLS: requiresTLS, dials: make(map[*hedging.Endpoint]context.CancelFunc)}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.update(func(now time.Time) {
 		c.policy = hedging.New(urls, rand.Uint64(), now)
@@ -116,7 +118,12 @@ func (c *Cluster) maintain() {
 		c.clusterID = id
 	}
 	for _, e := range plan.Dials {
-		go c.connect(e)
+		ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+		c.dials[e] = cancel
+		go c.connect(ctx, e)
+	}
+	for _, e := range plan.Abandoned {
+		c.dials[e]()
 	}
 	for _, m := range plan.Trials {
 		go c.runTrial(m)

@@ -67,11 +67,12 @@ func (c *Cluster) findLink(m *hedging.Member) *link {
 	return nil
 }
 
-func (c *Cluster) connect(e *hedging.Endpoint) {
-	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
-	defer cancel()
+func (c *Cluster) connect(ctx context.Context, e *hedging.Endpoint) {
 	connection, identity, roundTrip, err := c.dialMember(ctx, e.URL)
 	c.update(func(now time.Time) {
+		isAbandoned := errors.Is(ctx.Err(), context.Canceled)
+		c.dials[e]()
+		delete(c.dials, e)
 		if err = cmp.Or(err, context.Cause(c.ctx)); err == nil {
 			c.needsToken = c.needsToken || len(identity.Members) == 0
 			c.addLink(connection, c.policy.RecordConnection(e, identity, roundTrip, now))
@@ -81,6 +82,9 @@ func (c *Cluster) connect(e *hedging.Endpoint) {
 			connection.Close(err)
 		}
 		c.policy.RecordDialFailure(e, now)
+		if isAbandoned {
+			return
+		}
 		c.recordError(e, err)
 		if len(c.policy.ListMembers()) == 1 {
 			// The endpoint's member may have been replaced.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -62,7 +63,14 @@ func (s *socket) handleClientHello(hello *tls.ClientHelloInfo) error {
 	if err := s.handshake.hold(); err != nil {
 		return err
 	}
-	return s.handshake.acquireSlot()
+	if err := s.handshake.acquireSlot(); err != nil {
+		return err
+	}
+	// A client that has given up while it waited must not cost a key exchange.
+	if isClosedByPeer(s.raw) {
+		return io.EOF
+	}
+	return nil
 }
 
 func (s *socket) Close() error {
