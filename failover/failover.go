@@ -16,7 +16,7 @@
 //
 // Of Config.DialOptions, interceptors, dialers, transport credentials, the authority and limits on message sizes apply
 // to all calls. Stats handlers, compression, keepalive parameters and HTTPS_PROXY apply only to clientv3's own
-// connections. [New] refuses grpc.WithPerRPCCredentials; use Config.Token, or the call option grpc.PerRPCCredentials.
+// connections. [New] rejects grpc.WithPerRPCCredentials; use Config.Token, or the call option grpc.PerRPCCredentials.
 package failover
 
 import (

@@ -9,11 +9,11 @@ in real processes, so they were read line by line by someone who had not written
 
 | Bug | How it was found | Why the tests missed it | Test |
 |---|---|---|---|
-| **Data loss.** The only member of a cluster, with a corrupt `identity` file, quarantined its data, formed an empty cluster, elected itself and deleted the quarantine. | Reading: the check for a sole corrupt member ran only on the branch that has an identity. Reproduced on a process. | That file was corrupted only in a cluster of three, where the member rejoins. | `TestCorruptOnlyMemberRefusesToStartAndKeepsItsFiles` |
-| The founder of a cluster that had grown, such as kubeadm's first node, refused to start after corruption and asked for a backup, although its peers were healthy. | Reading: an emptied directory has only the initial configuration. Reproduced. | Corruption tests used clusters that were formed whole, and growth tests corrupted nothing. | `TestCorruptFounderOfGrownClusterIsRepairedFromPeers` |
+| **Data loss.** The only member of a cluster, with a corrupt `identity` file, quarantined its data, formed an empty cluster, elected itself and deleted the quarantine. | Reading: the check for a sole corrupt member ran only on the branch that has an identity. Reproduced on a process. | That file was corrupted only in a cluster of three, where the member rejoins. | `TestCorruptOnlyMemberRejectsToStartAndKeepsItsFiles` |
+| The founder of a cluster that had grown, such as kubeadm's first node, refused to start after corruption and asked for a backup, although its peers were healthy. | Reading: an emptied directory has only the initial configuration. Reproduced. | Corruption tests used clusters that were formed whole, and growth tests corrupted nothing. | `TestCorruptInitialMemberOfGrownClusterIsRepairedFromPeers` |
 | Restored members with `--initial-cluster-state=existing`, as every member that once joined has it, waited without end. etcd ignores the flag after a restore. | Reading the restore procedure with kubeadm's manifests. Reproduced. | The harness restores members that all have `new`. | `TestRestoredMembersFormAClusterDespiteStateExisting` |
 | `Snapshot` failed with an unknown error on a member that was backfilling history, and a corrupt value that it found started no repair. | Comparing the handlers that read the store. Reproduced. | No test held a member in its backfill. | `TestHistoryIsServedDuringItsBackfill` |
-| Any local user could create `/dev/shm/steadykv` first, and then make a current disk stale or a rolled-back one verified. | Reading. | Every test has a private marker directory. | `TestMarkerThatAnotherUserControlsIsRefused` |
+| Any local user could create `/dev/shm/steadykv` first, and then make a current disk stale or a rolled-back one verified. | Reading. | Every test has a private marker directory. | `TestMarkerThatAnotherUserControlsIsRejected` |
 | `--client-cert-auth` was accepted without a word beside an `http` client URL, where etcd warns, and even when only a metrics URL used TLS. | Comparing the flag checks with etcd's. | The tests used one scheme for all URLs. | `TestClientURLWithoutTLSIsReported` |
 
 The first three share a cause: the fault tests start from a cluster that was formed whole, and never varied that history.

@@ -45,7 +45,7 @@ Every earlier test wiped a member that knew its peers. A sole founder now waits 
 interval, and refuses to start if a member of any cluster dials it. The cost is 0.6 s at the first start of a one-member
 cluster. Two alternatives were rejected. The restart marker does not survive the reinstallation that usually comes with a
 wipe. Stopping at any later contact would let a forgotten member of an old cluster stop a healthy one. The remaining
-limit, a wipe while no peer can dial, is in `docs/internals/consensus.md`. Test: `TestWipedSoleFounderDoesNotFormSecondCluster`.
+limit, a wipe while no peer can dial, is in `docs/internals/consensus.md`. Test: `TestErasedSingleInitialMemberDoesNotFormSecondCluster`.
 
 **A returning member never heard a leader that it did not know.** Found by the random test (3 members, seed 41) minutes after
 relaying over cut links was added. The member sent no probes to the unknown leader, so the leader took their link for cut and

@@ -138,7 +138,7 @@ members, each member had all 457,146 recorded writes and the same `HashKV`, with
 | 1 | A member dropped the relayed frames of a leader that it did not know | 7 seeds at `ab0a6bd` | See [fault-testing.md](fault-testing.md), which found it independently | All 7 pass with that fix alone |
 | 2 | **A healthy member discarded its data.** A checkpoint frees compacted values before the trim removes their versions. A response that was still being read found the version without its value, and reported corruption | Seed 206390 | The store's tests always trimmed before they freed | Such a read counts as compacted. `mvcc.TestValueFreedBeforeItsTrimIsNotCorruption` |
 | 3 | **A wiped member told a live voter to exit.** It starts from a peer's latest configuration, and took an uncommitted removal in it as committed. No quorum remained | Seed 31707077 | It needs a wipe while a removal is on a minority | The initial configuration proves no removal. `raft.TestEmptyMemberReportsNoRemovalFromItsInitialConfiguration` |
-| 4 | **A member served the directory of another, one-member cluster.** It could elect itself before the check with its peers began | `TestWrongDataDirectoryIsRefused`, once in 6 runs | The check nearly always won the race | A sole voter checks before it starts. That test now requires that the member never led |
+| 4 | **A member served the directory of another, one-member cluster.** It could elect itself before the check with its peers began | `TestWrongDataDirectoryIsRejected`, once in 6 runs | The check nearly always won the race | A sole voter checks before it starts. That test now requires that the member never led |
 | 5 | A member that had appended a removal dropped the relayed frames of that member once it led | Seeds 11617591, 12624823 | The fix of bug 1 was tested with additions only | Only a committed removal counts. `sim.TestMemberFollowsLeaderWhoseRemovalIsUncommitted` |
 | 6 | A leader with stuck sequenced channels stayed in office, because it kept a follower's free buffer space from before that follower's import | Seed 12205471 | No test combined the two | `raft.TestLeaderWithoutSequencedChannelsYieldsAfterFollowerImports` |
 | 7 | A relay was kept although its sequenced messages were stuck | Seed 21504633 | Relays were tested with cut links only | `health.TestRelayWithStalledMessagesIsReplaced` |

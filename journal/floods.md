@@ -17,7 +17,7 @@ The three changes were measured together: the write p99 fell from 3,801 and 3,83
 
 | Cause | Change | Effect |
 |---|---|---|
-| A refusal cost 6 µs, and half of a member's CPU time | One decision answers all calls of a method in one read, without decoding their headers. Many flooding connections are read every 60-200 ms | 1.1 µs in `BenchmarkFloodRefusal`, and 13% of the CPU time. Throughput rose from 0.25-0.41 to 0.50 |
+| A refusal cost 6 µs, and half of a member's CPU time | One decision answers all calls of a method in one read, without decoding their headers. Many flooding connections are read every 60-200 ms | 1.1 µs in `BenchmarkFloodRejection`, and 13% of the CPU time. Throughput rose from 0.25-0.41 to 0.50 |
 | The admitted calls of each known connection were within its usual rate, and bypassed the window | Refused calls count against that rate | In the model, a p99 of 408 ms became under 100 ms |
 | A connection with three waiting calls was refused beside 2,000 that had five each | Only the heavy part of the queue counts as a flood, and the limit of calls in flight spares the rest | Failed calls of the protected client fell from up to 4,237 to 0-398. None failed in the direct runs with all changes |
 | The leader's own calls skip the peer messages that its run queue delays. It kept a window of 300 calls and was saturated, while its followers had 60 and were 45% idle | During refusals, CPU congestion counts as a delay | Write p50 fell from 57-75 ms to 32-45 ms with 2,000 connections, and the handoffs ended |

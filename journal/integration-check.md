@@ -9,11 +9,11 @@ This run put CI and a shortened long check (12,000 simulator seeds) on a 32-core
 
 | Defect | Evidence | Fix | Why earlier tests missed it |
 |---|---|---|---|
-| A founder sent `READY=1` before it had a peer or a leader. | `/readyz` failed just after it. | Readiness needs a leader: `server.TestFounderIsReadyOnlyWithALeader`. | A founder's mode is `serve` during the first election, so calls wait and succeed. |
+| A founder sent `READY=1` before it had a peer or a leader. | `/readyz` failed just after it. | Readiness needs a leader: `server.TestInitialMemberIsReadyOnlyWithALeader`. | A founder's mode is `serve` during the first election, so calls wait and succeed. |
 | An election waited for 20 s. | One seed in 12,000. | One-way links stay out of the round trip while a quorum exists without them: `sim.TestDelayedProbeBeforeOneWayIsolationDelaysNoElection`. | It needs a pause or clock jump during the last probe before a one-way cut. The peer then echoes that probe for good, which defeats the minimum of two samples. |
 | A leader with slow links never completed a handoff while the third member could not vote. | One seed in 12,000. | The last attempt lasts while the backlog commits: `sim.TestHandoffOutlastsTheReplicationOfABacklog`. | With two healthy followers, the successor needs neither the leader's vote nor its whole log. |
 | After a restart, a delete of long keys and a disarm, `NOSPACE` came back at a third of the quota. | `test/quota` on 2 cores. | A trim causes a checkpoint when the files exceed their quota: `storage.TestTrimmedKeysLeaveTheCheckpointOfAFullDisk`. | Only garbage in segments caused a checkpoint. Whether the keys were still in segments depended on the time of the last checkpoint. |
-| A proxy chose a foreign cluster, one of three endpoints, and wrote to it. | `test/upstream` under load. | Dials that could change the choice are awaited for 5 s: `hedging.TestSlowMajorityOutvotesAFastForeignEndpoint`. | The other two dials must take over 0.5 s. |
+| A proxy chose a foreign cluster, one of three endpoints, and wrote to it. | `test/upstream` under load. | Dials that could change the choice are awaited for 5 s: `hedging.TestSlowMajorityOutvotesAFastMismatchedEndpoint`. | The other two dials must take over 0.5 s. |
 | `steadykv status` showed cluster version 0. | `test/upgrade` under load. | It shows 1. | The test's leader was of the new release, unless an election intervened. |
 | No lease expired while pauses followed the leadership. | `sim.TestLeasesExpireWhileEveryLeaderPausesRepeatedly`. | A leader that drained for its own pauses keeps the hold-down. Before, each handed off after 2 to 4 s. | The exemption for drained leaders was minutes old, and tested only in `routing`. |
 | A watch was rejected for good with "there is no connection available". | `test/proxy` under load. | A denial that the member cannot confirm ends the stream: `api.TestUnconfirmedDenialEndsTheStreamAndRejectsNoWatch`. | The member must refuse the confirming read. |

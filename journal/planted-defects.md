@@ -32,7 +32,7 @@ suites, which exposed 5 and 9. The four suites that had failed ran again without
 | 7 | `api`: a lock is granted when one predecessor leaves | `TestLockService` | |
 | 8 | `member`: an empty disk is unverified instead of stale | `TestOldDiskCannotLoseAcknowledgedWrites` | |
 | 9 | `member`: an abandoned call's result goes to the next caller | `TestKillingAnyMinorityLosesNothing` | `TestResultOfAbandonedRequestReachesNoOtherCaller` |
-| 10 | `member`: quarantined data is deleted without a leader | Survived | `TestDamagedDirectoryOutlivesAStartWithoutPeers` |
+| 10 | `member`: quarantined data is deleted without a leader | Survived | `TestCorruptedDirectoryOutlivesAStartWithoutPeers` |
 | 11 | `server`: an hour of retention becomes a second | Survived | `TestAutoCompactionRetainsTheWholePeriod` |
 | 12 | `transport`: a connection for another member is accepted | `TestRejectionsReachTheDialer` | |
 | 13 | `vfs`: directories are not synced | Survived | `TestExportAndRestoreSyncTheirOutput` |

@@ -6,7 +6,7 @@ Three random failures had stopped reproducing after unrelated commits. Each was 
 |---|---|---|
 | Core seed 9114140 lost a running member's writes | The product: an accepted disk whose configuration had one voter elected itself. The first fix made it wait for 4 election timeouts after a poll with a longer log. | `TestAcceptedOldDisksWaitForLongestLogOnSlowDisk` |
 | Simulator seed 6588 lost values | The fault: it deleted a segment of one of two members while the other was still in its backfill, so it destroyed the only copy. | `TestSegmentLossDuringBackfillLeavesOneCopy` |
-| Three members did not recover from a power loss with a foreign copy | The command worked, but status named it only "if no disk was restored from a copy". The tests' operators had been changed to wipe the copy, which status never advises. They now run the command. | `TestOperatorRecoversPowerLossBesideForeignCopy` |
+| Three members did not recover from a power loss with a foreign copy | The command worked, but status named it only "if no disk was restored from a copy". The tests' operators had been changed to wipe the copy, which status never advises. They now run the command. | `TestOperatorRecoversPowerLossBesideMismatchedCopy` |
 
 ## Faults found
 
@@ -25,7 +25,7 @@ The seeds reproduce at commit 727cfd4. None violated a safety property.
 
 | Seed | Cause | Result |
 |---|---|---|
-| 1799421609876 | The product. The leader sent `MessageForeignDisk` to an accepted disk, which ignores it only until its promotion. One arrived 188 ms after that and made the verified disk stale, and the leader had failed. The earlier test of a delayed message had no accepted disk. | The leader sends none to an accepted disk. An older message names another generation, because acceptance draws one. `TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted` |
+| 1799421609876 | The product. The leader sent `MessageForeignDisk` to an accepted disk, which ignores it only until its promotion. One arrived 188 ms after that and made the verified disk stale, and the leader had failed. The earlier test of a delayed message had no accepted disk. | The leader sends none to an accepted disk. An older message names another generation, because acceptance draws one. `TestDelayedMismatchedDiskMessageKeepsAcceptedDiskPromoted` |
 | 1799421610803 | The simulator's operator. After a power loss beside a foreign copy, status named the correct command. The copy was from cluster version 1 and stored no generation, so the operator did not classify it as foreign, and refused. | As in the core, an empty list stands for the directory's nonce. `TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration` |
 | 1799421609337 | The product. Accepted old disks elected a member whose sequenced channels were stalled. Each of its terms added an entry that no peer received, so only its log could win. Each term also extended the acceptance, which kept the two intact members from electing one of themselves. | A poll says where the entries of those terms start, as described below. `TestOldDisksReplaceLeaderThatCannotReplicate` |
 

@@ -12,7 +12,7 @@ No restored test found a new bug in 0.5.0.
 | `transport.TestChannelLatency` | Its link took no time for the checksum, so that one seed stayed under its limit | Real packets and up to 21 seeds; see below |
 | The workload's checker | Without `ExpectRecovery`, it accepted a revision gap in any run | Only in a window with a reboot |
 | The simulator's `isCompareResultLost` | One observation ended the run and skipped all final checks | The state must last 10 s, and each history is checked. None of 600 seeds reaches it |
-| `transport.TestDamagedRequestIsRefused` | Any result but one rejection passed, even success | It requires `errDamaged` again |
+| `transport.TestCorruptedRequestIsRejected` | Any result but one rejection passed, even success | It requires `errDamaged` again |
 | `TestCompactionPastSlowWatchesLeavesNoGap` | Its wait for the trim is needed, but removed the race with the trim | `TestTrimDuringSlowWatchesLeavesNoGap` does not wait |
 | The tests of bugs 791 and 646 | Watches without `progress_notify`; a removed founder whose peers are down | Both cases run again |
 | `replica.FuzzHandleMessage` | The core dropped its heartbeat seed, which had no version | The seed has one |

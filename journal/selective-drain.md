@@ -20,7 +20,7 @@ drained raw HTTP/2 connections on loopback, and the benchmark's clients have all
 | Chosen: hold one for each GOAWAY; close the listener for a moment for indirect clients | Returns at once | Moves | Served |
 
 A new connection shows only its address. Members therefore exchange connection counts by address, certificate name and
-`:authority` (`frontend/census.go`), as changed shards twice a second. Loopback keys include the network namespace, or the
+`:authority` (`frontend/connection_counts.go`), as changed shards twice a second. Loopback keys include the network namespace, or the
 kube-apiservers of five kubeadm machines would look like one client. gRPC reconnects at once after a GOAWAY, so any
 connection beyond the number of GOAWAYs is a new client and is served.
 

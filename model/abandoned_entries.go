@@ -6,15 +6,15 @@ package main
 func (s *state) getTerm(entry uint8) uint8 { return s.campaigns[entry/entryStride].term }
 
 // hasAbandoned compares only the index and term of imported with the recovery entries of the log lastEntry.
-// Unless hasHeardLeader, the importer has kept those entries from an earlier term or process.
-func (m *model) hasAbandoned(s *state, lastEntry, imported uint8, hasHeardLeader bool) bool {
+// Unless hasContactedLeader, the importer has kept those entries from an earlier term or process.
+func (m *model) hasAbandoned(s *state, lastEntry, imported uint8, hasContactedLeader bool) bool {
 	for entry := lastEntry; entry != 0; entry = s.getPreviousEntry(entry) {
 		recovery := s.campaigns[entry/entryStride]
 		if entry%entryStride != 1 || !recovery.usesAcceptance || m.weakened == trimForgetsRecoveries && recovery.commitLength > 0 {
 			continue
 		}
 		isExcluded := s.getTerm(imported) < recovery.term
-		if !hasHeardLeader && !isExcluded && m.weakened != keptRecoveriesExcludeLaterTerms {
+		if !hasContactedLeader && !isExcluded && m.weakened != keptRecoveriesExcludeLaterTerms {
 			continue
 		}
 		if s.getIndex(imported) < s.getIndex(entry) {

@@ -16,12 +16,12 @@ const (
 	followerOmitsUncommitted
 
 	noGenerationCheck
-	foreignIsUnverified
+	mismatchedIsUnverified
 	countByCommittedConfiguration
-	ownDiskIsNeverForeign
+	ownDiskIsNeverMismatched
 	listFromLog
 	generationPerDirectory
-	promoteForeign
+	promoteMismatched
 	demotionKeepsStatus
 	demoteByLaggingCommit
 	passedMarkerVerifies
@@ -32,7 +32,7 @@ const (
 	reusableToken
 	tokenForUnverified
 	anyHolder
-	unverifiedHolderAnswers
+	unverifiedHolderResponses
 	promotionKeepsTokens
 
 	addVotersTogether
@@ -162,12 +162,12 @@ var weakenedCases = []checkCase{
 	{"a follower votes like a former leader", findingLostWrite, parameters{weakened: followerOmitsUncommitted, voters: 3, elections: 1, entries: 2, hasFormerLeaderVotes: true}},
 
 	{"no generations are checked", findingLostWrite, parameters{weakened: noGenerationCheck, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
-	{"a foreign disk counts as unverified", findingLostWrite, parameters{weakened: foreignIsUnverified, voters: 3, elections: 1, entries: 4, faults: 2, kinds: faultReplacement, walks: 100_000}},
+	{"a foreign disk counts as unverified", findingLostWrite, parameters{weakened: mismatchedIsUnverified, voters: 3, elections: 1, entries: 4, faults: 2, kinds: faultReplacement, walks: 100_000}},
 	{"the committed configuration decides what is foreign", findingLostWrite, parameters{weakened: countByCommittedConfiguration, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
-	{"a candidate's own disk is never foreign", findingLostWrite, parameters{weakened: ownDiskIsNeverForeign, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
+	{"a candidate's own disk is never foreign", findingLostWrite, parameters{weakened: ownDiskIsNeverMismatched, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
 	{"a disk knows only the generations in its log", findingBlocked, parameters{weakened: listFromLog, voters: 3, entries: 1, faults: 1, kinds: faultPowerLoss, checksLiveness: true}},
 	{"only an empty directory draws a generation", findingLostWrite, parameters{weakened: generationPerDirectory, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultCopy}},
-	{"a foreign disk is promoted", findingLostWrite, parameters{weakened: promoteForeign, voters: 3, elections: 1, entries: 4, faults: 1, kinds: faultReplacement}},
+	{"a foreign disk is promoted", findingLostWrite, parameters{weakened: promoteMismatched, voters: 3, elections: 1, entries: 4, faults: 1, kinds: faultReplacement}},
 	{"a foreign disk gets a new list and keeps its status", findingLostWrite, parameters{weakened: demotionKeepsStatus, voters: 3, elections: 1, entries: 3, faults: 1, kinds: faultReplacement}},
 	{"a leader whose commit index lags makes a disk stale", findingBlocked, parameters{weakened: demoteByLaggingCommit, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultPowerLoss, checksLiveness: true}},
 	{"a disk that has passed a marker keeps its status", findingLostWrite, parameters{weakened: passedMarkerVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy}},
@@ -182,7 +182,7 @@ var weakenedCases = []checkCase{
 	{"the holder keeps a redeemed token", findingLostWrite, parameters{weakened: reusableToken, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
 	{"an unverified disk gets a token", findingLostWrite, parameters{weakened: tokenForUnverified, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
 	{"every peer holds the token", findingLostWrite, parameters{weakened: anyHolder, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1}},
-	{"a holder answers while it is not verified", findingLostWrite, parameters{weakened: unverifiedHolderAnswers, voters: 3, elections: 1, entries: 2, faults: 2, kinds: faultCopy | faultDetectedCopy, stops: 1, firstSteps: []string{
+	{"a holder answers while it is not verified", findingLostWrite, parameters{weakened: unverifiedHolderResponses, voters: 3, elections: 1, entries: 2, faults: 2, kinds: faultCopy | faultDetectedCopy, stops: 1, firstSteps: []string{
 		"m2.0 stops cleanly with its token at m1.0, and it and a copy start unverified",
 		"m1.1 is a copy of disk 0 that is behind its marker",
 		"m2.0 redeems its token at m1.0 and is verified",

@@ -10,7 +10,7 @@ func (m *model) restartProcess(d *disk) {
 	}
 }
 
-// startWithoutMarker starts d, a disk in m.next, with the marker's verdict status.
+// startWithoutMarker starts d, a disk in m.next, with the marker's health status status.
 func (m *model) startWithoutMarker(d *disk, status diskStatus) {
 	m.restartProcess(d)
 	d.status, d.hasDrawn = max(d.status, status), false

@@ -17,7 +17,7 @@ func (m *model) visitCandidacies(i, k uint8) {
 		if s.hasOperatorCommand {
 			b.candidacies |= 1 << c
 		}
-		if m.weakened == ownDiskIsNeverForeign {
+		if m.weakened == ownDiskIsNeverMismatched {
 			b.votes[c] = d.status
 		}
 		if m.tracksLeaders {
@@ -50,7 +50,7 @@ func (m *model) getVoteEntry(s *state, d *disk) uint8 {
 
 // countVote returns how a candidate with the log candidateEntry counts the vote of disk d of b.
 func (m *model) countVote(s *state, candidateEntry uint8, b *member, d *disk) diskStatus {
-	status := m.countAnswer(s, candidateEntry, b, d.newAcknowledgement(0), d.lastEntry)
+	status := m.countResponse(s, candidateEntry, b, d.newAcknowledgement(0), d.lastEntry)
 	switch {
 	case status == statusStale && m.weakened == staleVotes:
 		return statusVerified
@@ -70,7 +70,7 @@ func (m *model) castVote(b *member, d *disk, c uint8) {
 	candidate := &m.next.campaigns[c]
 	m.next.enterTerm(d, candidate.term)
 	m.prepareGeneration(b, d)
-	m.syncBeforeAnswer(d, voteBeforeSync)
+	m.syncBeforeResponse(d, voteBeforeSync)
 	b.votes[c] = m.countVote(&m.next, candidate.baseEntry, b, d)
 	candidate.usesAcceptance = candidate.usesAcceptance || d.isAccepted
 }
@@ -119,14 +119,14 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 		follower.lastEntry = s.getEntry(c, length)
 		m.startWrite(follower)
 		// Otherwise the loss of an acknowledgement would only disable steps.
-		replacesAnswer := earlier.length > 0 && earlier.generations.getNewest() != d.generations.getNewest()
-		if (m.hasUnsyncedState || m.hasFormerLeaderVotes || leader.hasEnded || replacesAnswer) && *follower != *d {
+		replacesResponse := earlier.length > 0 && earlier.generations.getNewest() != d.generations.getNewest()
+		if (m.hasUnsyncedState || m.hasFormerLeaderVotes || leader.hasEnded || replacesResponse) && *follower != *d {
 			m.emitStep("m#.# receives entry # of L#", i, k, length, c)
 		}
 		if leader.hasEnded {
 			continue
 		}
-		m.syncBeforeAnswer(follower, acknowledgeBeforeSync)
+		m.syncBeforeResponse(follower, acknowledgeBeforeSync)
 		b.acknowledgements[c] = follower.newAcknowledgement(length)
 		m.advanceCommit(c)
 		if m.next.campaigns[c].commitLength > leader.commitLength {
@@ -137,7 +137,7 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 	}
 }
 
-// visitDemotion makes a disk stale that is foreign to the leader of campaign c.
+// visitDemotion makes a disk stale that is mismatched to the leader of campaign c.
 func (m *model) visitDemotion(i, k, c uint8) {
 	s := m.current
 	b, d, leader := &s.members[i], &s.members[i].disks[k], s.campaigns[c]

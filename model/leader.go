@@ -58,7 +58,7 @@ func (m *model) visitPromotions(c uint8) {
 		b := &s.members[i]
 		named := b.memberships[s.getLastEntry(c)].getGeneration()
 		for generation := range b.generationCount {
-			if generation != named && (b.reportedLists[generation].contains(named) || m.weakened == promoteForeign) {
+			if generation != named && (b.reportedLists[generation].contains(named) || m.weakened == promoteMismatched) {
 				entry := m.appendEntry(c)
 				m.next.members[i].memberships[entry].setGeneration(generation)
 				m.emitAppend(c, "L# appends the promotion of m#, generation #", c, i, generation)

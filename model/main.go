@@ -4,8 +4,8 @@
 // A campaign is one candidacy and, if it wins, one leadership. It keeps its votes
 // and acknowledgements, and its requests can arrive at any later time, which covers
 // loss, delay and reordering without message queues. A member can have several disks
-// that all keep running. A disk that takes no more steps was wiped or overwritten,
-// so wipes and rollbacks need no step of their own.
+// that all keep running. A disk that takes no more steps was erased or overwritten,
+// so erases and rollbacks need no step of their own.
 //
 // In a trace, m1.0 is the first disk of member 1, and L0 is the initial leader.
 package main
@@ -87,11 +87,11 @@ func runCase(c checkCase, printsTrace bool) bool {
 	default:
 		result = searchBreadthFirst(m)
 	}
-	verdict, isExpected := "ok", result.finding == c.expected
+	healthStatus, isExpected := "ok", result.finding == c.expected
 	if !isExpected {
-		verdict = "FAIL"
+		healthStatus = "FAIL"
 	}
-	lines := []string{fmt.Sprintf("%-4s %10d states %4.0f s  %s: %s", verdict, result.stateCount, time.Since(startTime).Seconds(), c.name, result.finding)}
+	lines := []string{fmt.Sprintf("%-4s %10d states %4.0f s  %s: %s", healthStatus, result.stateCount, time.Since(startTime).Seconds(), c.name, result.finding)}
 	if printsTrace || !isExpected {
 		for _, step := range result.trace {
 			lines = append(lines, "       "+step.String())

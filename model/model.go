@@ -97,7 +97,7 @@ func (m *model) getInitialState() (s state) {
 		if i < m.voters {
 			b.memberships[0] = voterFlag
 		}
-		// The first configuration names no generation for a late voter, so none of its disks is foreign to that.
+		// The first configuration names no generation for a late voter, so none of its disks is mismatched to that.
 		if i < m.voters && i >= m.voters-m.lateVoters {
 			late := record{status: statusStale, generations: b.drawGeneration(initial.generations)}
 			b.disks[0] = disk{record: late, durable: late, hasDrawn: true}
@@ -130,7 +130,7 @@ func (m *model) visitSuccessors(s *state, visit func(*state, label)) {
 			if k > 0 && m.operator == restoreCopies {
 				break
 			}
-			if b := &s.members[i]; b.canAnswer(&b.disks[k]) {
+			if b := &s.members[i]; b.canRespond(&b.disks[k]) {
 				m.visitCandidacies(i, k)
 				for c := s.firstLiveCampaign; c < s.campaignCount; c++ {
 					m.visitResponses(i, k, c)

@@ -89,7 +89,7 @@ func (s *state) forgetLostCommits() {
 	}
 }
 
-// promoteAcceptedDisks names each accepted disk, foreign or not, in the last entry of campaign c in m.next.
+// promoteAcceptedDisks names each accepted disk, mismatched or not, in the last entry of campaign c in m.next.
 func (m *model) promoteAcceptedDisks(c uint8) {
 	s := &m.next
 	for i := range s.memberCount {

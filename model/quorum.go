@@ -7,24 +7,24 @@ func (d *disk) newAcknowledgement(length uint8) acknowledgement {
 	return acknowledgement{length, d.status, d.generations, d.isAccepted}
 }
 
-// countAnswer returns how a counter with the log counterEntry counts an answer
+// countResponse returns how a counter with the log counterEntry counts a response
 // of a disk of b, which had the log diskEntry.
-func (m *model) countAnswer(s *state, counterEntry uint8, b *member, answer acknowledgement, diskEntry uint8) diskStatus {
+func (m *model) countResponse(s *state, counterEntry uint8, b *member, response acknowledgement, diskEntry uint8) diskStatus {
 	if m.weakened == countByCommittedConfiguration {
 		counterEntry = s.getCommittedEntry(counterEntry)
 	}
 	named := b.memberships[counterEntry].getGeneration()
-	isForeign := !answer.generations.contains(named)
+	isMismatched := !response.generations.contains(named)
 	if m.weakened == listFromLog {
-		isForeign = b.memberships[diskEntry].getGeneration() < named
+		isMismatched = b.memberships[diskEntry].getGeneration() < named
 	}
 	switch {
-	case answer.isAccepted:
+	case response.isAccepted:
 		return statusVerified
-	case !isForeign || answer.status == statusStale || m.weakened == noGenerationCheck:
-		return answer.status
-	case m.weakened == foreignIsUnverified:
-		return max(answer.status, statusUnverified)
+	case !isMismatched || response.status == statusStale || m.weakened == noGenerationCheck:
+		return response.status
+	case m.weakened == mismatchedIsUnverified:
+		return max(response.status, statusUnverified)
 	default:
 		return statusNone
 	}
@@ -114,14 +114,14 @@ func (m *model) advanceCommit(c uint8) {
 		var statuses ballots
 		for i := range s.memberCount {
 			b := &s.members[i]
-			answer := b.acknowledgements[c]
-			if answer.length < length {
+			response := b.acknowledgements[c]
+			if response.length < length {
 				continue
 			}
-			if answer.status != statusVerified && m.isCountedAsPromoted(b, answer, s.getCommittedEntry(lastEntry)) {
-				answer.status = statusVerified
+			if response.status != statusVerified && m.isCountedAsPromoted(b, response, s.getCommittedEntry(lastEntry)) {
+				response.status = statusVerified
 			}
-			statuses[i] = m.countAnswer(s, lastEntry, b, answer, s.getEntry(c, answer.length))
+			statuses[i] = m.countResponse(s, lastEntry, b, response, s.getEntry(c, response.length))
 		}
 		if m.hasQuorum(s, lastEntry, &statuses) {
 			m.checkCommittedLimits(s.getEntry(c, length))
@@ -129,16 +129,16 @@ func (m *model) advanceCommit(c uint8) {
 		}
 	}
 	for i := range s.memberCount {
-		if answer := &s.members[i].acknowledgements[c]; answer.length <= leader.commitLength {
-			*answer = acknowledgement{}
+		if response := &s.members[i].acknowledgements[c]; response.length <= leader.commitLength {
+			*response = acknowledgement{}
 		}
 	}
 }
 
 // isCountedAsPromoted reports whether a leader counts a disk as verified before the disk knows of its promotion.
-func (m *model) isCountedAsPromoted(b *member, answer acknowledgement, committedEntry uint8) bool {
-	if m.weakened == staleAcknowledges && answer.status == statusStale {
+func (m *model) isCountedAsPromoted(b *member, response acknowledgement, committedEntry uint8) bool {
+	if m.weakened == staleAcknowledges && response.status == statusStale {
 		return true
 	}
-	return m.weakened != generationPerDirectory && b.memberships[committedEntry].getGeneration() == answer.generations.getNewest()
+	return m.weakened != generationPerDirectory && b.memberships[committedEntry].getGeneration() == response.generations.getNewest()
 }

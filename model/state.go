@@ -16,7 +16,7 @@ const (
 type diskStatus uint8
 
 const (
-	// statusNone is that of a missing disk or answer, and of a foreign disk.
+	// statusNone is that of a missing disk or answer, and of a mismatched disk.
 	statusNone diskStatus = iota
 	statusVerified
 	statusUnverified
@@ -98,8 +98,8 @@ func (b *member) drawGeneration(list generationList) generationList {
 	return list
 }
 
-// canAnswer reports whether the bounds leave room for the generation that disk d of b must draw first.
-func (b *member) canAnswer(d *disk) bool {
+// canRespond reports whether the bounds leave room for the generation that disk d of b must draw first.
+func (b *member) canRespond(d *disk) bool {
 	return !d.needsGeneration() || b.generationCount < maxGenerations
 }
 

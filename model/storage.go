@@ -9,8 +9,8 @@ func (m *model) startWrite(d *disk) {
 	}
 }
 
-// syncBeforeAnswer precedes a vote or an acknowledgement of d. The weakness skippedBy omits the sync.
-func (m *model) syncBeforeAnswer(d *disk, skippedBy weakness) {
+// syncBeforeResponse precedes a vote or an acknowledgement of d. The weakness skippedBy omits the sync.
+func (m *model) syncBeforeResponse(d *disk, skippedBy weakness) {
 	if m.weakened != skippedBy {
 		d.sync()
 	}

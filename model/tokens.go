@@ -13,7 +13,7 @@ func (m *model) visitTokenSteps(i, k uint8) {
 			if canStop && holder.status == statusVerified {
 				m.visitCleanStops(i, k, j, l)
 			}
-			if canRedeem && holder.heldTokens&d.offeredToken != 0 && (holder.status == statusVerified || m.weakened == unverifiedHolderAnswers) {
+			if canRedeem && holder.heldTokens&d.offeredToken != 0 && (holder.status == statusVerified || m.weakened == unverifiedHolderResponses) {
 				m.redeemToken(i, k, j, l)
 			}
 		}

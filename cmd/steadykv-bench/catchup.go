@@ -11,7 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
-// minCatchUpMembers keeps a quorum and a follower while the victim is down.
+// minCatchUpMembers keeps a quorum and a follower while the fault target is down.
 const minCatchUpMembers = 3
 
 func newCatchUpCommand() *cobra.Command {

@@ -1,5 +1,5 @@
 // Command steadykv-bench measures an etcd-compatible cluster under open-loop
-// load and injected faults, and checks every answer.
+// load and injected faults, and checks every response.
 package main
 
 import (

@@ -65,14 +65,14 @@ func newBackupVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		isDamaged := false
+		isCorrupted := false
 		intactCount, err := archive.Verify(command.Context(), store, newProgressPrinter(command.ErrOrStderr()), func(fault error) {
-			isDamaged = true
+			isCorrupted = true
 			fmt.Fprintln(command.ErrOrStderr(), "Damaged:", fault)
 		})
 		if err != nil {
 			return err
-		} else if isDamaged {
+		} else if isCorrupted {
 			return errors.New("the states from each damaged or missing backup up to the next full one cannot be restored")
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Verified %d backups.\n", intactCount)

@@ -20,7 +20,7 @@ func TestParseTargetTime(t *testing.T) {
 	}
 }
 
-func TestBackupLocationIsRefusedBeforeAnyRequest(t *testing.T) {
+func TestBackupLocationIsRejectedBeforeAnyRequest(t *testing.T) {
 	for location, expected := range map[string]string{"s3://bucket": "needs --s3-endpoint", "gs://bucket": "expected a directory or s3://", "": "expected a directory or s3://"} {
 		if _, err := (&storeFlags{}).openStore(t.Context(), location); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("location %q has the error %v, expected %q", location, err, expected)

@@ -31,10 +31,10 @@ import (
 // maxResponseBytes bounds the body of a response from a member.
 const maxResponseBytes = 4 << 20
 
-// A member that is cut off refuses connections for up to 0.6 s, to move the clients of a DNS name. The retries outlast that.
+// A member that is cut off rejects connections for up to 0.6 s, to move the clients of a DNS name. The retries outlast that.
 const (
-	refusalRetryCount    = 10
-	refusalRetryInterval = 100 * time.Millisecond
+	rejectionRetryCount    = 10
+	rejectionRetryInterval = 100 * time.Millisecond
 )
 
 // clientFlags has the flags with which a subcommand reaches members. Their
@@ -45,8 +45,8 @@ type clientFlags struct {
 	user, password            string
 	skipsTLSVerification      bool
 	timeout                   time.Duration
-	// wasRefused says for each endpoint whether its last request was refused. newHTTPClient sets it, which enables retries.
-	wasRefused *sync.Map
+	// wasRejected says for each endpoint whether its last request was rejected. newHTTPClient sets it, which enables retries.
+	wasRejected *sync.Map
 }
 
 func (f *clientFlags) register(command *cobra.Command) {
@@ -97,7 +97,7 @@ func (f *clientFlags) newHTTPClient() (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.wasRefused = new(sync.Map)
+	f.wasRejected = new(sync.Map)
 	return &http.Client{
 		Timeout:       f.timeout,
 		Transport:     &http.Transport{TLSClientConfig: clientTLS},
@@ -105,21 +105,21 @@ func (f *clientFlags) newHTTPClient() (*http.Client, error) {
 	}, nil
 }
 
-// endpointStatus is the answer of one endpoint. Either Status or Error is set.
+// endpointStatus is the response of one endpoint. Either Status or Error is set.
 type endpointStatus struct {
 	Endpoint string         `json:"endpoint"`
 	Status   *member.Status `json:"status,omitempty"`
 	Error    string         `json:"error,omitempty"`
-	// isUnreachable means that no process serves the endpoint, and isRefused that the error is errRefused.
-	isUnreachable, isRefused, hasTimedOut bool
+	// isUnreachable means that no process serves the endpoint, and isRejected that the error is errRejected.
+	isUnreachable, isRejected, hasTimedOut bool
 }
 
-// errRefused is the answer of a member whose present state forbids the request.
-var errRefused = errors.New("refused")
+// errRejected is the response of a member whose present state forbids the request.
+var errRejected = errors.New("refused")
 
 // requestAll sends one request to each endpoint concurrently.
 func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, method, path string) []endpointStatus {
-	answers := make([]endpointStatus, len(f.endpoints))
+	responses := make([]endpointStatus, len(f.endpoints))
 	var requests sync.WaitGroup
 	for i, endpoint := range f.endpoints {
 		requests.Go(func() {
@@ -131,16 +131,16 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 			})
 			client, baseURL := f.resolveEndpoint(client, endpoint)
 			status, err := f.requestStatusWithRetries(ctx, client, method, baseURL+path, endpoint)
-			answers[i] = endpointStatus{Endpoint: endpoint, Status: status}
+			responses[i] = endpointStatus{Endpoint: endpoint, Status: status}
 			if err != nil {
-				answers[i].Error, answers[i].isRefused, answers[i].hasTimedOut = err.Error(), errors.Is(err, errRefused), os.IsTimeout(err)
+				responses[i].Error, responses[i].isRejected, responses[i].hasTimedOut = err.Error(), errors.Is(err, errRejected), os.IsTimeout(err)
 				// A TCP proxy accepts the connection to a stopped member, and then closes it.
-				answers[i].isUnreachable = !isConnected.Load() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+				responses[i].isUnreachable = !isConnected.Load() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 			}
 		})
 	}
 	requests.Wait()
-	return answers
+	return responses
 }
 
 func (f *clientFlags) completeURL(endpoint string) string {
@@ -154,17 +154,17 @@ func (f *clientFlags) completeURL(endpoint string) string {
 	}
 }
 
-// requestStatusWithRetries repeats a request whose connection is refused. A stopped member delays only the first of consecutive requests.
+// requestStatusWithRetries repeats a request whose connection is rejected. A stopped member delays only the first of consecutive requests.
 func (f *clientFlags) requestStatusWithRetries(ctx context.Context, client *http.Client, method, url, endpoint string) (*member.Status, error) {
 	status, err := f.requestStatus(ctx, client, method, url)
-	if f.wasRefused == nil {
+	if f.wasRejected == nil {
 		return status, err
 	}
-	wasRefused, _ := f.wasRefused.Load(endpoint)
-	for count := 0; wasRefused != true && count < refusalRetryCount && errors.Is(err, syscall.ECONNREFUSED) && wait.Sleep(ctx, refusalRetryInterval) == nil; count++ {
+	wasRejected, _ := f.wasRejected.Load(endpoint)
+	for count := 0; wasRejected != true && count < rejectionRetryCount && errors.Is(err, syscall.ECONNREFUSED) && wait.Sleep(ctx, rejectionRetryInterval) == nil; count++ {
 		status, err = f.requestStatus(ctx, client, method, url)
 	}
-	f.wasRefused.Store(endpoint, errors.Is(err, syscall.ECONNREFUSED))
+	f.wasRejected.Store(endpoint, errors.Is(err, syscall.ECONNREFUSED))
 	return status, err
 }
 
@@ -203,7 +203,7 @@ func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, me
 		return nil, err
 	}
 	if response.StatusCode == http.StatusConflict {
-		return nil, fmt.Errorf("%w: %.200s", errRefused, strings.TrimSpace(string(body)))
+		return nil, fmt.Errorf("%w: %.200s", errRejected, strings.TrimSpace(string(body)))
 	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s: %.200s", url, response.Status, strings.TrimSpace(string(body)))

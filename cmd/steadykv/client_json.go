@@ -24,8 +24,8 @@ type jsonRequest struct {
 	minTimeout time.Duration
 }
 
-// requestFromAny sends request to one running endpoint after the other, until one answers it or refuses it for good.
-func (f *clientFlags) requestFromAny(ctx context.Context, request jsonRequest, answer any) error {
+// requestFromAny sends request to one running endpoint after the other, until one answers it or rejects it for good.
+func (f *clientFlags) requestFromAny(ctx context.Context, request jsonRequest, response any) error {
 	client, err := f.newHTTPClient()
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func (f *clientFlags) requestFromAny(ctx context.Context, request jsonRequest, a
 	client.Timeout = max(client.Timeout, request.minTimeout)
 	var problems strings.Builder
 	for _, candidate := range running {
-		isFinal, err := f.requestJSON(ctx, client, candidate.Endpoint, request, answer)
+		isFinal, err := f.requestJSON(ctx, client, candidate.Endpoint, request, response)
 		if isFinal {
 			return err
 		}
@@ -47,7 +47,7 @@ func (f *clientFlags) requestFromAny(ctx context.Context, request jsonRequest, a
 }
 
 // requestJSON reports whether another endpoint would give the same result.
-func (f *clientFlags) requestJSON(ctx context.Context, client *http.Client, endpoint string, request jsonRequest, answer any) (isFinal bool, err error) {
+func (f *clientFlags) requestJSON(ctx context.Context, client *http.Client, endpoint string, request jsonRequest, reply any) (isFinal bool, err error) {
 	client, baseURL := f.resolveEndpoint(client, endpoint)
 	httpRequest, err := http.NewRequestWithContext(ctx, request.method, baseURL+request.path, bytes.NewReader(request.body))
 	if err != nil {
@@ -66,7 +66,7 @@ func (f *clientFlags) requestJSON(ctx context.Context, client *http.Client, endp
 	if response.StatusCode != http.StatusOK {
 		return response.StatusCode < http.StatusInternalServerError, fmt.Errorf("%s: %.2000s", response.Status, escapeText(strings.TrimSpace(string(body))))
 	}
-	err = json.Unmarshal(body, answer)
+	err = json.Unmarshal(body, reply)
 	return err == nil, err
 }
 

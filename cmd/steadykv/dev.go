@@ -121,9 +121,9 @@ func startDevProxy(ctx context.Context, cluster *localcluster.Cluster, replicaCo
 // findLeaderURL returns the leader's endpoint, or the first one if none leads.
 func findLeaderURL(ctx context.Context, endpoints []string) string {
 	flags := clientFlags{endpoints: endpoints}
-	for _, answer := range flags.requestAll(ctx, &http.Client{Timeout: time.Second}, http.MethodGet, api.StatusPath) {
-		if status := answer.Status; status != nil && status.Leader == status.ID {
-			return answer.Endpoint
+	for _, response := range flags.requestAll(ctx, &http.Client{Timeout: time.Second}, http.MethodGet, api.StatusPath) {
+		if status := response.Status; status != nil && status.Leader == status.ID {
+			return response.Endpoint
 		}
 	}
 	return endpoints[0]

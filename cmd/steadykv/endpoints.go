@@ -34,16 +34,16 @@ func (f *clientFlags) resolveEndpoint(client *http.Client, endpoint string) (*ht
 }
 
 // checkSingleCluster fails if answers come from members of different clusters.
-func checkSingleCluster(answers []endpointStatus) error {
+func checkSingleCluster(responses []endpointStatus) error {
 	var first *endpointStatus
-	for i, answer := range answers {
+	for i, response := range responses {
 		switch {
-		case answer.Status == nil || answer.Status.ClusterID == 0:
+		case response.Status == nil || response.Status.ClusterID == 0:
 		case first == nil:
-			first = &answers[i]
-		case answer.Status.ClusterID != first.Status.ClusterID:
+			first = &responses[i]
+		case response.Status.ClusterID != first.Status.ClusterID:
 			return fmt.Errorf("%s is in cluster %x, but %s is in cluster %x; check --endpoints and those members' data directories",
-				escapeText(first.Endpoint), first.Status.ClusterID, escapeText(answer.Endpoint), answer.Status.ClusterID)
+				escapeText(first.Endpoint), first.Status.ClusterID, escapeText(response.Endpoint), response.Status.ClusterID)
 		}
 	}
 	return nil

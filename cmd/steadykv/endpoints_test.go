@@ -53,7 +53,7 @@ func TestStatusReachesUnixSockets(t *testing.T) {
 	}
 }
 
-func TestCommandsRefuseEndpointsOfTwoClusters(t *testing.T) {
+func TestCommandsRejectEndpointsOfTwoClusters(t *testing.T) {
 	var endpoints []string
 	for _, clusterID := range []uint64{0, 0xa1, 0xb1} {
 		server := newStatusServer(t, member.Status{Name: "member", ClusterID: clusterID, Phase: "running"})

@@ -188,7 +188,7 @@ func printLimits(output io.Writer, limits []member.LimitStatus) error {
 		for quantity := range limit.QuantityCount {
 			if value := status.GetValue(quantity); value != nil {
 				fmt.Fprintln(table, strings.Join([]string{
-					status.String(), quantity.String(), formatQuantity(quantity, value), formatQuantity(quantity, used[quantity]), fmt.Sprint(status.RefusalCounts[quantity.String()]),
+					status.String(), quantity.String(), formatQuantity(quantity, value), formatQuantity(quantity, used[quantity]), fmt.Sprint(status.RejectionCounts[quantity.String()]),
 				}, "\t"))
 			}
 		}

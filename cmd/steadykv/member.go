@@ -72,29 +72,29 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 			}
 		}
 	}
-	var answers []endpointStatus
+	var responses []endpointStatus
 	var minLog voterLog
 	repeatUntil(func() bool {
-		if answers, err = sendAcceptance(ctx, flags, client, &minLog); err != nil {
+		if responses, err = sendAcceptance(ctx, flags, client, &minLog); err != nil {
 			return false
 		}
-		hasFailed := countFailures(answers) == len(answers) && !slices.ContainsFunc(answers, func(answer endpointStatus) bool { return answer.isRefused })
-		return hasFailed || hasQuorum(answers) && !slices.ContainsFunc(answers, awaitsVerification) || slices.ContainsFunc(answers, needsAcceptance)
+		hasFailed := countFailures(responses) == len(responses) && !slices.ContainsFunc(responses, func(response endpointStatus) bool { return response.isRejected })
+		return hasFailed || hasQuorum(responses) && !slices.ContainsFunc(responses, awaitsVerification) || slices.ContainsFunc(responses, needsAcceptance)
 	})
 	if err != nil {
 		return fmt.Errorf("no disk was accepted: %w", err)
 	}
-	for _, answer := range answers {
+	for _, response := range responses {
 		result := "did not ask for this command"
-		if needsAcceptance(answer) {
+		if needsAcceptance(response) {
 			result = "accepted"
 		}
-		fmt.Fprintf(output, "%s: %s\n", escapeText(answer.Endpoint), escapeText(cmp.Or(answer.Error, result)))
+		fmt.Fprintf(output, "%s: %s\n", escapeText(response.Endpoint), escapeText(cmp.Or(response.Error, result)))
 	}
-	if failureCount := countFailures(answers); failureCount == len(answers) {
+	if failureCount := countFailures(responses); failureCount == len(responses) {
 		return fmt.Errorf("all %d endpoints failed", failureCount)
 	}
-	if slices.ContainsFunc(answers, needsAcceptance) {
+	if slices.ContainsFunc(responses, needsAcceptance) {
 		deadline = time.Now().Add(flags.leaderTimeout)
 	}
 	sentAt := time.Now()
@@ -103,12 +103,12 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 			_, _ = sendAcceptance(ctx, flags, client, &minLog) // After an error, the earlier command stays in effect.
 			sentAt = time.Now()
 		}
-		answers = flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
-		return hasQuorum(answers)
+		responses = flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+		return hasQuorum(responses)
 	})
-	if !hasQuorum(answers) {
+	if !hasQuorum(responses) {
 		return fmt.Errorf("no leader within --leader-timeout=%v; only the running voter with the longest log may win, which is %s%s",
-			flags.leaderTimeout, escapeText(cmp.Or(minLog.endpoint, "unknown")), formatStatusErrors(answers))
+			flags.leaderTimeout, escapeText(cmp.Or(minLog.endpoint, "unknown")), formatStatusErrors(responses))
 	}
 	fmt.Fprintln(output, "the cluster has a leader")
 	return nil
@@ -116,16 +116,16 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 
 // sendAcceptance raises minLog to the longest log of the running voters, and sends the command with it. After an error it has sent nothing.
 func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Client, minLog *voterLog) ([]endpointStatus, error) {
-	answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
-	if countFailures(answers) == len(answers) {
-		return answers, nil
+	responses := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+	if countFailures(responses) == len(responses) {
+		return responses, nil
 	}
-	if err := checkSingleCluster(answers); err != nil {
+	if err := checkSingleCluster(responses); err != nil {
 		return nil, err
 	}
-	longest, err := findLongestLog(slices.Concat(answers, flags.findUnlistedVoters(ctx, client, answers)), *minLog)
-	if err != nil && hasQuorum(answers) {
-		return answers, nil
+	longest, err := findLongestLog(slices.Concat(responses, flags.findUnlistedVoters(ctx, client, responses)), *minLog)
+	if err != nil && hasQuorum(responses) {
+		return responses, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -135,35 +135,35 @@ func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Clie
 }
 
 // awaitsVerification reports whether no leader has promoted the member since its reboot. A leader that has just lost its quorum never does.
-func awaitsVerification(answer endpointStatus) bool {
-	return answer.Status != nil && answer.Status.IsLearner && answer.Status.DiskStatus == raft.DiskUnverified.String()
+func awaitsVerification(response endpointStatus) bool {
+	return response.Status != nil && response.Status.IsLearner && response.Status.DiskStatus == raft.DiskUnverified.String()
 }
 
-func needsAcceptance(answer endpointStatus) bool {
-	status := answer.Status
+func needsAcceptance(response endpointStatus) bool {
+	status := response.Status
 	return status != nil && (status.Recovery == raft.RecoveryAcceptUnverified.String() || status.Recovery == raft.RecoveryAcceptOld.String())
 }
 
 // hasQuorum reports whether a member has a leader, and none asks for the command.
-func hasQuorum(answers []endpointStatus) bool {
-	hasLeader := func(answer endpointStatus) bool { return answer.Status != nil && answer.Status.Leader != 0 }
-	return slices.ContainsFunc(answers, hasLeader) && !slices.ContainsFunc(answers, needsAcceptance)
+func hasQuorum(responses []endpointStatus) bool {
+	hasLeader := func(response endpointStatus) bool { return response.Status != nil && response.Status.Leader != 0 }
+	return slices.ContainsFunc(responses, hasLeader) && !slices.ContainsFunc(responses, needsAcceptance)
 }
 
-func countFailures(answers []endpointStatus) (failureCount int) {
-	for _, answer := range answers {
-		if answer.Status == nil {
+func countFailures(responses []endpointStatus) (failureCount int) {
+	for _, response := range responses {
+		if response.Status == nil {
 			failureCount++
 		}
 	}
 	return failureCount
 }
 
-func formatStatusErrors(answers []endpointStatus) string {
+func formatStatusErrors(responses []endpointStatus) string {
 	var text strings.Builder
-	for _, answer := range answers {
-		if answer.Status != nil && len(answer.Status.Errors) > 0 {
-			fmt.Fprintf(&text, "\n%s: %s", escapeText(answer.Endpoint), escapeText(strings.Join(answer.Status.Errors, "; ")))
+	for _, response := range responses {
+		if response.Status != nil && len(response.Status.Errors) > 0 {
+			fmt.Fprintf(&text, "\n%s: %s", escapeText(response.Endpoint), escapeText(strings.Join(response.Status.Errors, "; ")))
 		}
 	}
 	return text.String()

@@ -46,8 +46,8 @@ func runDiskCopies(ctx context.Context, flags *clientFlags, arguments []string, 
 		return err
 	}
 	if len(arguments) == 0 {
-		for _, answer := range running {
-			fmt.Fprintf(output, "%s: %s\n", escapeText(answer.Endpoint), escapeText(answer.Status.DiskCopies))
+		for _, response := range running {
+			fmt.Fprintf(output, "%s: %s\n", escapeText(response.Endpoint), escapeText(response.Status.DiskCopies))
 		}
 		return nil
 	}

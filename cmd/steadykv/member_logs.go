@@ -28,42 +28,42 @@ type voterLog struct {
 
 // findLongestLog returns the longest of minLog and the logs of the voters in answers. It fails
 // if the log of a running member is unknown, because a recovery could give up its writes.
-func findLongestLog(answers []endpointStatus, minLog voterLog) (voterLog, error) {
+func findLongestLog(responses []endpointStatus, minLog voterLog) (voterLog, error) {
 	longest := minLog
-	for _, answer := range answers {
-		switch status := answer.Status; {
-		case status == nil && !answer.isUnreachable:
+	for _, response := range responses {
+		switch status := response.Status; {
+		case status == nil && !response.isUnreachable:
 			return minLog, fmt.Errorf("the log of %s is unknown, although it accepts connections: %s; repair or stop that member",
-				escapeText(answer.Endpoint), escapeText(answer.Error))
-		case isStarting(answer):
+				escapeText(response.Endpoint), escapeText(response.Error))
+		case isStarting(response):
 			return minLog, fmt.Errorf("the log of %s is unknown, because it is still %s; wait for that member%s",
-				escapeText(answer.Endpoint), escapeText(status.Phase), formatStatusErrors([]endpointStatus{answer}))
+				escapeText(response.Endpoint), escapeText(status.Phase), formatStatusErrors([]endpointStatus{response}))
 		case status != nil && status.LogEnd.Compare(longest.LogEnd) > 0:
-			longest = voterLog{status.LogEnd, answer.Endpoint}
+			longest = voterLog{status.LogEnd, response.Endpoint}
 		}
 	}
 	return longest, nil
 }
 
-func isStarting(answer endpointStatus) bool {
-	return answer.Status != nil && answer.Status.Phase != "" && answer.Status.Phase != "running"
+func isStarting(response endpointStatus) bool {
+	return response.Status != nil && response.Status.Phase != "" && response.Status.Phase != "running"
 }
 
-// findUnlistedVoters asks the voters that are missing from answers at their advertised client URLs. It returns the answers
+// findUnlistedVoters asks the voters that are missing from answers at their advertised client URLs. It returns the responses
 // of those that are running. A paused process is one of them: its kernel accepts the connection, and the request times out.
-func (o *acceptOptions) findUnlistedVoters(ctx context.Context, client *http.Client, answers []endpointStatus) (running []endpointStatus) {
+func (o *acceptOptions) findUnlistedVoters(ctx context.Context, client *http.Client, responses []endpointStatus) (running []endpointStatus) {
 	// The members choose these URLs, so they get no password.
-	peers := clientFlags{wasRefused: o.wasRefused}
+	peers := clientFlags{wasRejected: o.wasRejected}
 	voters := map[string]member.MemberStatus{}
 	var clusterID uint64
-	for _, answer := range answers {
-		if answer.Status == nil {
+	for _, response := range responses {
+		if response.Status == nil {
 			continue
 		}
-		clusterID = cmp.Or(clusterID, answer.Status.ClusterID)
-		for _, peer := range answer.Status.Members {
-			hasAnswered := slices.ContainsFunc(answers, func(other endpointStatus) bool { return other.Status != nil && other.Status.ID == peer.ID })
-			if hasAnswered || peer.Role == "learner" || slices.Contains(o.ignoredMembers, peer.Name) {
+		clusterID = cmp.Or(clusterID, response.Status.ClusterID)
+		for _, peer := range response.Status.Members {
+			hasResponded := slices.ContainsFunc(responses, func(other endpointStatus) bool { return other.Status != nil && other.Status.ID == peer.ID })
+			if hasResponded || peer.Role == "learner" || slices.Contains(o.ignoredMembers, peer.Name) {
 				continue
 			}
 			for _, url := range peer.ClientURLs {
@@ -73,13 +73,13 @@ func (o *acceptOptions) findUnlistedVoters(ctx context.Context, client *http.Cli
 			}
 		}
 	}
-	for _, answer := range peers.requestAll(ctx, client, http.MethodGet, api.StatusPath) {
+	for _, response := range peers.requestAll(ctx, client, http.MethodGet, api.StatusPath) {
 		// Any other answer comes from a program that has taken over the address.
-		voter, status := voters[answer.Endpoint], answer.Status
-		if answer.hasTimedOut && !answer.isUnreachable || isStarting(answer) && status.Name == voter.Name ||
+		voter, status := voters[response.Endpoint], response.Status
+		if response.hasTimedOut && !response.isUnreachable || isStarting(response) && status.Name == voter.Name ||
 			status != nil && status.ID == voter.ID && status.ClusterID == clusterID {
-			answer.Endpoint += fmt.Sprintf(" (not in --endpoints; --ignore-members=%s gives up its writes)", voter.Name)
-			running = append(running, answer)
+			response.Endpoint += fmt.Sprintf(" (not in --endpoints; --ignore-members=%s gives up its writes)", voter.Name)
+			running = append(running, response)
 		}
 	}
 	return running

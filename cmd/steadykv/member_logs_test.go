@@ -30,8 +30,8 @@ func TestOnlyAnUnlistedVoterOfTheClusterCounts(t *testing.T) {
 		"another program": {http.NotFoundHandler(), "follower", raft.LogEnd{}},
 	} {
 		server := httptest.NewServer(test.handler)
-		answers := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Role: test.role, ClientURLs: []string{server.URL}}}}}}
-		longest, err := findLongestLog(new(acceptOptions).findUnlistedVoters(t.Context(), server.Client(), answers), voterLog{})
+		responses := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Role: test.role, ClientURLs: []string{server.URL}}}}}}
+		longest, err := findLongestLog(new(acceptOptions).findUnlistedVoters(t.Context(), server.Client(), responses), voterLog{})
 		server.Close()
 		if err != nil || longest.LogEnd != test.expected {
 			t.Errorf("%s: the longest log is %+v with error %v, expected %+v", name, longest, err, test.expected)
@@ -51,7 +51,7 @@ func TestTimeoutOnReusedConnectionIsNoStoppedMember(t *testing.T) {
 	flags, client := clientFlags{endpoints: []string{server.URL}}, server.Client()
 	flags.requestAll(t.Context(), client, http.MethodGet, "/")
 	client.Timeout = 2 * time.Second
-	if answer := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]; answer.isUnreachable || !answer.hasTimedOut {
-		t.Errorf("the answer is %+v, expected a timeout of a reachable member", answer)
+	if response := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]; response.isUnreachable || !response.hasTimedOut {
+		t.Errorf("the answer is %+v, expected a timeout of a reachable member", response)
 	}
 }

@@ -17,8 +17,8 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
-// silenceDelay precedes the status that can-stop evaluates, so that a member that was killed just before is silent in it.
-const silenceDelay = 500 * time.Millisecond
+// inactivityDelay precedes the status that can-stop evaluates, so that a member that was killed just before is unresponsive in it.
+const inactivityDelay = 500 * time.Millisecond
 
 // memberSelection has the flags of a command that applies to the members in its arguments, or to a zone.
 type memberSelection struct {
@@ -33,7 +33,7 @@ func (s *memberSelection) registerZone(command *cobra.Command) {
 // selectedMembers is a memberSelection in one status.
 type selectedMembers struct {
 	client *http.Client
-	// running has the endpoints that answered, and view is the most current of their answers.
+	// running has the endpoints that answered, and view is the most current of their responses.
 	running []endpointStatus
 	view    *member.Status
 	members []member.MemberStatus
@@ -151,7 +151,7 @@ func newCanStopCommand() *cobra.Command {
 caught up and not among the named members. Otherwise it is 1. The answer reserves nothing,
 so run one maintenance at a time.`,
 		RunE: func(command *cobra.Command, names []string) error {
-			if err := wait.Sleep(command.Context(), silenceDelay); err != nil {
+			if err := wait.Sleep(command.Context(), inactivityDelay); err != nil {
 				return err
 			}
 			selected, err := selection.resolve(command.Context(), names)
@@ -202,8 +202,8 @@ func checkStop(view *member.Status, stopped []member.MemberStatus) (summary stri
 // describeVoterProblem returns "" for a voter that a quorum can rely on.
 func describeVoterProblem(known member.MemberStatus) string {
 	switch report := known.Health.Report; {
-	case !known.Health.Verdict.IsHealthy():
-		return known.Health.Verdict.String()
+	case !known.Health.HealthStatus.IsHealthy():
+		return known.Health.HealthStatus.String()
 	case !report.IsPromoted || !report.HasCompleteHistory:
 		return "catching up"
 	case !report.IsServing:

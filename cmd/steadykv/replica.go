@@ -117,7 +117,7 @@ func computeJoinDelay(members []*pb.Member) time.Duration {
 	return time.Duration(max(joiningCount-1, 0)) * joinSpacing
 }
 
-// isJoinRepeatable includes the refusal that follows an earlier attempt with an unknown outcome.
+// isJoinRepeatable includes the rejection that follows an earlier attempt with an unknown outcome.
 func isJoinRepeatable(err error) bool {
 	code := status.Code(err)
 	if etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err); isEtcdError {
@@ -153,7 +153,7 @@ func ensureReplica(ctx context.Context, client *clientv3.Client, peerURLs []stri
 	return added.Members, nil
 }
 
-// checkPeerScheme refuses a replica that could never connect to member, before it is added.
+// checkPeerScheme rejects a replica that could never connect to member, before it is added.
 func checkPeerScheme(member *pb.Member, peerURL string) error {
 	if len(member.PeerURLs) > 0 && strings.HasPrefix(member.PeerURLs[0], "https:") != strings.HasPrefix(peerURL, "https:") {
 		return fmt.Errorf("the peer URLs %q of member %q and %q of this replica must use one scheme", member.PeerURLs[0], member.Name, peerURL)

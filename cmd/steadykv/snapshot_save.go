@@ -25,7 +25,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 	lacksQuorum := command.Flags().Bool("without-quorum", false, "save the most recent state among --endpoints, which have no leader; it can lack acknowledged writes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *lacksQuorum {
-			return saveFromSurvivor(command.Context(), &flags, arguments[0], command.OutOrStdout())
+			return saveFromRemainingMember(command.Context(), &flags, arguments[0], command.OutOrStdout())
 		}
 		client, err := flags.newEtcdClient(command.Context())
 		if err != nil {

@@ -47,20 +47,20 @@ LOSS is the median over the member's links, inbound and outbound.`,
 			}
 			ctx, output := command.Context(), command.OutOrStdout()
 			for {
-				answers := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+				responses := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
 				if ctx.Err() != nil {
 					return nil
 				}
-				if err := printStatus(output, answers, format.isJSON, shouldWatch && isTerminal(output)); err != nil {
+				if err := printStatus(output, responses, format.isJSON, shouldWatch && isTerminal(output)); err != nil {
 					return err
 				}
 				if !shouldWatch {
-					if selectView(answers) == nil {
+					if selectView(responses) == nil {
 						return errors.New("no endpoint answered; check --endpoints and the TLS flags")
 					}
-					return checkSingleCluster(answers)
+					return checkSingleCluster(responses)
 				}
-				if err := checkSingleCluster(answers); err != nil {
+				if err := checkSingleCluster(responses); err != nil {
 					command.PrintErrln(err)
 				}
 				select {
@@ -86,22 +86,22 @@ func isTerminal(output io.Writer) bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-func printStatus(output io.Writer, answers []endpointStatus, isJSON, shouldClear bool) error {
+func printStatus(output io.Writer, responses []endpointStatus, isJSON, shouldClear bool) error {
 	if isJSON {
-		for _, answer := range answers {
-			addHexadecimalIDs(answer.Status)
+		for _, response := range responses {
+			addHexadecimalIDs(response.Status)
 		}
-		return json.NewEncoder(output).Encode(answers)
+		return json.NewEncoder(output).Encode(responses)
 	}
 	var text strings.Builder
 	if shouldClear {
 		text.WriteString(clearScreen)
 	}
-	if view := selectView(answers); view != nil && len(view.Members) > 0 {
-		writeSummary(&text, view, answers)
-		writeMembers(&text, view, answers)
+	if view := selectView(responses); view != nil && len(view.Members) > 0 {
+		writeSummary(&text, view, responses)
+		writeMembers(&text, view, responses)
 	}
-	writeNotes(&text, answers)
+	writeNotes(&text, responses)
 	_, err := io.WriteString(output, text.String())
 	return err
 }
@@ -118,7 +118,7 @@ func addHexadecimalIDs(status *member.Status) {
 }
 
 // selectView returns the status of the endpoint with the most current view of the cluster, or nil.
-func selectView(answers []endpointStatus) *member.Status {
+func selectView(responses []endpointStatus) *member.Status {
 	getRank := func(status *member.Status) int {
 		if status.Leader != 0 && status.Leader == status.ID {
 			return 3
@@ -130,15 +130,15 @@ func selectView(answers []endpointStatus) *member.Status {
 		return int(min(status.Leader, 1))
 	}
 	var best *member.Status
-	for _, answer := range answers {
-		if status := answer.Status; status != nil && (best == nil || cmp.Or(cmp.Compare(status.Term, best.Term), getRank(status)-getRank(best)) > 0) {
+	for _, response := range responses {
+		if status := response.Status; status != nil && (best == nil || cmp.Or(cmp.Compare(status.Term, best.Term), getRank(status)-getRank(best)) > 0) {
 			best = status
 		}
 	}
 	return best
 }
 
-func writeSummary(output io.Writer, view *member.Status, answers []endpointStatus) {
+func writeSummary(output io.Writer, view *member.Status, responses []endpointStatus) {
 	leader := "none"
 	for _, known := range view.Members {
 		if known.ID == view.Leader {
@@ -146,8 +146,8 @@ func writeSummary(output io.Writer, view *member.Status, answers []endpointStatu
 		}
 	}
 	reason := view.LeaderChangeReason
-	for _, answer := range answers {
-		if status := answer.Status; status != nil && status.LastHandoff != nil && status.LastHandoff.Term+1 == view.Term {
+	for _, response := range responses {
+		if status := response.Status; status != nil && status.LastHandoff != nil && status.LastHandoff.Term+1 == view.Term {
 			reason = fmt.Sprintf("%s handed off %v ago: %s", status.Name, status.LastHandoff.Age.Round(time.Second), status.LastHandoff.Reason)
 		}
 	}
@@ -174,7 +174,7 @@ func formatMemberName(known member.MemberStatus) string {
 
 func describeRiseBlocker(known member.MemberStatus) string {
 	switch known.RiseBlocker {
-	case raft.BlockerSilent:
+	case raft.BlockerUnresponsive:
 		return fmt.Sprintf("does not answer; start it, or run `etcdctl member remove %x`", known.ID)
 	case raft.BlockerOldRelease:
 		if known.Release == "" {
@@ -188,17 +188,17 @@ func describeRiseBlocker(known member.MemberStatus) string {
 	}
 }
 
-// findRelease prefers a member's own answer, because only the leader hears from every member.
-func findRelease(known member.MemberStatus, answers []endpointStatus) string {
-	for _, answer := range answers {
-		if answer.Status != nil && answer.Status.ID == known.ID && answer.Status.Release != "" {
-			return answer.Status.Release
+// findRelease prefers a member's own response, because only the leader hears from every member.
+func findRelease(known member.MemberStatus, responses []endpointStatus) string {
+	for _, response := range responses {
+		if response.Status != nil && response.Status.ID == known.ID && response.Status.Release != "" {
+			return response.Status.Release
 		}
 	}
 	return cmp.Or(known.Release, "-")
 }
 
-func writeMembers(output io.Writer, view *member.Status, answers []endpointStatus) {
+func writeMembers(output io.Writer, view *member.Status, responses []endpointStatus) {
 	var latestRevision int64
 	for _, known := range view.Members {
 		latestRevision = max(latestRevision, known.Health.Report.Revision)
@@ -207,7 +207,7 @@ func writeMembers(output io.Writer, view *member.Status, answers []endpointStatu
 	fmt.Fprintln(table, "NAME\tID\tROLE\tMODE\tLAG\tFSYNC\tLOSS\tLINK\tVERDICT\tCATCH-UP\tZONE\tPRIORITY\tRELEASE")
 	byName := func(a, b member.MemberStatus) int { return cmp.Compare(a.Name, b.Name) }
 	for _, known := range slices.SortedFunc(slices.Values(view.Members), byName) {
-		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", cmp.Or(known.Zone, "-"), fmt.Sprint(known.LeaderPriority), findRelease(known, answers)}
+		cells := []string{cmp.Or(known.Name, "(unstarted)"), fmt.Sprintf("%x", known.ID), known.Role, "-", "-", "-", "-", "-", "silent", "-", cmp.Or(known.Zone, "-"), fmt.Sprint(known.LeaderPriority), findRelease(known, responses)}
 		if known.IsCordoned {
 			cells[2] += ",cordoned"
 		}
@@ -217,12 +217,12 @@ func writeMembers(output io.Writer, view *member.Status, answers []endpointStatu
 		if known.IsUnlinked {
 			cells[8] = "unknown (ask a voter)"
 		}
-		if measured := known.Health; measured.IsHeard {
+		if measured := known.Health; measured.IsReachable {
 			cells[3] = known.Mode
 			cells[4] = fmt.Sprint(latestRevision - measured.Report.Revision)
 			cells[5] = formatMillis(measured.Disk.MeanSync) + "/" + formatMillis(measured.Disk.PeakSync) + " ms"
 			cells[6] = formatLoss(view, known)
-			cells[8] = measured.Verdict.String()
+			cells[8] = measured.HealthStatus.String()
 			cells[9] = formatCatchUp(measured.Report.CatchUp)
 		}
 		for i := range cells {
@@ -251,7 +251,7 @@ func formatLoss(view *member.Status, subject member.MemberStatus) string {
 	for _, receiver := range view.Members {
 		for _, link := range receiver.Health.Links {
 			switch {
-			case !receiver.Health.IsHeard || link.IsSilent:
+			case !receiver.Health.IsReachable || link.IsUnresponsive:
 			case receiver.ID == subject.ID:
 				inbound = append(inbound, link.ReceiveLoss)
 			case link.PeerID == subject.ID:
@@ -282,10 +282,10 @@ func formatCatchUp(progress health.CatchUp) string {
 }
 
 // writeNotes prints what each endpoint says about itself, if it is not simply serving.
-func writeNotes(output io.Writer, answers []endpointStatus) {
-	for _, answer := range answers {
-		subject, notes := answer.Endpoint, []string{answer.Error}
-		if status := answer.Status; status != nil {
+func writeNotes(output io.Writer, responses []endpointStatus) {
+	for _, response := range responses {
+		subject, notes := response.Endpoint, []string{response.Error}
+		if status := response.Status; status != nil {
 			subject, notes = status.Name, append([]string{status.ModeReason, status.CatchUp}, status.Errors...)
 			if len(status.Members) == 0 {
 				notes = append(notes, status.Phase)

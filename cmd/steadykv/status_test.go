@@ -25,11 +25,11 @@ func executeCommand(t *testing.T, arguments ...string) (string, error) {
 }
 
 // newLossyClusterStatus describes four members, of which the second has lossy
-// links, the third catches up and the fourth is silent.
+// links, the third catches up and the fourth is unresponsive.
 func newLossyClusterStatus() member.Status {
 	describe := func(id uint64, name, role string, revision int64, losses map[uint64]float64) member.MemberStatus {
 		known := member.MemberStatus{ID: id, Name: name, Role: role, Mode: "serve"}
-		known.Health = health.MemberStatus{IsHeard: true, Report: health.Report{Revision: revision}}
+		known.Health = health.MemberStatus{IsReachable: true, Report: health.Report{Revision: revision}}
 		known.Health.Disk = health.Disk{MeanSync: 2 * time.Millisecond, PeakSync: 8 * time.Millisecond}
 		for peer, loss := range losses {
 			known.Health.Links = append(known.Health.Links, health.LinkStatus{PeerID: peer, ReceiveLoss: loss})
@@ -93,8 +93,8 @@ func TestStatusTable(t *testing.T) {
 func TestStatusJSON(t *testing.T) {
 	endpoint := startStatusServer(t)
 	output, _ := executeCommand(t, "status", "-w", "json", "--endpoints", endpoint)
-	var answers []endpointStatus
-	if err := json.Unmarshal([]byte(output), &answers); err != nil || len(answers[0].Status.Members) != 4 {
+	var responses []endpointStatus
+	if err := json.Unmarshal([]byte(output), &responses); err != nil || len(responses[0].Status.Members) != 4 {
 		t.Errorf("output is %s: %v", output, err)
 	}
 	if name := regexp.MustCompile(`"\w*[A-Z]\w*":`).FindString(output); name != "" {

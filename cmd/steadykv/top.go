@@ -17,7 +17,7 @@ import (
 	"steadykv.example/steadykv/internal/base/fairness"
 )
 
-// minTopTimeout allows a login on an overloaded member, and its wait for silent peers.
+// minTopTimeout allows a login on an overloaded member, and its wait for unresponsive peers.
 const minTopTimeout = 10 * time.Second
 
 func newTopCommand() *cobra.Command {

@@ -30,7 +30,7 @@ func serveLocalRead[Request, Response any](ctx context.Context, a *authorizer, c
 
 // From cluster version 4, no new watch and no renewal passes on an auth state that misses an acknowledged change:
 //
-//   - A renewal carries the stamp of that state. If the leader refuses it, the member waits for the current state, and checks again.
+//   - A renewal carries the stamp of that state. If the leader rejects it, the member waits for the current state, and checks again.
 //   - With auth, a watch waits for the current state.
 //   - Without auth, it needs only a confirmation of that from the last disabledAuthLifetime, which AuthEnable outwaits.
 //
@@ -137,7 +137,7 @@ func (k *keepAliveSession) confirmRenewals() {
 		isCurrent := k.call.server.reader.WaitForAuthChanges(k.call.ctx) == nil
 		for _, id := range ids {
 			if !isCurrent {
-				k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
+				k.recordResponse(renewal{id: id}, apierror.ErrRedirect)
 			} else if k.renewIfPermitted(id, auth.NoStamp) != nil {
 				return // The stream has been interrupted.
 			}

@@ -54,8 +54,8 @@ type callAdmission struct {
 	record       requestRecord
 	// criticalPrefixLength is requestid.Priority.PrefixLength.
 	criticalPrefixLength int
-	// refusalTime is zero outside waitOrRefuse.
-	refusalTime time.Time
+	// rejectionTime is zero outside waitOrReject.
+	rejectionTime time.Time
 	// responseBytes is the memory of the sorts and of all copies of the response. readBytes is their mvcc.Cost.ReadBytes.
 	responseBytes, readBytes int64
 	// isWorking is set while the call counts against the in-flight limits. One that
@@ -70,7 +70,7 @@ func (c *call) serveRequest() error {
 		s.overload.callCount.Add(-1)
 	}
 	if err := c.receiveEncoded(&c.request); err != nil {
-		c.sampleRefusals(err, 1)
+		c.sampleRejections(err, 1)
 		return err
 	}
 	defer c.request.buffer.Free()
@@ -201,7 +201,7 @@ func (a *callAdmission) reserveResponse(cost mvcc.Cost, copyCount int64) error {
 	return a.addResponseMemory(a.countCopies(copyCount)*cost.MemoryBytes, cost.ReadBytes)
 }
 
-// addResponseMemory reserves responseBytes and readBytes more. Only responseBytes can cause a refusal, so the
+// addResponseMemory reserves responseBytes and readBytes more. Only responseBytes can cause a rejection, so the
 // outcome does not depend on which values are resident. A reservation of the maximum excludes all other large ones.
 func (a *callAdmission) addResponseMemory(responseBytes, readBytes int64) error {
 	a.responseBytes, a.readBytes = a.responseBytes+responseBytes, a.readBytes+readBytes
@@ -301,7 +301,7 @@ func (c *call) reserveForwardedResponse() error {
 		return memory.reserveStream(c.server.clients.Responses.ReserveForStream)
 	}
 	memory.processor.Release()
-	// The caller is not authorized yet, so it must not learn a size. The peer refuses what is too large.
+	// The caller is not authorized yet, so it must not learn a size. The peer rejects what is too large.
 	return memory.growResponse(min(memory.countCopies(encodedCopyCount)*cost.MemoryBytes, c.server.clients.GetMaxResponseBytes()))
 }
 

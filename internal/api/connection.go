@@ -14,7 +14,7 @@ type connection struct {
 	retries retryTracker
 	// watchTurn belongs to sendInTurn.
 	watchTurn sync.Mutex
-	// streamWindow and loginWindow belong to redirectIfBlocked and refuseDeferredWatch.
+	// streamWindow and loginWindow belong to redirectIfBlocked and rejectDeferredWatch.
 	streamWindow, loginWindow frontend.RetryWindow
 }
 

@@ -16,7 +16,7 @@ const (
 	writeLatencyDivisor = 16
 )
 
-// copyFilter refuses the copies of late writes while this member is late too. At the start of an overload each of a
+// copyFilter rejects the copies of late writes while this member is late too. At the start of an overload each of a
 // fleet's proxies has a copy to spend, and together they would double the load. Its times are offsets from any origin.
 type copyFilter struct {
 	latency, updateTime atomic.Int64

@@ -12,8 +12,8 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
-// answerTimeDivisor divides the timeout of a scan into the part that is kept for its answer.
-const answerTimeDivisor = 5
+// responseTimeDivisor divides the timeout of a scan into the part that is kept for its response.
+const responseTimeDivisor = 5
 
 // gatedMember implements fairness.Cluster.
 type gatedMember struct{ *member.Member }
@@ -41,31 +41,31 @@ func (a *callAdmission) GetFlow() fairness.Flow {
 	return a.call.server.overload.gate.GetFlow(class)
 }
 
-// GetRefusalTime implements admission.FlowSource.
-func (a *callAdmission) GetRefusalTime() time.Time { return a.refusalTime }
+// GetRejectionTime implements admission.FlowSource.
+func (a *callAdmission) GetRejectionTime() time.Time { return a.rejectionTime }
 
-// waitOrRefuse calls wait, in which a scan is refused once it has too little of its timeout left to be answered.
+// waitOrReject calls wait, in which a scan is rejected once it has too little of its timeout left to be answered.
 // In a FIFO queue without that, every scan of an overload would use the CPU and then time out.
-func (a *callAdmission) waitOrRefuse(wait func() error) error {
+func (a *callAdmission) waitOrReject(wait func() error) error {
 	deadline, hasDeadline := a.call.ctx.Deadline()
 	if a.fairCall.Kind != fairness.KindScan || !hasDeadline {
 		return wait()
 	}
-	a.refusalTime = deadline.Add(-deadline.Sub(a.record.arrivalTime) / answerTimeDivisor)
+	a.rejectionTime = deadline.Add(-deadline.Sub(a.record.arrivalTime) / responseTimeDivisor)
 	err := wait()
-	a.refusalTime = time.Time{}
+	a.rejectionTime = time.Time{}
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		return a.call.countShed()
 	}
 	return err
 }
 
-// waitBehindScans precedes the measurement of a response, which a scan that will be refused can save.
+// waitBehindScans precedes the measurement of a response, which a scan that will be rejected can save.
 func (a *callAdmission) waitBehindScans() error {
 	if a.fairCall.Kind != fairness.KindScan || !a.account.IsWaitingForProcessor() {
 		return nil
 	}
-	return a.waitOrRefuse(a.waitForProcessor)
+	return a.waitOrReject(a.waitForProcessor)
 }
 
 // needsGate selects the writes, and the reads while the CPU is the bottleneck. A scan

@@ -38,7 +38,7 @@ const (
 	forwardTimeout = 10 * time.Second
 	// forwardProgressTimeout bounds the wait for the end of a stream with endsOnCloseKey.
 	forwardProgressTimeout = 500 * time.Millisecond
-	// Pings end the forwarded streams of a peer that has become silent. The interval is gRPC's minimum.
+	// Pings end the forwarded streams of a peer that has become unresponsive. The interval is gRPC's minimum.
 	peerPingInterval   = 10 * time.Second
 	peerConnectTimeout = 2 * time.Second
 	peerRedialDelay    = 200 * time.Millisecond
@@ -143,7 +143,7 @@ func (s *backend) delegateCredentials(ctx context.Context) context.Context {
 	return metadata.NewOutgoingContext(ctx, outgoing)
 }
 
-// isForwarded reports whether the caller is a member, which finds another route after a refusal.
+// isForwarded reports whether the caller is a member, which finds another route after a rejection.
 func (c *call) isForwarded() bool {
 	return c.origin == originPeer || c.origin == originGateway && grpcserver.GetMetadata(c.ctx).Get(endsOnCloseKey) != ""
 }

@@ -31,7 +31,7 @@ func startWatchServer(t *testing.T, handler grpc.StreamHandler) *grpc.ClientConn
 }
 
 // Bug 718: route repeats a call after apierror.ErrRedirect, but the create request has been consumed.
-func TestForwardedWatchThatItsPeerRefusesEnds(t *testing.T) {
+func TestForwardedWatchThatItsPeerRejectsEnds(t *testing.T) {
 	const peerID = 2
 	peer := startWatchServer(t, func(_ any, stream grpc.ServerStream) error {
 		if err := stream.RecvMsg(new(pb.WatchRequest)); err != nil {

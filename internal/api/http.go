@@ -53,7 +53,7 @@ func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 		serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 	})
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
-	mux.HandleFunc("GET "+SurvivorBackupPath, s.handleSurvivorBackup)
+	mux.HandleFunc("GET "+RemainingMemberBackupPath, s.handleRemainingMemberBackup)
 	mux.HandleFunc("POST "+DiskCopiesPath, s.handleDiskCopies)
 	mux.HandleFunc("POST "+PlacementPath, s.handlePlacement)
 	mux.HandleFunc("GET "+LimitsPath, s.handleListLimits)

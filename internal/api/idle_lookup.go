@@ -54,7 +54,7 @@ func (x *idleExchange) collectRecord(ctx context.Context, lookup resume.Lookup) 
 	}
 }
 
-func (x *idleExchange) answerLookup(request []byte) ([]byte, error) {
+func (x *idleExchange) respondToLookup(request []byte) ([]byte, error) {
 	lookup, err := resume.DecodeLookup(request)
 	if err != nil {
 		return nil, err

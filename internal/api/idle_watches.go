@@ -67,7 +67,7 @@ type idlePeer struct {
 // shareIdleWatches runs the idleExchange until ctx ends.
 func (s *Server) shareIdleWatches(ctx context.Context) {
 	x := &s.idleExchange
-	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceIdleWatches, x.answerRequest)
+	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceIdleWatches, x.respondToRequest)
 	if err != nil {
 		return
 	}
@@ -199,21 +199,21 @@ func (x *idleExchange) fetchRecords(ctx context.Context, id uint64) error {
 	return nil
 }
 
-func (x *idleExchange) answerRequest(request []byte) ([]byte, error) {
+func (x *idleExchange) respondToRequest(request []byte) ([]byte, error) {
 	reader := wire.NewReader(request)
 	switch kind := reader.Byte(); kind {
 	case idleRequestPage:
 		return x.getRecords().EncodePage(request[reader.Offset():])
 	case idleRequestLookup:
-		return x.answerLookup(request[reader.Offset():])
+		return x.respondToLookup(request[reader.Offset():])
 	case idleRequestAnnouncement:
-		return nil, x.answerAnnouncement(reader)
+		return nil, x.respondToAnnouncement(reader)
 	default:
 		return nil, fmt.Errorf("unknown request %d for idle records", kind)
 	}
 }
 
-func (x *idleExchange) answerAnnouncement(reader *wire.Reader) error {
+func (x *idleExchange) respondToAnnouncement(reader *wire.Reader) error {
 	announcerID := reader.Uint64()
 	if err := reader.Finish(); err != nil {
 		return err

@@ -41,7 +41,7 @@ type Proposer interface {
 	Propose(ctx context.Context, command state.Command) (state.Result, error)
 	// OrdersAbandonedWrites reports whether the cluster version supports the fences of proxies.
 	OrdersAbandonedWrites() bool
-	// CountShedWrites counts writes that were refused before Propose as failed proposals.
+	// CountShedWrites counts writes that were rejected before Propose as failed proposals.
 	CountShedWrites(writeCount int)
 }
 
@@ -49,11 +49,11 @@ type Proposer interface {
 type Leases interface {
 	// RenewLease restarts the TTL of the lease with id, unless the leader's auth state does not uphold authStamp.
 	// It calls done once, perhaps before it returns. done must not block.
-	RenewLease(id int64, authStamp auth.Stamp, done func(member.LeaseAnswer, error))
+	RenewLease(id int64, authStamp auth.Stamp, done func(member.LeaseResponse, error))
 	// RenewLeaseByDatagram is RenewLease in every serving mode. It does not wait behind other peer messages.
-	RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(member.LeaseAnswer, error))
+	RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(member.LeaseResponse, error))
 	// GetLeaseRemaining returns the remaining time of the lease with id. It implies Reader.WaitLinearizable.
-	GetLeaseRemaining(ctx context.Context, id int64) (member.LeaseAnswer, error)
+	GetLeaseRemaining(ctx context.Context, id int64) (member.LeaseResponse, error)
 	// ListLeasesByExpiry returns the IDs of all leases in order of their remaining time. The caller must not modify them.
 	ListLeasesByExpiry(ctx context.Context) ([]int64, error)
 }
@@ -65,7 +65,7 @@ type Admin interface {
 	// GetSuccession and IsRestored say how the cluster relates to earlier ones.
 	GetSuccession() formation.Succession
 	IsRestored() bool
-	// ChangeMembership commits change. A refusal wraps one of package raft's errors.
+	// ChangeMembership commits change. A rejection wraps one of package raft's errors.
 	ChangeMembership(ctx context.Context, change raft.Change) error
 	// MoveLeader passes leadership to target.
 	MoveLeader(ctx context.Context, target uint64) error

@@ -132,7 +132,7 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 	if err != nil {
 		return err
 	}
-	if err := memory.waitOrRefuse(func() error { return memory.reserveStream(s.clients.Responses.ReserveForYieldingStream) }); err != nil {
+	if err := memory.waitOrReject(func() error { return memory.reserveStream(s.clients.Responses.ReserveForYieldingStream) }); err != nil {
 		return err
 	}
 	hasSent := false

@@ -62,7 +62,7 @@ func (s leaseService) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRe
 	return &pb.LeaseRevokeResponse{Header: s.newHeader(result.Revision)}, nil
 }
 
-// LeaseTimeToLive reads the keys before it asks the leader, whose answer then shows that no revocation had deleted them.
+// LeaseTimeToLive reads the keys before it asks the leader, whose response then shows that no revocation had deleted them.
 func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	for {
 		var owner lease.Lease
@@ -80,17 +80,17 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTime
 			keys = machine.Store().GetLeaseKeys(request.ID)
 			memory.processor.Release()
 		}
-		answer, err := s.leases.GetLeaseRemaining(ctx, request.ID)
+		reply, err := s.leases.GetLeaseRemaining(ctx, request.ID)
 		if err != nil {
 			return nil, err
 		}
 		response := &pb.LeaseTimeToLiveResponse{Header: s.newCurrentHeader(), ID: request.ID, TTL: -1}
-		if answer.TTL <= 0 {
+		if reply.TTL <= 0 {
 			return response, nil
 		}
 		// Otherwise the lease was granted or revoked during this call.
 		if current, exists := s.reader.Machine().Leases().Get(request.ID); !request.Keys || exists && current == owner {
-			response.TTL, response.GrantedTTL, response.Keys = int64(answer.Remaining/time.Second), answer.TTL, keys
+			response.TTL, response.GrantedTTL, response.Keys = int64(reply.Remaining/time.Second), reply.TTL, keys
 			return response, nil
 		}
 	}
@@ -119,7 +119,7 @@ func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest)
 	return response, nil
 }
 
-// renewal is the leader's answer for one lease. ttl is 0 for an unknown lease.
+// renewal is the leader's response for one lease. ttl is 0 for an unknown lease.
 type renewal struct{ id, ttl int64 }
 
 // keepAliveSession pipelines the renewals of a stream, so that one quorum round serves
@@ -127,11 +127,11 @@ type renewal struct{ id, ttl int64 }
 type keepAliveSession struct {
 	call   *call
 	access streamAccess
-	// sent is the storage of answers that SendResponses used last.
+	// sent is the storage of responses that SendResponses used last.
 	sent []renewal
 
-	mutex   sync.Mutex
-	answers []renewal
+	mutex     sync.Mutex
+	responses []renewal
 	// pendingCount is the number of renewals whose response is not sent. hasRoom is signaled when it falls.
 	pendingCount int
 	hasRoom      sync.Cond
@@ -165,7 +165,7 @@ func (k *keepAliveSession) HandleRequest(data []byte) error {
 
 func (k *keepAliveSession) renewLease(id int64) error {
 	if decision, _ := k.call.server.member.GetDecision(); !canServeLocally(decision.Mode) {
-		k.recordAnswer(renewal{id: id}, apierror.ErrRedirect)
+		k.recordResponse(renewal{id: id}, apierror.ErrRedirect)
 		return nil
 	}
 	stamp := k.call.server.authorizer.getRenewalStamp()
@@ -180,14 +180,14 @@ func (k *keepAliveSession) renewLease(id int64) error {
 func (k *keepAliveSession) renewIfPermitted(id int64, stamp auth.Stamp) error {
 	// Nothing may wait between the check and the renewal.
 	if err := k.access.checkRequest(func(c *caller) error { return c.checkLeaseWrite(id) }); err != nil {
-		k.recordAnswer(renewal{id: id}, err)
+		k.recordResponse(renewal{id: id}, err)
 		return k.call.GetCause()
 	}
-	k.call.server.leases.RenewLease(id, stamp, func(answer member.LeaseAnswer, err error) {
+	k.call.server.leases.RenewLease(id, stamp, func(response member.LeaseResponse, err error) {
 		if errors.Is(err, member.ErrAuthOutdated) {
 			k.queueConfirmation(id)
 		} else {
-			k.recordAnswer(renewal{id: id, ttl: answer.TTL}, err)
+			k.recordResponse(renewal{id: id, ttl: response.TTL}, err)
 		}
 	})
 	return nil
@@ -213,9 +213,9 @@ func (k *keepAliveSession) addPending(delta int) (isAdded bool) {
 	return true
 }
 
-func (k *keepAliveSession) recordAnswer(answer renewal, err error) {
+func (k *keepAliveSession) recordResponse(response renewal, err error) {
 	if errors.Is(err, apierror.ErrRedirect) && !k.call.isForwarded() {
-		k.deferRenewal(answer.id)
+		k.deferRenewal(response.id)
 		return
 	}
 	if err != nil {
@@ -223,7 +223,7 @@ func (k *keepAliveSession) recordAnswer(answer renewal, err error) {
 		return
 	}
 	k.mutex.Lock()
-	k.answers = append(k.answers, answer)
+	k.responses = append(k.responses, response)
 	k.mutex.Unlock()
 	k.call.Wake()
 }
@@ -236,12 +236,12 @@ func (k *keepAliveSession) HandleEOF() {
 }
 
 func (k *keepAliveSession) SendResponses() (bool, error) {
-	// The answers that preceded a failure are still sent.
+	// The responses that preceded a failure are still sent.
 	cause := k.call.GetCause()
 	k.mutex.Lock()
-	k.sent, k.answers = k.answers, k.sent[:0]
+	k.sent, k.responses = k.responses, k.sent[:0]
 	k.mutex.Unlock()
-	err := cmp.Or(cause, k.sendAnswers(k.sent))
+	err := cmp.Or(cause, k.sendResponses(k.sent))
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.addPending(-len(k.sent))
@@ -253,13 +253,13 @@ func (k *keepAliveSession) SendResponses() (bool, error) {
 	return k.isFinished, err
 }
 
-func (k *keepAliveSession) sendAnswers(answers []renewal) error {
+func (k *keepAliveSession) sendResponses(responses []renewal) error {
 	response := &pb.LeaseKeepAliveResponse{Header: k.call.server.newCurrentHeader()}
-	for _, answer := range answers {
-		if conn := k.call.connection; conn != nil && answer.ttl > 0 {
-			conn.RecordRenewal(answer.ttl)
+	for _, reply := range responses {
+		if conn := k.call.connection; conn != nil && reply.ttl > 0 {
+			conn.RecordRenewal(reply.ttl)
 		}
-		response.ID, response.TTL = answer.id, answer.ttl
+		response.ID, response.TTL = reply.id, reply.ttl
 		if err := k.call.SendMsg(response); err != nil {
 			return err
 		}

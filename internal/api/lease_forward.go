@@ -42,7 +42,7 @@ func (k *keepAliveSession) routeDeferred() {
 	}
 }
 
-// renewalSet holds unanswered renewals, so that each gets one answer although two routes may deliver it.
+// renewalSet holds unanswered renewals, so that each gets one response although two routes may deliver it.
 type renewalSet struct {
 	// datagramCount is the number of them that renewByDatagram awaits.
 	datagramCount atomic.Int64
@@ -74,25 +74,25 @@ func (s *renewalSet) listIDs() (ids []int64) {
 // routeRenewals forwards the renewals of ids or, once the member serves again, repeats them.
 // The stream ends only if neither is possible and its client can go elsewhere.
 func (k *keepAliveSession) routeRenewals(ids []int64) error {
-	c, s, unanswered := k.call, k.call.server, &renewalSet{counts: make(map[int64]int)}
+	c, s, awaitingResponse := k.call, k.call.server, &renewalSet{counts: make(map[int64]int)}
 	for _, id := range ids {
-		unanswered.counts[id]++
+		awaitingResponse.counts[id]++
 	}
 	for wait := (routeWait{}); ; {
 		state := s.routes.state.Load()
 		decision, _ := s.member.GetDecision()
 		if !canServeLocally(decision.Mode) {
-			if err := k.forwardRenewals(unanswered); !isUpstreamLoss(err) {
+			if err := k.forwardRenewals(awaitingResponse); !isUpstreamLoss(err) {
 				return err
 			}
-			k.renewByDatagram(unanswered)
+			k.renewByDatagram(awaitingResponse)
 			if decision.MayRedirect && c.shouldRedirect(infiniteServeCost) {
 				return c.getRedirectError()
 			}
 		} else if !wait.startTime.IsZero() {
-			return k.repeatRenewals(unanswered)
+			return k.repeatRenewals(awaitingResponse)
 		}
-		if err := wait.waitForChange(c, state); len(unanswered.listIDs()) == 0 {
+		if err := wait.waitForChange(c, state); len(awaitingResponse.listIDs()) == 0 {
 			return nil
 		} else if err != nil {
 			return err
@@ -100,9 +100,9 @@ func (k *keepAliveSession) routeRenewals(ids []int64) error {
 	}
 }
 
-func (k *keepAliveSession) repeatRenewals(unanswered *renewalSet) error {
-	for _, id := range unanswered.listIDs() {
-		if !unanswered.takeRenewal(id) {
+func (k *keepAliveSession) repeatRenewals(awaitingResponse *renewalSet) error {
+	for _, id := range awaitingResponse.listIDs() {
+		if !awaitingResponse.takeRenewal(id) {
 			continue
 		}
 		if err := k.renewLease(id); err != nil {
@@ -113,7 +113,7 @@ func (k *keepAliveSession) repeatRenewals(unanswered *renewalSet) error {
 }
 
 // forwardRenewals returns an error unless the peer has answered all.
-func (k *keepAliveSession) forwardRenewals(unanswered *renewalSet) error {
+func (k *keepAliveSession) forwardRenewals(awaitingResponse *renewalSet) error {
 	s := k.call.server
 	_, peer, err := s.forwarder.getPeer(false)
 	if err != nil {
@@ -128,7 +128,7 @@ func (k *keepAliveSession) forwardRenewals(unanswered *renewalSet) error {
 	}
 	s.counters.forwarded.Add(1)
 	// The peer reads maxPendingRenewals requests without sending, and Recv reports a failure of Send.
-	ids := unanswered.listIDs()
+	ids := awaitingResponse.listIDs()
 	for _, id := range ids {
 		_ = upstream.Send(&pb.LeaseKeepAliveRequest{ID: id})
 	}
@@ -137,8 +137,8 @@ func (k *keepAliveSession) forwardRenewals(unanswered *renewalSet) error {
 		if err != nil {
 			return err
 		}
-		if unanswered.takeRenewal(response.ID) {
-			k.recordAnswer(renewal{id: response.ID, ttl: response.TTL}, nil)
+		if awaitingResponse.takeRenewal(response.ID) {
+			k.recordResponse(renewal{id: response.ID, ttl: response.TTL}, nil)
 		}
 	}
 	return nil
@@ -147,21 +147,21 @@ func (k *keepAliveSession) forwardRenewals(unanswered *renewalSet) error {
 // renewByDatagram sends the renewals to the leader, and does not block. One packet passes a
 // saturated link long before a forwarding connection opens. Below cluster version 4, the permissions are
 // those of the member's own state, as in etcd. That must not be the state of an old or empty disk.
-func (k *keepAliveSession) renewByDatagram(unanswered *renewalSet) {
+func (k *keepAliveSession) renewByDatagram(awaitingResponse *renewalSet) {
 	s := k.call.server
-	if !s.routes.hasServed.Load() || unanswered.datagramCount.Load() > 0 {
+	if !s.routes.hasServed.Load() || awaitingResponse.datagramCount.Load() > 0 {
 		return
 	}
 	stamp := s.authorizer.getRenewalStamp()
-	for _, id := range unanswered.listIDs() {
+	for _, id := range awaitingResponse.listIDs() {
 		if k.access.checkLocally(func(c *caller) error { return c.checkLeaseWrite(id) }, s.authorizer.tokens.HasFixedExpiry()) != nil {
 			continue
 		}
-		unanswered.datagramCount.Add(1)
-		s.leases.RenewLeaseByDatagram(id, stamp, func(answer member.LeaseAnswer, err error) {
-			unanswered.datagramCount.Add(-1)
-			if err == nil && unanswered.takeRenewal(id) {
-				k.recordAnswer(renewal{id: id, ttl: answer.TTL}, nil)
+		awaitingResponse.datagramCount.Add(1)
+		s.leases.RenewLeaseByDatagram(id, stamp, func(response member.LeaseResponse, err error) {
+			awaitingResponse.datagramCount.Add(-1)
+			if err == nil && awaitingResponse.takeRenewal(id) {
+				k.recordResponse(renewal{id: id, ttl: response.TTL}, nil)
 			}
 		})
 	}

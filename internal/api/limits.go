@@ -32,7 +32,7 @@ const (
 	maxLimitChangeBytes                = 16 << 10
 )
 
-// applyLimits sets the priority of a call, and refuses a read beyond its rate. The member applies the limits of writes when it proposes them.
+// applyLimits sets the priority of a call, and rejects a read beyond its rate. The member applies the limits of writes when it proposes them.
 func (a *callAdmission) applyLimits() error {
 	s, class := a.call.server, &a.fairCall.Class
 	machine := s.reader.Machine()
@@ -40,7 +40,7 @@ func (a *callAdmission) applyLimits() error {
 		return nil
 	}
 	user := a.getUser()
-	// A caller without credentials or permission is refused later, and must not use the rate or the priority of others.
+	// A caller without credentials or permission is rejected later, and must not use the rate or the priority of others.
 	if current := machine.Auth(); current.IsEnabled() && !mayAccessFirstKey(current, user, class) {
 		return nil
 	}

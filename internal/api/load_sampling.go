@@ -21,7 +21,7 @@ import (
 
 // Costs in the unit of fairness.Class.Cost, besides one for each byte.
 const (
-	// messageCost is that of a message on a stream, and of a call that is refused before its request is read.
+	// messageCost is that of a message on a stream, and of a call that is rejected before its request is read.
 	messageCost    = 256
 	scannedKeyCost = 16
 )
@@ -82,8 +82,8 @@ func (a *callAdmission) sampleCall(err error) {
 	}
 }
 
-// sampleRefusals follows callCount calls like c that have ended with err before their requests were read.
-func (c *call) sampleRefusals(err error, callCount int) {
+// sampleRejections follows callCount calls like c that have ended with err before their requests were read.
+func (c *call) sampleRejections(err error, callCount int) {
 	if draw, isSampled := c.server.sampler.Draw(messageCost * int64(callCount)); isSampled && c.origin != originPeer {
 		counts := countCall(0, 0, err)
 		counts.Calls, counts.ShedCalls = float64(callCount), counts.ShedCalls*float64(callCount)

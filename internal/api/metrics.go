@@ -51,7 +51,7 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 		{"etcd_network_client_grpc_sent_bytes_total", "Bytes sent to gRPC clients.", prometheus.CounterValue, s.counters.sentBytes.Load()},
 		{"steadykv_client_redirected_total", "Calls that were told to use another member.", prometheus.CounterValue, s.counters.redirected.Load()},
 		{"steadykv_client_forwarded_total", "Calls that were proxied to a peer.", prometheus.CounterValue, s.counters.forwarded.Load()},
-		{"steadykv_client_shed_total", "Calls rejected because the in-flight limits were reached.", prometheus.CounterValue, s.counters.shed.Load() + s.clients.GetRefusedCount()},
+		{"steadykv_client_shed_total", "Calls rejected because the in-flight limits were reached.", prometheus.CounterValue, s.counters.shed.Load() + s.clients.GetRejectedCount()},
 		{"steadykv_client_drains_total", "Times that clients were moved away because the member was slow.", prometheus.CounterValue, s.counters.drains.Load()},
 		{"steadykv_client_held_connections", "Connections of clients that a drain keeps away.", prometheus.GaugeValue, uint64(s.frontend.CountHeldConnections())},
 		{"steadykv_auth_bcrypt_comparisons_total", "Logins that ran bcrypt.", prometheus.CounterValue, s.authorizer.passwords.GetComparisonCount()},

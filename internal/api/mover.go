@@ -22,15 +22,15 @@ const (
 // moveQueue holds the streams that wait for their move.
 type moveQueue struct {
 	streams []*call
-	// allowance is the number of moves that may happen now.
-	allowance float64
+	// budget is the number of moves that may happen now.
+	budget float64
 }
 
-// moveAllowed passes streams to move, which reports whether it used the allowance, until that is spent.
+// moveAllowed passes streams to move, which reports whether it used the budget, until that is spent.
 func (q *moveQueue) moveAllowed(move func(*call) bool) {
-	for len(q.streams) > 0 && q.allowance >= 1 {
+	for len(q.streams) > 0 && q.budget >= 1 {
 		if move(q.streams[0]) {
-			q.allowance--
+			q.budget--
 		}
 		q.streams[0], q.streams = nil, q.streams[1:]
 	}
@@ -40,8 +40,8 @@ func (q *moveQueue) moveAllowed(move func(*call) bool) {
 type mover struct {
 	registry *streamRegistry
 	pacer    routing.Pacer
-	// departures leave because of the mode or a drain, and surplus to even out the members' shares.
-	departures, surplus moveQueue
+	// departures leave because of the mode or a drain, and excess to even out the members' shares.
+	departures, excess moveQueue
 	// movableCount is the number of streams that isMovableWatch accepted at selectionTime.
 	movableCount            int
 	selectionTime, stepTime time.Time
@@ -67,32 +67,32 @@ func (m *mover) moveStreams(now time.Time, decision routing.Decision, drainedCou
 		m.selectedFor, m.selectionTime, m.drainedCount = input, now, drainedCount
 		m.selectStreams()
 	}
-	m.grantAllowances(now, decision)
+	m.grantBudgets(now, decision)
 	m.departures.moveAllowed(func(c *call) bool {
 		if c.mustLeaveConnection() || c.precedesDeferral() {
 			return m.endStream(c)
 		}
 		return m.registry.contains(c) && c.moveStream(now)
 	})
-	m.surplus.moveAllowed(func(c *call) bool { return c.isMovableWatch(now) && m.endStream(c) })
+	m.excess.moveAllowed(func(c *call) bool { return c.isMovableWatch(now) && m.endStream(c) })
 }
 
-func (m *mover) grantAllowances(now time.Time, decision routing.Decision) {
+func (m *mover) grantBudgets(now time.Time, decision routing.Decision) {
 	switch waitingCount := len(m.departures.streams); {
 	case decision.HasNoState:
-		m.departures.allowance = float64(waitingCount)
+		m.departures.budget = float64(waitingCount)
 	case decision.MoveRate > 0:
-		m.departures.allowance = float64(m.pacer.TakeMoves(now, decision.MoveRate, waitingCount))
+		m.departures.budget = float64(m.pacer.TakeMoves(now, decision.MoveRate, waitingCount))
 	default:
-		m.departures.allowance = 0
+		m.departures.budget = 0
 	}
 	// Neither a pause nor a period without streams accumulates a burst.
 	elapsed := min(now.Sub(m.stepTime), 2*frontend.SampleInterval)
-	m.surplus.allowance, m.stepTime = math.Mod(m.surplus.allowance, 1)+decision.RebalanceRate*elapsed.Seconds(), now
+	m.excess.budget, m.stepTime = math.Mod(m.excess.budget, 1)+decision.RebalanceRate*elapsed.Seconds(), now
 }
 
 func (m *mover) selectStreams() {
-	m.movableCount, m.departures.streams, m.surplus.streams = 0, nil, nil
+	m.movableCount, m.departures.streams, m.excess.streams = 0, nil, nil
 	for _, c := range m.registry.list(func(*call) bool { return true }) {
 		if m.selectedFor.mode >= routing.ModeRedirectAll || c.mustLeaveConnection() || m.hasDeferredConnections && c.precedesDeferral() {
 			m.departures.streams = append(m.departures.streams, c)
@@ -102,7 +102,7 @@ func (m *mover) selectStreams() {
 		}
 		m.movableCount++
 		if m.selectedFor.isRebalancing {
-			m.surplus.streams = append(m.surplus.streams, c)
+			m.excess.streams = append(m.excess.streams, c)
 		}
 	}
 }
@@ -135,9 +135,9 @@ func (c *call) precedesDeferral() bool {
 	return c.startTime.Before(c.getDeferralTime()) && !c.isPinned()
 }
 
-// refuseDeferredWatch reports whether it has refused c, which has just arrived. With two endpoints, the login before a
-// stream returns the round robin to this member. gRPC repeats a refused stream on the next endpoint, and it is served if it returns.
-func (c *call) refuseDeferredWatch() bool {
+// rejectDeferredWatch reports whether it has rejected c, which has just arrived. With two endpoints, the login before a
+// stream returns the round robin to this member. gRPC repeats a rejected stream on the next endpoint, and it is served if it returns.
+func (c *call) rejectDeferredWatch() bool {
 	if c.getDeferralTime().IsZero() {
 		return false
 	}
@@ -149,13 +149,13 @@ func (c *call) refuseDeferredWatch() bool {
 	if !c.connection.OpenRetryWindow(&c.connection.streamWindow, streamRetryBackoff) {
 		return false
 	}
-	c.Refuse()
+	c.Reject()
 	return true
 }
 
 // isMovableWatch reports whether the stream is a watch that its client would resume on another member.
 func (c *call) isMovableWatch(now time.Time) bool {
-	return c.isWatch() && c.connection != nil && serving.IsClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSoleEndpoint(now) && !c.isPinned()
+	return c.isWatch() && c.connection != nil && serving.IsClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSingleEndpoint(now) && !c.isPinned()
 }
 
 // drainAllConnections drains the gRPC connections and ends their streams, at

@@ -8,9 +8,9 @@ import (
 	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
-// countMoves grants the allowances of decision at now, and spends that of queue.
+// countMoves grants the budgets of decision at now, and spends that of queue.
 func countMoves(m *mover, queue *moveQueue, now time.Time, decision routing.Decision) (moveCount int) {
-	m.grantAllowances(now, decision)
+	m.grantBudgets(now, decision)
 	queue.moveAllowed(func(*call) bool {
 		moveCount++
 		return true
@@ -37,10 +37,10 @@ func TestStreamsDepartOnlyAtTheMoveRate(t *testing.T) {
 
 func TestRebalancingHasNoBurst(t *testing.T) {
 	for _, rate := range []float64{0, 0.5, 200} {
-		m, now, moveCount := &mover{surplus: moveQueue{streams: make([]*call, 10000)}}, time.Now(), 0
+		m, now, moveCount := &mover{excess: moveQueue{streams: make([]*call, 10000)}}, time.Now(), 0
 		for range 10 * time.Second / frontend.SampleInterval {
 			now = now.Add(frontend.SampleInterval)
-			moveCount += countMoves(m, &m.surplus, now, routing.Decision{RebalanceRate: rate})
+			moveCount += countMoves(m, &m.excess, now, routing.Decision{RebalanceRate: rate})
 		}
 		if float64(moveCount) < 10*rate || float64(moveCount) > 10.1*rate {
 			t.Errorf("RebalanceRate=%v: moveCount=%d in 10 s", rate, moveCount)

@@ -109,14 +109,14 @@ func (g *overloadGuard) checkCongestion() bool {
 	return g.isPacing(now) || g.isLimiting(now) || g.monitor.GetCongestion(now).IsCurrent
 }
 
-// shouldShed reports whether to refuse a call.
+// shouldShed reports whether to reject a call.
 func (g *overloadGuard) shouldShed(now time.Time) bool {
 	count := g.callCount.Load()
 	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0)) &&
 		!g.monitor.GetCongestion(now).HasIdleProcessor
 }
 
-// shouldShedFrom reports whether to refuse a call of account. While the gate is overloaded, it
+// shouldShedFrom reports whether to reject a call of account. While the gate is overloaded, it
 // knows who causes that. Otherwise only the number of calls tells.
 func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time) bool {
 	pressure := fairness.PressureNone
@@ -129,7 +129,7 @@ func (g *overloadGuard) shouldShedFrom(account *admission.Account, now time.Time
 	if !g.gate.IsOverloaded(now) {
 		return pressure == fairness.PressureExcessive && !account.IsLight()
 	}
-	return g.gate.ShouldRefuse(&account.Source, now, pressure)
+	return g.gate.ShouldReject(&account.Source, now, pressure)
 }
 
 // hasUsualBacklog reports whether the calls in flight are those of a short delay, as after a failover, and will end by themselves.
@@ -152,7 +152,7 @@ func (m *method) countsAsLoad() bool {
 	return m.unaryHandler != nil && (m.serviceName == pb.KV_ServiceDesc.ServiceName || m.serviceName == pb.Lease_ServiceDesc.ServiceName)
 }
 
-// admitCall runs on a poller, which must not block, and where a refusal costs no goroutine.
+// admitCall runs on a poller, which must not block, and where a rejection costs no goroutine.
 // serveRequest takes over each call that it counts.
 func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcserver.Metadata) error {
 	m := s.methodsByName[fullMethodName]
@@ -169,32 +169,32 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	now, gate := time.Now(), s.overload.gate
 	// A flood would keep a member that lags from catching up, even with redirects, and those would add to the load of its peers.
 	isFlooding := gate.IsInLastingFlood(&account.Source, now)
-	isRefused := isFlooding && !s.isServing() || s.overload.shouldShedFrom(account, now) && (!s.overload.hasUsualBacklog(now) || !s.isServing())
-	if !isRefused {
+	isRejected := isFlooding && !s.isServing() || s.overload.shouldShedFrom(account, now) && (!s.overload.hasUsualBacklog(now) || !s.isServing())
+	if !isRejected {
 		s.overload.callCount.Add(1)
 		return nil
 	}
 	if s.isLeader() && gate.IsOverloaded(now) && s.overload.monitor.GetCongestion(now).IsCurrent {
 		gate.ReportCongestion(now)
 	}
-	refused := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
+	rejected := call{server: s, method: m, ctx: grpcserver.WithMetadata(ctx, md), connection: getConnection(ctx)}
 	var err error
 	if isFlooding {
-		err = refused.countShed()
+		err = rejected.countShed()
 	} else {
-		err = refused.shed()
+		err = rejected.shed()
 	}
-	refused.sampleRefusals(err, 1)
+	rejected.sampleRejections(err, 1)
 	s.counters.countRedirect(err)
-	m.counters.CountRefusals(status.Code(err), 1)
+	m.counters.CountRejections(status.Code(err), 1)
 	if errors.Is(err, apierror.ErrRedirect) {
 		return err
 	}
-	return &grpcserver.FloodRefusal{ReadDelay: gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
-		account.Source.CountRefusals(callCount)
-		refused.countShedCalls(callCount)
-		refused.sampleRefusals(err, callCount)
-		m.counters.CountRefusals(status.Code(err), callCount)
+	return &grpcserver.FloodRejection{ReadDelay: gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
+		account.Source.CountRejections(callCount)
+		rejected.countShedCalls(callCount)
+		rejected.sampleRejections(err, callCount)
+		m.counters.CountRejections(status.Code(err), callCount)
 	}}
 }
 
@@ -202,17 +202,17 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 // elsewhere, as after a pause, redirects this one too, because its peers may be idle.
 func (c *call) shed() error {
 	decision, _ := c.server.member.GetDecision()
-	return c.refuseExcess(decision)
+	return c.rejectExcess(decision)
 }
 
-func (c *call) refuseExcess(decision routing.Decision) error {
+func (c *call) rejectExcess(decision routing.Decision) error {
 	if decision.Mode != routing.ModeServe && decision.MayRedirect && c.canRedirect(time.Now()) {
 		return apierror.ErrRedirect
 	}
 	return c.countShed()
 }
 
-// countShed returns the error of a refused call.
+// countShed returns the error of a rejected call.
 func (c *call) countShed() error {
 	c.countShedCalls(1)
 	return rpctypes.ErrGRPCRequestTooManyRequests

@@ -69,7 +69,7 @@ func TestMemberThatCannotServeRedirectsCallsBeyondTheLimit(t *testing.T) {
 		expected   error
 	}{
 		"clientv3":      {new(connection), clientV3Metadata, apierror.ErrRedirect},
-		"sole endpoint": {&connection{retries: retryTracker{soleUntil: time.Now().Add(time.Hour)}}, clientV3Metadata, rpctypes.ErrGRPCRequestTooManyRequests},
+		"sole endpoint": {&connection{retries: retryTracker{singleUntil: time.Now().Add(time.Hour)}}, clientV3Metadata, rpctypes.ErrGRPCRequestTooManyRequests},
 		"other client":  {new(connection), grpcserver.Metadata{}, rpctypes.ErrGRPCRequestTooManyRequests},
 	} {
 		socket, _ := net.Pipe()
@@ -157,8 +157,8 @@ func TestNoCallIsShedBesideAnIdleProcessor(t *testing.T) {
 
 func TestShedCallIsNotRedirectedBeyondTheBudget(t *testing.T) {
 	ctx := grpcserver.WithMetadata(t.Context(), grpcserver.NewMetadata(rpctypes.MetadataClientAPIVersionKey, "3.7"))
-	refused := call{server: new(Server), method: new(method), ctx: ctx, connection: new(connection)}
-	err := refused.refuseExcess(routing.Decision{Mode: routing.ModeUnavailable})
+	rejected := call{server: new(Server), method: new(method), ctx: ctx, connection: new(connection)}
+	err := rejected.rejectExcess(routing.Decision{Mode: routing.ModeUnavailable})
 	if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		t.Errorf("refuseExcess returned %v, expected %v", err, rpctypes.ErrGRPCRequestTooManyRequests)
 	}

@@ -56,7 +56,7 @@ func (s *Server) checkServing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, serving.ProbeTimeout)
 	defer cancel()
 	for {
-		// A member refuses reads while its links stall for some milliseconds.
+		// A member rejects reads while its links stall for some milliseconds.
 		if err := s.checkRead(ctx); !errors.Is(err, apierror.ErrRedirect) || wait.Sleep(ctx, minRepeatDelay) != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (a *authorizer) lacksPeerProofKeys() bool {
 	case <-a.proofKeyFetch.ended:
 		return false
 	default:
-		return a.tokens.NeedsProofKeys() && a.isAtVersion4() && len(a.member.ListHeardPeers()) > 0
+		return a.tokens.NeedsProofKeys() && a.isAtVersion4() && len(a.member.ListReachablePeers()) > 0
 	}
 }
 
@@ -85,7 +85,7 @@ func (s *Server) shareProofKeys(ctx context.Context) {
 		}
 		return isEnabled
 	}
-	s.pollPeers(ctx, s.member.ListHeardPeers, firstFetch.roundRequests, beginRound, func(id uint64) error {
+	s.pollPeers(ctx, s.member.ListReachablePeers, firstFetch.roundRequests, beginRound, func(id uint64) error {
 		response, err := callPeer(ctx, id, nil)
 		if err != nil {
 			return err

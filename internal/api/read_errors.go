@@ -30,15 +30,15 @@ func convertStreamError(err error, hasSent bool) error {
 }
 
 // explainForwardError returns forwardErr, unless no peer took a call that failed with
-// localErr on a damaged value. A redirect would hide that cause from the client.
+// localErr on a corrupted value. A redirect would hide that cause from the client.
 func explainForwardError(forwardErr, localErr error) error {
-	if unreadable, _ := errors.AsType[*mvcc.ValueError](localErr); errors.Is(forwardErr, apierror.ErrRedirect) && errors.Is(localErr, mvcc.ErrDamaged) {
+	if unreadable, _ := errors.AsType[*mvcc.ValueError](localErr); errors.Is(forwardErr, apierror.ErrRedirect) && errors.Is(localErr, mvcc.ErrCorrupted) {
 		return status.Errorf(codes.Unavailable, "steadykv: %v", unreadable)
 	}
 	return forwardErr
 }
 
-// checkValues refuses a command that needs a value that this member cannot obtain,
+// checkValues rejects a command that needs a value that this member cannot obtain,
 // because every applier might have to wait for that value.
 func (s *backend) checkValues(ctx context.Context, command state.Command) error {
 	machine := s.reader.Machine()

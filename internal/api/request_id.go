@@ -59,18 +59,18 @@ func (c *call) isProxyWithAlternative() bool {
 	return c.isRedirectable() && value == requestid.ProxyWithAlternative
 }
 
-// convertLateError keeps an error that follows the commit of a write with an ID from looking like a refusal.
+// convertLateError keeps an error that follows the commit of a write with an ID from looking like a rejection.
 func (c *call) convertLateError(err error) error {
-	if c.hasRequestID && (requestid.IsRefusal(status.Code(err)) || errors.Is(err, apierror.ErrRedirect) || errors.Is(err, errNeedsPeer)) {
+	if c.hasRequestID && (requestid.IsRejection(status.Code(err)) || errors.Is(err, apierror.ErrRedirect) || errors.Is(err, errNeedsPeer)) {
 		return status.Errorf(codes.Unavailable, "steadykv: the request was committed, but has no response: %v", err)
 	}
 	return err
 }
 
 // convertForwardError does the same for an error that grpc-go has made itself, such as ResourceExhausted
-// for a reset stream. A peer's refusal arrives in trailers, which have at least its content type.
+// for a reset stream. A peer's rejection arrives in trailers, which have at least its content type.
 func convertForwardError(upstream grpc.ClientStream, err error) error {
-	if requestid.IsRefusal(status.Code(err)) && len(upstream.Trailer()) == 0 {
+	if requestid.IsRejection(status.Code(err)) && len(upstream.Trailer()) == 0 {
 		return status.Errorf(codes.Unavailable, "steadykv: the forwarded call has no answer: %v", err)
 	}
 	return err

@@ -18,8 +18,8 @@ import (
 	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
-// answerFirstCall serves conn, and ends its first call with the frames of addAnswer.
-func answerFirstCall(conn net.Conn, addAnswer func(*grpcwire.Output)) {
+// respondToFirstCall serves conn, and ends its first call with the frames of recordResponse.
+func respondToFirstCall(conn net.Conn, recordResponse func(*grpcwire.Output)) {
 	var output grpcwire.Output
 	output.AddSettings(nil)
 	_, _ = io.ReadFull(conn, make([]byte, len(http2.ClientPreface)))
@@ -30,22 +30,22 @@ func answerFirstCall(conn net.Conn, addAnswer func(*grpcwire.Output)) {
 			return
 		}
 		if frame.Header().Type == http2.FrameHeaders {
-			addAnswer(&output)
+			recordResponse(&output)
 			_, _ = conn.Write(*output.TakeBuffer())
 		}
 	}
 }
 
-func TestOnlyAPeersOwnStatusRefusesAForwardedWrite(t *testing.T) {
+func TestOnlyAPeersOwnStatusRejectsAForwardedWrite(t *testing.T) {
 	trailers := []hpack.HeaderField{{Name: ":status", Value: "200"}, {Name: "content-type", Value: grpcwire.ContentType}, {Name: "grpc-status", Value: "8"}}
-	for name, addAnswer := range map[string]func(*grpcwire.Output){
+	for name, recordResponse := range map[string]func(*grpcwire.Output){
 		"status":       func(o *grpcwire.Output) { o.AddHeaders(1, http2.FlagHeadersEndStream, trailers) },
 		"flow control": func(o *grpcwire.Output) { o.AddReset(1, http2.ErrCodeFlowControl) },
 		"security":     func(o *grpcwire.Output) { o.AddReset(1, http2.ErrCodeInadequateSecurity) },
 	} {
 		peer, err := serving.NewInternalClient(codec{}, func(context.Context, string) (net.Conn, error) {
 			client, server := net.Pipe()
-			go answerFirstCall(server, addAnswer)
+			go respondToFirstCall(server, recordResponse)
 			return client, nil
 		})
 		if err != nil {
@@ -57,13 +57,13 @@ func TestOnlyAPeersOwnStatusRefusesAForwardedWrite(t *testing.T) {
 			t.Fatal(err)
 		}
 		err = upstream.RecvMsg(new(encodedMessage))
-		if converted := convertForwardError(upstream, err); !requestid.IsRefusal(status.Code(err)) || requestid.IsRefusal(status.Code(converted)) != (name == "status") {
+		if converted := convertForwardError(upstream, err); !requestid.IsRejection(status.Code(err)) || requestid.IsRejection(status.Code(converted)) != (name == "status") {
 			t.Errorf("%s: grpc-go's error %v was converted to %v", name, err, converted)
 		}
 	}
 }
 
-func TestErrorAfterACommitIsNeitherRefusalNorRedirect(t *testing.T) {
+func TestErrorAfterACommitIsNeitherRejectionNorRedirect(t *testing.T) {
 	for _, err := range []error{status.Error(codes.ResourceExhausted, "message larger than max"), apierror.ErrRedirect, errNeedsPeer} {
 		if converted := status.Convert((&call{hasRequestID: true}).convertLateError(err)); converted.Code() != codes.Unavailable || converted.Message() == status.Convert(err).Message() {
 			t.Errorf("%v was converted to %v", err, converted)

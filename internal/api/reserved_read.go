@@ -11,7 +11,7 @@ import (
 const reservationSlackDivisor = 8
 
 // runReservedRead calls read, which uses m.scratch, once the call holds the memory that measure returns.
-// It repeats both if values from the disk exceed that, until the response fits or is refused.
+// It repeats both if values from the disk exceed that, until the response fits or is rejected.
 func (m *callMemory) runReservedRead(copyCount int64, measure func() mvcc.Cost, read func() error) error {
 	if err := m.waitBehindScans(); err != nil {
 		return err
@@ -19,7 +19,7 @@ func (m *callMemory) runReservedRead(copyCount int64, measure func() mvcc.Cost, 
 	for minCost := (mvcc.Cost{}); ; {
 		cost := measure()
 		cost.MemoryBytes, cost.ReadBytes = max(cost.MemoryBytes, minCost.MemoryBytes), max(cost.ReadBytes, minCost.ReadBytes)
-		if err := m.waitOrRefuse(func() error { return m.prepareResponse(cost, copyCount) }); err != nil {
+		if err := m.waitOrReject(func() error { return m.prepareResponse(cost, copyCount) }); err != nil {
 			return err
 		}
 		m.scratch.MaxResponseBytes = cost.GetTotalBytes() + cost.GetTotalBytes()/reservationSlackDivisor + admission.IncludedResponseBytes

@@ -11,7 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
-func TestCompressedCopyIsReservedOnceAndCausesNoRefusal(t *testing.T) {
+func TestCompressedCopyIsReservedOnceAndCausesNoRejection(t *testing.T) {
 	const maxBytes, maxValueBytes = 256 << 20, 256 << 20 / gateway.CopyCount
 	for name, test := range map[string]struct {
 		cost, sortCost mvcc.Cost

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A connection is evaluated when a request has returned evaluatedReturnCount times, or
-	// minReturnCount times that took longer than an answer. clientv3 gives up after 100 attempts.
+	// minReturnCount times that took longer than a response. clientv3 gives up after 100 attempts.
 	evaluatedReturnCount = 4
 	minReturnCount       = 2
 	// minRetryInterval is below the 25 ms that clientv3 waits after it has tried a majority of its endpoints.
@@ -21,10 +21,10 @@ const (
 	// maxTrackedRequests bounds the sample of a retryTracker.
 	maxTrackedRequests = 256
 	// A connection that was classified as its client's only one is served for maxRetryInterval. Requests
-	// also return by chance, so only consecutive classifications multiply that time, up to maxSoleDuration.
-	soleDurationFactor = 8
-	maxSoleDuration    = time.Minute
-	// infiniteServeCost is the cost of an answer that the member cannot give.
+	// also return by chance, so only consecutive classifications multiply that time, up to maxSingleDuration.
+	singleDurationFactor = 8
+	maxSingleDuration    = time.Minute
+	// infiniteServeCost is the cost of a response that the member cannot give.
 	infiniteServeCost time.Duration = math.MaxInt64
 )
 
@@ -33,15 +33,15 @@ const (
 type retryTracker struct {
 	mutex sync.Mutex
 	// requests were redirected within maxRetryInterval before sweepTime, or later.
-	requests  map[uint64]trackedRequest
-	sweepTime time.Time
-	soleUntil time.Time
-	// soleDuration is that of the last classification, or 0 if a request has not returned since.
-	soleDuration time.Duration
-	outageCount  uint64
+	requests    map[uint64]trackedRequest
+	sweepTime   time.Time
+	singleUntil time.Time
+	// singleDuration is that of the last classification, or 0 if a request has not returned since.
+	singleDuration time.Duration
+	outageCount    uint64
 	// stallTime is that of the first recordStall in this outage, or zero.
 	stallTime time.Time
-	// streamReturnTime is when a refused watch stream last returned at once in this outage, or zero.
+	// streamReturnTime is when a rejected watch stream last returned at once in this outage, or zero.
 	streamReturnTime time.Time
 }
 
@@ -67,7 +67,7 @@ func (t *retryTracker) resetAfterOutage(outageCount uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if outageCount > t.outageCount {
-		t.requests, t.soleUntil, t.soleDuration, t.outageCount = nil, time.Time{}, 0, outageCount
+		t.requests, t.singleUntil, t.singleDuration, t.outageCount = nil, time.Time{}, 0, outageCount
 		t.stallTime, t.streamReturnTime = time.Time{}, time.Time{}
 	}
 }
@@ -123,7 +123,7 @@ func (t *retryTracker) shouldRedirect(key uint64, arrived attempt, serveCost tim
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := arrived.time
-	if now.Before(t.soleUntil) {
+	if now.Before(t.singleUntil) {
 		return false
 	}
 	t.removeExpired(now)
@@ -145,8 +145,8 @@ func (t *retryTracker) shouldRedirect(key uint64, arrived attempt, serveCost tim
 	}
 	// Requests from the first half of this one's attempts have had time to return.
 	if tracked.returnCount >= minReturnCount && t.haveMostReturned(now.Add(-elapsed/2)) {
-		t.soleDuration = min(max(soleDurationFactor*t.soleDuration, maxRetryInterval), maxSoleDuration)
-		t.soleUntil, t.requests = now.Add(t.soleDuration), nil
+		t.singleDuration = min(max(singleDurationFactor*t.singleDuration, maxRetryInterval), maxSingleDuration)
+		t.singleUntil, t.requests = now.Add(t.singleDuration), nil
 		return false
 	}
 	if tracked.returnCount >= evaluatedReturnCount {
@@ -164,7 +164,7 @@ func (t *retryTracker) removeExpired(now time.Time) {
 		trackedCount := len(t.requests)
 		maps.DeleteFunc(t.requests, func(_ uint64, tracked trackedRequest) bool { return now.Sub(tracked.last.time) > maxRetryInterval })
 		if len(t.requests) < trackedCount {
-			t.soleDuration = 0
+			t.singleDuration = 0
 		}
 	}
 }
@@ -181,9 +181,9 @@ func (t *retryTracker) haveMostReturned(cutoff time.Time) bool {
 	return 10*returnedCount >= 9*evaluatedCount
 }
 
-// isSoleEndpoint reports whether the client evidently has no other endpoint that serves.
-func (t *retryTracker) isSoleEndpoint(now time.Time) bool {
+// isSingleEndpoint reports whether the client evidently has no other endpoint that serves.
+func (t *retryTracker) isSingleEndpoint(now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return now.Before(t.soleUntil)
+	return now.Before(t.singleUntil)
 }

@@ -22,8 +22,8 @@ type retryOutcome struct {
 	arrivalCount, servedCount int
 	// maxDelayMillis is the longest time from a call's start to its last arrival.
 	maxDelayMillis int
-	// soleMillis is the time for which the connection was classified as its client's only one.
-	soleMillis int
+	// singleMillis is the time for which the connection was classified as its client's only one.
+	singleMillis int
 }
 
 func (s retryScenario) simulate() (outcome retryOutcome) {
@@ -41,8 +41,8 @@ func (s retryScenario) simulate() (outcome retryOutcome) {
 			}
 			arrivals[millis] = append(arrivals[millis], started)
 		}
-		if tracker.isSoleEndpoint(time.UnixMilli(int64(millis))) {
-			outcome.soleMillis++
+		if tracker.isSingleEndpoint(time.UnixMilli(int64(millis))) {
+			outcome.singleMillis++
 		}
 		for _, c := range arrivals[millis] {
 			if random.IntN(s.endpointCount) != 0 {
@@ -68,7 +68,7 @@ func (s retryScenario) simulate() (outcome retryOutcome) {
 	return outcome
 }
 
-func TestRetryTrackerDetectsOnlyASoleEndpoint(t *testing.T) {
+func TestRetryTrackerDetectsOnlyASingleEndpoint(t *testing.T) {
 	for _, s := range []retryScenario{{repeatedShare: 0.5}, {repeatedShare: 0.5, hasDeadline: true}, {repeatedShare: 1, hasDeadline: true}} {
 		for _, s.endpointCount = range []int{1, 2, 3, 5} {
 			for _, s.periodMillis = range []int{1, 5} {
@@ -81,11 +81,11 @@ func TestRetryTrackerDetectsOnlyASoleEndpoint(t *testing.T) {
 	}
 }
 
-func TestRedirectsCostNoMoreThanAnAnswer(t *testing.T) {
+func TestRedirectsCostNoMoreThanAResponse(t *testing.T) {
 	for _, endpointCount := range []int{1, 2, 5} {
 		t.Run(fmt.Sprint(endpointCount), func(t *testing.T) {
 			s := retryScenario{endpointCount: endpointCount, periodMillis: 5, roundTripMillis: 70, hasDeadline: true, serveCost: 70 * time.Millisecond}
-			if outcome := s.simulate(); outcome.maxDelayMillis > 2*s.roundTripMillis || outcome.soleMillis > 0 && endpointCount > 1 {
+			if outcome := s.simulate(); outcome.maxDelayMillis > 2*s.roundTripMillis || outcome.singleMillis > 0 && endpointCount > 1 {
 				t.Errorf("%+v, expected at most one redirect of each call", outcome)
 			}
 		})
@@ -97,7 +97,7 @@ func TestReturnsByChanceDoNotKeepAClientOnASlowMember(t *testing.T) {
 	s := retryScenario{roundTripMillis: 200, hasDeadline: true, serveCost: 400 * time.Millisecond}
 	for _, s.endpointCount = range []int{1, 3, 5} {
 		for s.periodMillis = 50; s.periodMillis <= 150; s.periodMillis += 10 {
-			if outcome := s.simulate(); s.endpointCount == 1 && outcome.soleMillis < 18000 || s.endpointCount > 1 && outcome.soleMillis > 4000 {
+			if outcome := s.simulate(); s.endpointCount == 1 && outcome.singleMillis < 18000 || s.endpointCount > 1 && outcome.singleMillis > 4000 {
 				t.Errorf("%+v: %+v", s, outcome)
 			}
 		}

@@ -22,20 +22,20 @@ const (
 	// maxRedirectDelay is how long a call of clientv3 waits before it is redirected in any
 	// case, because another endpoint may have recovered. Its 100 attempts then last 50 s.
 	maxRedirectDelay = 500 * time.Millisecond
-	// The delay before a call is repeated on a route that has refused it doubles between these.
+	// The delay before a call is repeated on a route that has rejected it doubles between these.
 	minRepeatDelay = 10 * time.Millisecond
 	maxRepeatDelay = 160 * time.Millisecond
-	// minServeCost is the least that an answer outside ModeServe is assumed to take.
+	// minServeCost is the least that a response outside ModeServe is assumed to take.
 	minServeCost = 40 * time.Millisecond
 )
 
 // route redirects, serves or forwards the call, and waits while it can do none of these.
 // A handler or peer that returns apierror.ErrRedirect has changed and sent nothing.
 func (c *call) route() error {
-	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Refuse) {
+	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Reject) {
 		return nil
 	}
-	if c.redirectIfBlocked() || c.refuseDeferredWatch() {
+	if c.redirectIfBlocked() || c.rejectDeferredWatch() {
 		return c.getRedirectError()
 	}
 	s, wait := c.server, routeWait{}
@@ -54,7 +54,7 @@ func (c *call) route() error {
 		if !isWaiting && c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision, state)) {
 			return c.getRedirectError()
 		}
-		err := c.answer(decision.Mode)
+		err := c.response(decision.Mode)
 		if !errors.Is(err, apierror.ErrRedirect) || c.isForwarded() {
 			return err
 		}
@@ -83,7 +83,7 @@ func (c *call) mayRedirect(decision routing.Decision) bool {
 	return decision.MayRedirect && !c.connection.HasNoAlternative() && (decision.Cause != routing.CauseDrained || c.connection.NeedsRedirect())
 }
 
-// estimateServeCost returns the delay of an answer under decision. A watch would pay it for every event.
+// estimateServeCost returns the delay of a response under decision. A watch would pay it for every event.
 func (c *call) estimateServeCost(decision routing.Decision, state *routeState) time.Duration {
 	suspendsReplication := !decision.IsLightlyLoaded && c.server.member.GetPriorityGate().WasLateWithin(maxRetryInterval)
 	if c.isWatch() || suspendsReplication || !canServeLocally(decision.Mode) && (state.mode != decision.Mode || state.isBlocked()) {
@@ -92,8 +92,8 @@ func (c *call) estimateServeCost(decision routing.Decision, state *routeState) t
 	return max(time.Duration(c.server.routes.serveDuration.Load()), minServeCost)
 }
 
-// answer serves or forwards the call.
-func (c *call) answer(mode routing.Mode) (err error) {
+// response serves or forwards the call.
+func (c *call) response(mode routing.Mode) (err error) {
 	if mode != routing.ModeServe && c.method.countsAsLoad() {
 		defer func(startTime time.Time) {
 			if err == nil {
@@ -148,16 +148,16 @@ func (c *call) getRetryTracker() *retryTracker {
 
 // canRedirect reports whether the caller repeats a redirected call, and may have another endpoint.
 func (c *call) canRedirect(now time.Time) bool {
-	return c.isProxyWithAlternative() || c.isRetriedByClient() && !c.getRetryTracker().isSoleEndpoint(now)
+	return c.isProxyWithAlternative() || c.isRetriedByClient() && !c.getRetryTracker().isSingleEndpoint(now)
 }
 
-// shouldRedirect reports whether to redirect a call whose answer would take serveCost. If so, the caller must.
+// shouldRedirect reports whether to redirect a call whose response would take serveCost. If so, the caller must.
 func (c *call) shouldRedirect(serveCost time.Duration) bool {
 	if c.isProxyWithAlternative() {
 		return true
 	}
-	// After a trial, a client without an alternative could return only at the next one.
-	if !c.isRetriedByClient() || c.connection.HasWaitedInHold() || c.connection.IsOnTrial() && c.method.stream.ClientStreams {
+	// After a probe, a client without an alternative could return only at the next one.
+	if !c.isRetriedByClient() || c.connection.HasWaitedInHold() || c.connection.IsProbed() && c.method.stream.ClientStreams {
 		return false
 	}
 	arrived := attempt{time: time.Now()}
@@ -172,7 +172,7 @@ func (c *call) shouldRedirect(serveCost time.Duration) bool {
 		serveCost = infiniteServeCost
 	}
 	isRedirected := c.getRetryTracker().shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
-	c.connection.SetSoleEndpoint(!isRedirected && c.connection.retries.isSoleEndpoint(arrived.time))
+	c.connection.SetSingleEndpoint(!isRedirected && c.connection.retries.isSingleEndpoint(arrived.time))
 	if isRedirected && c.method.unaryHandler != nil {
 		c.connection.RecordRedirect(request)
 	}

@@ -16,7 +16,7 @@ import (
 // the client has another endpoint, so it holds no stream for long, whatever its retryTracker presumes.
 
 const (
-	// streamRetryBackoff and loginRetryBackoff exceed the waits before gRPC repeats a refused stream, and clientv3 a redirected call.
+	// streamRetryBackoff and loginRetryBackoff exceed the waits before gRPC repeats a rejected stream, and clientv3 a redirected call.
 	streamRetryBackoff = 5 * time.Millisecond
 	loginRetryBackoff  = 40 * time.Millisecond
 	// maxWatchBackoff is the longest wait of clientv3 before it reopens a watch stream.
@@ -42,8 +42,8 @@ func (s *Server) isBlocked(mode routing.Mode) bool {
 	return !canServeLocally(mode) && s.member.SelectForwardTarget(false) == 0
 }
 
-// answerPing tells a proxy that this member redirects new calls. Those that it has proposed cannot be redirected, and need copies.
-func (s *Server) answerPing(fullMethodName string) error {
+// respondToPing tells a proxy that this member redirects new calls. Those that it has proposed cannot be redirected, and need copies.
+func (s *Server) respondToPing(fullMethodName string) error {
 	decision, _ := s.member.GetDecision()
 	isRedirecting := decision.MayRedirect && decision.Mode != routing.ModeServe && decision.Mode != routing.ModeForward
 	if fullMethodName == requestid.PingMethod && isRedirecting {
@@ -70,16 +70,16 @@ func (c *call) redirectIfBlocked() bool {
 	case isLogin:
 		return c.connection.MayReachOtherServer() && c.reconnectIfStalled() || c.connection.OpenRetryWindow(&c.connection.loginWindow, loginRetryBackoff)
 	case c.isWatch():
-		return c.refuseWatchStream()
+		return c.rejectWatchStream()
 	}
 	return c.reconnectIfStalled()
 }
 
-// refuseWatchStream returns false if the client's refused streams return at once.
+// rejectWatchStream returns false if the client's rejected streams return at once.
 //
 // gRPC repeats a watch stream after REFUSED_STREAM on the next endpoint. After a status, clientv3 would
 // log in first, and since calls and streams share one round robin, each attempt could select this member.
-func (c *call) refuseWatchStream() bool {
+func (c *call) rejectWatchStream() bool {
 	conn, tracker, now := c.connection, c.getRetryTracker(), time.Now()
 	if conn.streamWindow.IsOpen() {
 		tracker.recordReturnedStream(now)
@@ -94,7 +94,7 @@ func (c *call) refuseWatchStream() bool {
 	_ = wait.Sleep(c.ctx, minRetryInterval)
 	c.reconnectIfStalled()
 	conn.OpenRetryWindow(&conn.streamWindow, streamRetryBackoff)
-	c.Refuse()
+	c.Reject()
 	return true
 }
 
@@ -117,7 +117,7 @@ func (c *call) reconnectIfStalled() bool {
 	}
 	switch {
 	case isKeepAlive && !conn.HasReconnectedWithin(leaderlessReconnectionDelay):
-		// gRPC does not repeat a refused keepalive stream of clientv3, and its lease is running out.
+		// gRPC does not repeat a rejected keepalive stream of clientv3, and its lease is running out.
 	case isIndirect && (isKeepAlive || c.isStreamLogin()) && blockedDuration < balancerDetectionTimeout:
 		// The balancer may return the client several times within one TTL.
 	case !isIndirect && !isKeepAlive && (!c.isWatch() || !returnTime.IsZero()):

@@ -127,7 +127,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.sampler, s.requestLogs = load.NewSampler(time.Now()), newRequestLogs()
 	s.routes = newRouteMonitor(s.member, &s.isLeaderless)
 	s.overload = newOverloadGuard(s.member.GetCPUMonitor(), gatedMember{s.member})
-	s.idleExchange = idleExchange{reader: s.reader, listPeers: s.member.ListHeardPeers, fileLoaded: make(chan struct{})}
+	s.idleExchange = idleExchange{reader: s.reader, listPeers: s.member.ListReachablePeers, fileLoaded: make(chan struct{})}
 	s.watches = newWatchService(s.fillHeader, settings.WatchProgressInterval)
 	if s.services, err = s.newServices(); err != nil {
 		return nil, err
@@ -139,7 +139,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	if err != nil {
 		return nil, err
 	}
-	locks.TicketAuthority = s.authorizer
+	locks.LockTokenAuthority = s.authorizer
 	s.methods = append(listMethods(s.services), convertLockMethods(locks.ListMethods(s.delegateLockCall))...)
 	s.methodsByName = make(map[string]*method)
 	for _, m := range s.methods {
@@ -187,7 +187,7 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.stopSupervisor = cancel
 	s.routes.start()
 	s.supervisor.Go(func() { s.supervise(ctx) })
-	s.supervisor.Go(func() { s.fetchCensuses(ctx) })
+	s.supervisor.Go(func() { s.fetchAllConnectionCounts(ctx) })
 	s.supervisor.Go(func() { s.shareTokens(ctx) })
 	s.supervisor.Go(func() { s.confirmDisabledAuth(ctx) })
 	s.supervisor.Go(func() { s.announceCompactions(ctx) })
@@ -213,7 +213,7 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 	settings := serving.NewGRPCConfig(s.config, codec{}, from == originClient)
 	if from == originClient {
 		settings.Admit, settings.GetAccount = s.admitCall, s.getCallAccount
-		settings.AnswerUnknownMethod = s.answerPing
+		settings.ResponseUnknownMethod = s.respondToPing
 		settings.IsInputSuspended = s.member.GetPriorityGate().IsClosed
 	}
 	server := grpcserver.New(settings)

@@ -74,7 +74,7 @@ func (r *streamRegistry) end(cause error, isSelected func(*call) bool) {
 	}
 }
 
-// close ends all streams and refuses new ones.
+// close ends all streams and rejects new ones.
 func (r *streamRegistry) close() {
 	r.mutex.Lock()
 	r.isClosed = true

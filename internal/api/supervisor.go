@@ -70,9 +70,9 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	switch {
 	case decision.IsDrained && decision.MoveRate > 0 && v.drainTime.IsZero():
 		v.drainTime = now
-		s.frontend.StartDrain(decision.GoAwayRate, decision.MayRefuse)
+		s.frontend.StartDrain(decision.GoAwayRate, decision.MayReject)
 		s.counters.drains.Add(1)
-		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections(), "rate", decision.GoAwayRate, "may_refuse", decision.MayRefuse)
+		s.logger.Warn("draining clients", "cause", decision.Cause, "connections", s.frontend.CountConnections(), "rate", decision.GoAwayRate, "may_refuse", decision.MayReject)
 	case !decision.IsDrained && !v.drainTime.IsZero():
 		s.frontend.EndDrain()
 		s.logger.Info("accepting clients again", "drained_for", now.Sub(v.drainTime).String())

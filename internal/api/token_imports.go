@@ -14,7 +14,7 @@ const (
 	maxRoundInterval = 4 * fetchInterval
 )
 
-// getMaxImportAge returns the age at which the extensions from a peer no longer justify the refusal of a token.
+// getMaxImportAge returns the age at which the extensions from a peer no longer justify the rejection of a token.
 func (a *authorizer) getMaxImportAge() time.Duration {
 	return min(maxTokenImportAge, a.tokens.GetPublicationInterval())
 }

@@ -19,7 +19,7 @@ import (
 // maxTokenImportWait counts from the last time that the member was unavailable. It covers a fetch and its first retry.
 const maxTokenImportWait = 2*fetchInterval + fetchRetryDelay
 
-// waitForTokenImport delays the refusal of an expired simple token until a member that has just started or returned knows its uses elsewhere.
+// waitForTokenImport delays the rejection of an expired simple token until a member that has just started or returned knows its uses elsewhere.
 // It returns ErrGRPCTimeout if ctx ends first. clientv3, which may be behind a proxy, is redirected after half of its time, so that it can still log in.
 func (a *authorizer) waitForTokenImport(ctx context.Context) error {
 	if a.tokens.HasFixedExpiry() {

@@ -33,7 +33,7 @@ const (
 	maxMetricRowCount = 10
 )
 
-// loadRequest is the JSON request of transport.ServiceLoad, whose answer is a load.Report in JSON.
+// loadRequest is the JSON request of transport.ServiceLoad, whose response is a load.Report in JSON.
 type loadRequest struct {
 	load.Query
 	// IncludesPeers asks for the sum of all members.
@@ -43,7 +43,7 @@ type loadRequest struct {
 // serveLoadReports answers the peers' requests, and rotates the buckets of s.sampler until ctx ends.
 func (s *Server) serveLoadReports(ctx context.Context) {
 	s.supervisor.Go(func() {
-		if callPeer, err := s.member.StartPeerService(ctx, transport.ServiceLoad, s.answerLoadRequest); err == nil {
+		if callPeer, err := s.member.StartPeerService(ctx, transport.ServiceLoad, s.respondToLoadRequest); err == nil {
 			s.callLoadPeer.Store(&callPeer)
 		}
 	})
@@ -52,7 +52,7 @@ func (s *Server) serveLoadReports(ctx context.Context) {
 	}
 }
 
-func (s *Server) answerLoadRequest(encoded []byte) ([]byte, error) {
+func (s *Server) respondToLoadRequest(encoded []byte) ([]byte, error) {
 	var request loadRequest
 	if err := cmp.Or(json.Unmarshal(encoded, &request), request.Validate()); err != nil {
 		return nil, err
@@ -71,9 +71,9 @@ func (s *Server) fetchLoad(ctx context.Context, peer uint64, request loadRequest
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	encoded, _ := json.Marshal(request) // No field can fail.
-	answer, err := (*callPeer)(ctx, peer, encoded)
+	response, err := (*callPeer)(ctx, peer, encoded)
 	if err == nil {
-		err = json.Unmarshal(answer, &report)
+		err = json.Unmarshal(response, &report)
 	}
 	return report, err
 }

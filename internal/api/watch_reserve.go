@@ -12,7 +12,7 @@ import (
 const (
 	// watchReserveDuration exceeds gRPC's longest backoff and the rebalancing that follows a peer's return.
 	watchReserveDuration = 3 * time.Minute
-	// peerLossDetectionTimeout exceeds the time after which a dead peer counts as silent.
+	// peerLossDetectionTimeout exceeds the time after which a dead peer counts as unresponsive.
 	peerLossDetectionTimeout = 2 * time.Second
 )
 

@@ -12,19 +12,19 @@ import (
 )
 
 // After a sync, a checkpoint writes for syncSpacingFactor times as long before the
-// next one. Its pieces are small on a fast disk, and it still ends on a slow one.
+// next one. Its chunks are small on a fast disk, and it still ends on a slow one.
 const syncSpacingFactor = 3
 
 // checkpointCause says why a checkpoint is written.
 type checkpointCause string
 
 const (
-	causeNone     checkpointCause = ""
-	causeLogSize  checkpointCause = "log size"
-	causeGarbage  checkpointCause = "garbage"
-	causeCleaning checkpointCause = "cleaning"
-	causeCreation checkpointCause = "creation"
-	causeDamage   checkpointCause = "damage"
+	causeNone       checkpointCause = ""
+	causeLogSize    checkpointCause = "log size"
+	causeGarbage    checkpointCause = "garbage"
+	causeCleaning   checkpointCause = "cleaning"
+	causeCreation   checkpointCause = "creation"
+	causeCorruption checkpointCause = "damage"
 )
 
 // checkpoint is a checkpoint in progress. It scans the machine, waits until the

@@ -9,7 +9,7 @@ import (
 )
 
 // verificationInterval is how long a checkpoint stays unread. A busy member replaces
-// it sooner. Damage that only the next Open finds costs the whole directory.
+// it sooner. Corruption that only the next Open finds costs the whole directory.
 const verificationInterval = 10 * time.Minute
 
 // checkpointVerification reads the published checkpoint back in steps.
@@ -18,9 +18,9 @@ type checkpointVerification struct {
 	lastChecksum uint32
 	dueTime      time.Duration
 	// file is nil between two passes.
-	file      vfs.File
-	reader    blockReader
-	isDamaged bool
+	file        vfs.File
+	reader      blockReader
+	isCorrupted bool
 }
 
 // reset ends the pass in progress and schedules one for the checkpoint with lastChecksum.
@@ -59,11 +59,11 @@ func (v *checkpointVerification) readBlocks(fileSystem vfs.FS, path string, step
 	return isDone, nil
 }
 
-// stepVerification reads a part of the checkpoint if a pass is due, and replaces a damaged one from memory.
+// stepVerification reads a part of the checkpoint if a pass is due, and replaces a corrupted one from memory.
 func (m *maintainer) stepVerification() (didWork bool, err error) {
 	v, started := &m.verification, m.config.Now()
-	if v.isDamaged {
-		return true, m.beginCheckpoint(causeDamage)
+	if v.isCorrupted {
+		return true, m.beginCheckpoint(causeCorruption)
 	}
 	if started < v.dueTime || m.checkpointBytes.Load() == 0 {
 		return false, nil
@@ -81,6 +81,6 @@ func (m *maintainer) stepVerification() (didWork bool, err error) {
 		return false, err
 	}
 	m.config.Logger.Error("the checkpoint is damaged; writing a new one from memory", "error", err)
-	v.isDamaged = true
+	v.isCorrupted = true
 	return true, nil
 }

@@ -26,21 +26,21 @@ const (
 	cleaningBudgetDivisor = 10
 )
 
-// victim is a sparse segment.
-type victim struct {
+// faultTarget is a sparse segment.
+type faultTarget struct {
 	wal.Segment
 	liveBytes int64
 }
 
-func (v victim) getLiveFraction() float64 { return float64(v.liveBytes) / float64(v.FileBytes) }
+func (v faultTarget) getLiveFraction() float64 { return float64(v.liveBytes) / float64(v.FileBytes) }
 
-// getCleaningThreshold returns the live fraction below which a segment is a victim.
+// getCleaningThreshold returns the live fraction below which a segment is a fault target.
 func (m *maintainer) getCleaningThreshold(published *checkpoint, segmentNumber uint32) float64 {
 	switch {
-	case published.cause == causeCleaning && m.deferredVictims[segmentNumber]:
+	case published.cause == causeCleaning && m.deferredFaultTargets[segmentNumber]:
 		return transferCleaningThreshold
 	case published.cause == causeCleaning && m.trimmedRevision == m.plannedRevision:
-		// Without a compaction, cleaning finds no new victims, so it terminates on an idle store.
+		// Without a compaction, cleaning finds no new fault targets, so it terminates on an idle store.
 		return 0
 	case published.hasTransferred || m.space.isShort:
 		return transferCleaningThreshold
@@ -49,12 +49,12 @@ func (m *maintainer) getCleaningThreshold(published *checkpoint, segmentNumber u
 	}
 }
 
-// listVictims returns the sparse segments among candidates, sparsest first.
-func (m *maintainer) listVictims(published *checkpoint, candidates []wal.Segment, awaitsCompaction bool) []victim {
-	var victims []victim
+// listFaultTargets returns the sparse segments among candidates, sparsest first.
+func (m *maintainer) listFaultTargets(published *checkpoint, candidates []wal.Segment, awaitsCompaction bool) []faultTarget {
+	var faultTargets []faultTarget
 	for _, segment := range candidates {
 		usage := published.usage[segment.Number]
-		candidate := victim{segment, usage.valueBytes}
+		candidate := faultTarget{segment, usage.valueBytes}
 		if !segment.IsCold {
 			candidate.liveBytes += usage.valueCount * recordOverheadBytes
 		}
@@ -63,11 +63,11 @@ func (m *maintainer) listVictims(published *checkpoint, candidates []wal.Segment
 			cost += (supersededWeight - 1) * float64(usage.supersededBytes) / float64(segment.FileBytes)
 		}
 		if !usage.hasUnappliedEntry && cost < m.getCleaningThreshold(published, segment.Number) {
-			victims = append(victims, candidate)
+			faultTargets = append(faultTargets, candidate)
 		}
 	}
-	slices.SortStableFunc(victims, func(a, b victim) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
-	return victims
+	slices.SortStableFunc(faultTargets, func(a, b faultTarget) int { return cmp.Compare(a.getLiveFraction(), b.getLiveFraction()) })
+	return faultTargets
 }
 
 // planCleaning starts the relocation of the live values in the sparse segments
@@ -77,24 +77,24 @@ func (m *maintainer) planCleaning(published *checkpoint, candidates []wal.Segmen
 		return
 	}
 	m.measureSpace()
-	victims := m.listVictims(published, candidates, m.canAwaitCompaction() && !published.hasTransferred)
+	faultTargets := m.listFaultTargets(published, candidates, m.canAwaitCompaction() && !published.hasTransferred)
 	m.plannedRevision = m.trimmedRevision
 	budgetBytes := max(m.log.GetUsage().SegmentBytes/cleaningBudgetDivisor, int64(m.config.SegmentBytes))
 	// The copies alone must not reach the reserve.
 	space := m.storage.GetSpace()
 	budgetBytes = min(budgetBytes, max((space.GetUsableBytes()-space.UsedBytes)/2, space.CapacityBytes/shortGarbageDivisor))
 	selected, reclaimableBytes := map[uint32]bool{}, int64(0)
-	m.deferredVictims = map[uint32]bool{}
-	for _, victim := range victims {
-		budgetBytes -= victim.liveBytes
+	m.deferredFaultTargets = map[uint32]bool{}
+	for _, faultTarget := range faultTargets {
+		budgetBytes -= faultTarget.liveBytes
 		if budgetBytes >= 0 || len(selected) == 0 {
-			selected[victim.Number] = true
-			reclaimableBytes += victim.FileBytes - victim.liveBytes
+			selected[faultTarget.Number] = true
+			reclaimableBytes += faultTarget.FileBytes - faultTarget.liveBytes
 		} else {
-			m.deferredVictims[victim.Number] = true
+			m.deferredFaultTargets[faultTarget.Number] = true
 		}
 	}
-	// Freeing the victims costs another checkpoint.
+	// Freeing the fault targets costs another checkpoint.
 	if reclaimableBytes < m.getWorthwhileBytes() {
 		return
 	}

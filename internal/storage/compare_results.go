@@ -1,7 +1,7 @@
 package storage
 
 // The results of an entry's value compares are the data of an applied record, which releases
-// before 0.4.0 ignore. A replay then repeats them even if the values have been damaged since.
+// before 0.4.0 ignore. A replay then repeats them even if the values have been corrupted since.
 
 type compareRecord struct {
 	index   uint64

@@ -37,12 +37,12 @@ func newCollidingCompare(result pb.Compare_CompareResult) *pb.Compare {
 	return &pb.Compare{Key: []byte("a"), Target: pb.Compare_VALUE, Result: result, TargetUnion: &pb.Compare_Value{Value: operand}}
 }
 
-func (f *fixture) restartWithDamagedValue() {
+func (f *fixture) restartWithCorruptedValue() {
 	f.requireNoError(f.memory.CorruptByte(f.findValue(comparedValue)))
 	f.requireNoError(f.open())
 }
 
-func TestReplayRepeatsComparesOfDamagedValue(t *testing.T) {
+func TestReplayRepeatsComparesOfCorruptedValue(t *testing.T) {
 	for clusterVersion := version.Cluster1; clusterVersion <= version.MaxCluster; clusterVersion++ {
 		f := newCompareFixture(t, clusterVersion)
 		for _, result := range []pb.Compare_CompareResult{pb.Compare_EQUAL, pb.Compare_NOT_EQUAL, pb.Compare_LESS, pb.Compare_GREATER} {
@@ -50,7 +50,7 @@ func TestReplayRepeatsComparesOfDamagedValue(t *testing.T) {
 		}
 		f.commitPutIf("unevaluated", "value", &pb.Compare{Key: []byte("a")}, newCollidingCompare(pb.Compare_LESS))
 		expectedIndex, expectedHash := f.storage.Machine().Applied().Index, f.storage.Machine().Store().Hash()
-		f.restartWithDamagedValue()
+		f.restartWithCorruptedValue()
 		if index, hash := f.restored.Applied.Index, f.storage.Machine().Store().Hash(); index != expectedIndex || hash != expectedHash {
 			t.Errorf("cluster version %d: index %d and hash %x, expected %d and %x", clusterVersion, index, hash, expectedIndex, expectedHash)
 		}
@@ -62,7 +62,7 @@ func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
 	f.storage.Machine().SetCompareLogger(nil) // Every member crashes before it writes the result.
 	f.commitPutIf("b", "value", newCollidingCompare(pb.Compare_EQUAL))
 	expectedRevision := f.storage.Machine().Store().Revision()
-	f.restartWithDamagedValue()
+	f.restartWithCorruptedValue()
 	machine := f.storage.Machine()
 	machine.Store().SetPeers(mvcc.NoPeers{})
 	_, err := machine.Apply(f.restored.Entries[0], 0)
@@ -77,7 +77,7 @@ func TestExportReportsAssumedCompareAndKeepsLaterWrites(t *testing.T) {
 	f.commitPutIf("b", "value", &pb.Compare{Key: []byte("a"), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(comparedValue)}})
 	f.commitPutIf("c", "later")
 	expectedHash := f.storage.Machine().Store().Hash()
-	f.restartWithDamagedValue()
+	f.restartWithCorruptedValue()
 	exportedDirectory := t.TempDir()
 	segmentNames, err := f.memory.List(filepath.Join(testStateDirectory, segmentsName))
 	f.requireNoError(err)

@@ -221,9 +221,9 @@ func TestCrashAtEveryOperationOfOneRun(t *testing.T) {
 	covered.requireAll(t)
 }
 
-// TestCorruptionNeverGivesAWrongAnswer damages a random byte of a closed
+// TestCorruptionNeverGivesAWrongResponse corrupts a random byte of a closed
 // directory. It is harmless, or is reported by Open or by the read of a value.
-func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
+func TestCorruptionNeverGivesAWrongResponse(t *testing.T) {
 	t.Parallel()
 	f := newRunningFixture(t)
 	f.writeHistory(60, 20)
@@ -243,7 +243,7 @@ func TestCorruptionNeverGivesAWrongAnswer(t *testing.T) {
 			outcomes["quarantine"]++
 		case f.restored.Applied.Index != uint64(len(f.model.committed)) || f.restored.HardState.Vote != f.writeID:
 			t.Fatalf("damage at offset %d of %s silently lost entries", offset, path)
-		case errors.Is(readErr, mvcc.ErrDamaged) && strings.Contains(path, segmentsName):
+		case errors.Is(readErr, mvcc.ErrCorrupted) && strings.Contains(path, segmentsName):
 			outcomes["failed read"]++
 		default:
 			f.requireNoError(readErr)

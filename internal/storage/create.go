@@ -13,11 +13,11 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-// Creation is a new data directory. It is locked until Close, and Open refuses it unless Finish has succeeded.
+// Creation is a new data directory. It is locked until Close, and Open rejects it unless Finish has succeeded.
 type Creation struct{ storage *Storage }
 
 // MakeIncompleteDirectory creates member in the data directory dataPath, whose parent must exist, unless it is there already. No
-// directory that it creates is ever visible without the file for which Open refuses it, even if the process is killed.
+// directory that it creates is ever visible without the file for which Open rejects it, even if the process is killed.
 func MakeIncompleteDirectory(dataPath string) error {
 	data := dataDirectory{directory{vfs.OS{}, filepath.Clean(dataPath)}}
 	if err := data.checkNoState(); err != nil {
@@ -75,7 +75,7 @@ func (d dataDirectory) checkNoState() error {
 func BeginCreation(config Config) (*Creation, error) {
 	s := newStorage(config)
 	data := dataDirectory{s.directory}
-	// The first check leaves no lock file in a directory that is refused.
+	// The first check leaves no lock file in a directory that is rejected.
 	for _, step := range []func() error{data.checkNoState, s.lockDirectory, data.checkNoState, func() error { return s.directory.markIncomplete() }} {
 		if err := step(); err != nil {
 			s.CloseWithoutFlush()
@@ -116,7 +116,7 @@ func (c *Creation) Finish(identity []byte, fill func(machine *state.Machine, wri
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
-// RemoveFiles empties member after a failure. Open refuses it until all data is gone.
+// RemoveFiles empties member after a failure. Open rejects it until all data is gone.
 func (c *Creation) RemoveFiles() error {
 	d := c.storage.directory
 	if err := d.markIncomplete(); err != nil && !vfs.IsNoSpace(err) {

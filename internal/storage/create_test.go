@@ -11,7 +11,7 @@ import (
 )
 
 // A creation is interrupted before each of its changes in turn, including those that remove its files after an error.
-func TestInterruptedCreationIsRefusedOrComplete(t *testing.T) {
+func TestInterruptedCreationIsRejectedOrComplete(t *testing.T) {
 	for _, fillErr := range []error{nil, errors.New("bad backup")} {
 		for changeCount, wasInterrupted := 0, true; wasInterrupted; changeCount++ {
 			f, remainingCount := newFixture(t, 1), changeCount

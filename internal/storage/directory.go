@@ -31,7 +31,7 @@ const (
 
 const smallFileMagic = "steadykv"
 
-// encodeSmallFile returns two copies of the following, so that one damaged byte
+// encodeSmallFile returns two copies of the following, so that one corrupted byte
 // does not cost a member its identity:
 //
 //	"steadykv" | format version 4 bytes | payload | CRC-32C of all that, 4 bytes
@@ -100,7 +100,7 @@ func (d directory) writeSmallFile(name string, payload []byte) error {
 	return vfs.ReplaceFile(d.fileSystem, d.getPath(name), encodeSmallFile(baseFormatVersion, payload))
 }
 
-// prepare refuses an unfinished restore, and removes temporary files.
+// prepare rejects an unfinished restore, and removes temporary files.
 func (d directory) prepare() error {
 	names, err := d.listNames("")
 	if err != nil {

@@ -90,9 +90,9 @@ func TestEntryThatReplayCannotApplyChangesNothing(t *testing.T) {
 	}
 }
 
-func TestDamagedCheckpointIsRewrittenFromMemory(t *testing.T) {
+func TestCorruptedCheckpointIsRewrittenFromMemory(t *testing.T) {
 	path := filepath.Join(testStateDirectory, checkpointName)
-	for name, damage := range map[string]func(*fixture){
+	for name, corruption := range map[string]func(*fixture){
 		"changed byte": (*fixture).corruptCheckpoint,
 		"missing":      func(f *fixture) { f.requireNoError(f.memory.Remove(path)) },
 		"empty":        func(f *fixture) { f.requireNoError(vfs.ReplaceFile(f.memory, path, nil)) },
@@ -111,7 +111,7 @@ func TestDamagedCheckpointIsRewrittenFromMemory(t *testing.T) {
 				}
 			}
 			expectNewCheckpoints(0)
-			damage(f)
+			corruption(f)
 			expectNewCheckpoints(1)
 			expectNewCheckpoints(1)
 			f.expectStatus(raft.DiskVerified)

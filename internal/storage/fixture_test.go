@@ -75,7 +75,7 @@ func (m *model) commit(entry modelEntry) {
 }
 
 // checkMachine compares every retained revision with the model. It returns a
-// failed read, and fails the test on a wrong answer.
+// failed read, and fails the test on a wrong response.
 func (m *model) checkMachine(t testing.TB, machine *state.Machine) error {
 	t.Helper()
 	index, store := machine.Applied().Index, machine.Store()

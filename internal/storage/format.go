@@ -14,7 +14,7 @@ import (
 )
 
 // The version of the format file is the highest cluster version whose records recovery may
-// have to decode. A release refuses a higher one than its own and changes nothing.
+// have to decode. A release rejects a higher one than its own and changes nothing.
 //
 // It rises before the log stores such a record. It falls only if a rise of the cluster version was overwritten
 // before its commit, and only after the overwriting entry is durable: recovery decodes no overwritten entry.

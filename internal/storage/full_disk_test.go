@@ -23,13 +23,13 @@ func (f *fixture) stepMaintenanceAndWriter() {
 	}
 }
 
-// Maintenance gets no step while the log has an allowance.
-func TestAppendAllowanceKeepsGarbageFromFillingTheDisk(t *testing.T) {
+// Maintenance gets no step while the log has a budget.
+func TestAppendBudgetKeepsGarbageFromFillingTheDisk(t *testing.T) {
 	f := newRunningFixture(t)
 	f.memory.SetCapacity(64 * testSegmentBytes)
 	f.mustOpen()
 	for index := range 3000 {
-		f.maintainUntil(func() bool { f.now += spaceInterval; return f.storage.GetAppendAllowance() > 0 })
+		f.maintainUntil(func() bool { f.now += spaceInterval; return f.storage.GetAppendBudget() > 0 })
 		f.commitOperations(f.newPut(fmt.Sprint("key", f.random.IntN(200)), 700))
 		if index%20 == 0 {
 			f.commitOperations(f.newCompaction())
@@ -88,12 +88,12 @@ func TestFullDiskKeepsEverySegmentOfItsCheckpoint(t *testing.T) {
 		f.memory.LosePower(f.random)
 		f.memory.SetCapacity(0)
 		f.expectStatus(raft.DiskVerified)
-		if f.storage.log.HasDamagedSegments() {
+		if f.storage.log.HasCorruptedSegments() {
 			t.Fatalf("a listed segment is missing after %d steps", stepCount/2)
 		}
 		f.waitUntilQuiet()
-		if damagedCount, _ := f.storage.CountDamagedValues(); damagedCount > 0 {
-			t.Fatalf("%d values are damaged after %d steps", damagedCount, stepCount/2)
+		if corruptedCount, _ := f.storage.CountCorruptedValues(); corruptedCount > 0 {
+			t.Fatalf("%d values are damaged after %d steps", corruptedCount, stepCount/2)
 		}
 	}
 }
@@ -141,7 +141,7 @@ func (c *catchUp) importWithinSpace() (discardCount int) {
 		c.resume()
 		isImporting := c.receiver.IsImporting()
 		c.receiver = snapshot.NewReceiver(snapshot.ReceiverConfig{Machine: c.storage.Machine(), ApplyTransfer: func(record []byte) error {
-			c.maintainUntil(func() bool { c.now += spaceInterval; return c.storage.GetAppendAllowance() > 0 })
+			c.maintainUntil(func() bool { c.now += spaceInterval; return c.storage.GetAppendBudget() > 0 })
 			return c.storage.ApplyTransferWithinSpace(c.t.Context(), record)
 		}})
 		if isImporting {

@@ -26,7 +26,7 @@ func ReadHostRecord(path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(file, maxHostRecordBytes))
 }
 
-// HasNoState reports whether the data directory at path, which a host record names, is certainly missing or wiped.
+// HasNoState reports whether the data directory at path, which a host record names, is certainly missing or erased.
 func HasNoState(path string) bool {
 	found, err := dataDirectory{directory{vfs.OS{}, path}}.findLayout()
 	return err == nil && found == layoutEmpty

@@ -14,10 +14,10 @@ const importDiscardShare = 0.8
 // ErrKeysDiscarded is returned for a record that was requested before the import discarded keys.
 var ErrKeysDiscarded = errors.New("the disk is too small for the earlier and the imported keys together, so the earlier ones were discarded")
 
-// ApplyTransferWithinSpace is ApplyTransfer after a wait for the append allowance. After
+// ApplyTransferWithinSpace is ApplyTransfer after a wait for the append budget. After
 // ErrKeysDiscarded the caller must make a new request. Calls must not overlap.
 func (s *Storage) ApplyTransferWithinSpace(ctx context.Context, record []byte) error {
-	if err := s.WaitForAppendAllowance(ctx); err != nil {
+	if err := s.WaitForAppendBudget(ctx); err != nil {
 		return err
 	}
 	// A second discard could repeat for ever on a disk that the source's own data nearly fills.

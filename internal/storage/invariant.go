@@ -26,7 +26,7 @@ func (d directory) checkDivergence() error {
 	return fmt.Errorf("%w, recorded in %q: %s", ErrBrokenInvariant, d.getPath(divergedName), reason)
 }
 
-// needsQuarantine reports whether err, from recovery, proves that the files are damaged.
+// needsQuarantine reports whether err, from recovery, proves that the files are corrupted.
 // A failed read does not: an outage of shared storage fails those of all members.
 func needsQuarantine(err error) bool { return errors.Is(err, ErrCorrupt) && !vfs.IsDeviceFailure(err) }
 

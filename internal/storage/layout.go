@@ -13,14 +13,14 @@ import (
 )
 
 // A member's state is in DATA_DIRECTORY/member, because the scripts that restore etcd delete and replace that
-// directory. Release 0.4.0 refuses a data directory that has it, so at cluster version 3 the layout is flat: the
+// directory. Release 0.4.0 rejects a data directory that has it, so at cluster version 3 the layout is flat: the
 // state is directly in DATA_DIRECTORY. It moves between the two through DATA_DIRECTORY/member.moving.
 //
 // These invariants hold after a crash at any step:
 //
-//   - If member exists, it has the whole state. So deleting it is a wipe, and state beside it is an operator's mistake.
+//   - If member exists, it has the whole state. So deleting it is an erasure, and state beside it is an operator's mistake.
 //   - A move is in progress exactly while member.moving has a format file. Open finishes it into member, whichever direction it had.
-//   - During a move, DATA_DIRECTORY/format has version 4, so that release 0.4.0 refuses the incomplete state.
+//   - During a move, DATA_DIRECTORY/format has version 4, so that release 0.4.0 rejects the incomplete state.
 //     Without other files that one is not state, and Open removes it.
 //
 // The lock of DATA_DIRECTORY excludes all other processes, in both layouts. That of member
@@ -33,7 +33,7 @@ const (
 
 // Files of the state that other packages write. See Storage.AccessFile.
 const (
-	// PreviousClusterName prevents every start. Its text is the ID of the cluster to which the member belonged before it was wiped.
+	// PreviousClusterName prevents every start. Its text is the ID of the cluster to which the member belonged before it was erased.
 	PreviousClusterName = "previous-cluster"
 	// TokenUsesName has the extensions of simple tokens.
 	TokenUsesName = "token-uses"
@@ -85,7 +85,7 @@ func (d dataDirectory) listStateNames(subdirectory string) ([]string, error) {
 	return names, err
 }
 
-// findLayout changes nothing. It refuses a directory of etcd, and one with two states.
+// findLayout changes nothing. It rejects a directory of etcd, and one with two states.
 func (d dataDirectory) findLayout() (layout, error) {
 	flatNames, flatErr := d.listStateNames("")
 	movingNames, movingErr := d.listNames(movingName)
@@ -117,17 +117,17 @@ func (d dataDirectory) findLayout() (layout, error) {
 	return layoutEmpty, nil
 }
 
-// CheckFormat returns the error with which Open would refuse a directory of etcd or of a later release. It changes nothing.
+// CheckFormat returns the error with which Open would reject a directory of etcd or of a later release. It changes nothing.
 func CheckFormat(fileSystem vfs.FS, path string) error {
 	_, err := fileSystem.List(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return dataDirectory{directory{fileSystem: fileSystem, root: path}}.checkForeignFormat()
+	return dataDirectory{directory{fileSystem: fileSystem, root: path}}.checkMismatchedFormat()
 }
 
-// checkForeignFormat refuses a directory of etcd or of a later release, in which no lock file may be created.
-func (d dataDirectory) checkForeignFormat() error {
+// checkMismatchedFormat rejects a directory of etcd or of a later release, in which no lock file may be created.
+func (d dataDirectory) checkMismatchedFormat() error {
 	if _, err := d.findLayout(); errors.Is(err, ErrEtcdDirectory) {
 		return fmt.Errorf("%w: take a snapshot with etcdctl and import it into a new directory with `steadykv snapshot restore`", err)
 	} else if err != nil {
@@ -158,7 +158,7 @@ func (d dataDirectory) prepareLayout() (isFlat bool, err error) {
 		if err := d.moveState("", movingName); vfs.IsDeviceFailure(err) {
 			return false, err
 		} else if err != nil {
-			// The interrupted move would have been refused too.
+			// The interrupted move would have been rejected too.
 			return true, d.publishFlat()
 		}
 		return false, d.publishMember()

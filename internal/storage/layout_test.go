@@ -155,12 +155,12 @@ func TestInterruptedMoveLosesNothing(t *testing.T) {
 }
 
 // All members move at once, so a directory that cannot move must not stop its member.
-func TestRefusedMoveLeavesStateInUse(t *testing.T) {
-	for _, refusedName := range []string{segmentsName, checkpointName} {
+func TestRejectedMoveLeavesStateInUse(t *testing.T) {
+	for _, rejectedName := range []string{segmentsName, checkpointName} {
 		f := newFixture(t, 1)
 		f.fillFlatState()
 		f.memory.SetHook(func(operation vfs.Operation, path string) error {
-			if operation == vfs.OperationRename && path == filepath.Join(testDirectory, refusedName) {
+			if operation == vfs.OperationRename && path == filepath.Join(testDirectory, rejectedName) {
 				return syscall.EBUSY
 			}
 			return nil
@@ -229,7 +229,7 @@ func TestExportReadsInterruptedMove(t *testing.T) {
 	f.requireNoError(f.model.checkMachine(t, opened.Machine))
 }
 
-func TestAmbiguousDirectoryIsRefusedUnchanged(t *testing.T) {
+func TestAmbiguousDirectoryIsRejectedUnchanged(t *testing.T) {
 	for expected, paths := range map[string][]string{
 		"belongs to etcd": {"member/snap/db", "member/wal/0.wal"},
 		"two states":      {"member/identity", "identity"},

@@ -81,17 +81,17 @@ func (l *stateLocation) moveToMember() error {
 	if err := l.data.beginMoveToMember(); err != nil {
 		return err
 	}
-	var refusal error
+	var rejection error
 	err := l.files.Move(func() (string, error) {
 		// A directory that was replaced meanwhile must not change.
 		if err := l.dataLock.Check(); err != nil {
-			refusal = err
+			rejection = err
 			return l.data.root, nil
 		}
-		refusal = l.data.moveState("", movingName)
-		if vfs.IsDeviceFailure(refusal) {
-			return "", refusal
-		} else if refusal != nil {
+		rejection = l.data.moveState("", movingName)
+		if vfs.IsDeviceFailure(rejection) {
+			return "", rejection
+		} else if rejection != nil {
 			return l.data.root, l.data.publishFlat()
 		}
 		if err := l.data.publishMember(); err != nil {
@@ -102,7 +102,7 @@ func (l *stateLocation) moveToMember() error {
 	if err != nil {
 		return err
 	}
-	return refusal
+	return rejection
 }
 
 func (l *stateLocation) moveToFlat() error {

@@ -57,7 +57,7 @@ type maintainer struct {
 
 	// writerNeedsSpace asks maintenance to release all free space.
 	writerNeedsSpace atomic.Bool
-	// appendLimit is the value of wal.Log.GetAppendedBytes at which the append allowance is 0.
+	// appendLimit is the value of wal.Log.GetAppendedBytes at which the append budget is 0.
 	appendLimit atomic.Int64
 	// capacityBytes and settledBytes are as in Space.
 	capacityBytes, settledBytes atomic.Int64
@@ -83,9 +83,9 @@ type maintainer struct {
 	lastBlocks blockWriter
 	// repairedValueCount is mvcc.Stats.RepairedValues as of the last checkpoint. It is read without the mutex.
 	repairedValueCount atomic.Int64
-	// deferredVictims are the segments that exceeded the last cleaning budget.
-	deferredVictims map[uint32]bool
-	// plannedRevision is trimmedRevision as of the last selection of victims.
+	// deferredFaultTargets are the segments that exceeded the last cleaning budget.
+	deferredFaultTargets map[uint32]bool
+	// plannedRevision is trimmedRevision as of the last selection of fault targets.
 	plannedRevision int64
 	// isCleaningUrgent is true if garbage exceeded the retained data when relocator was created.
 	isCleaningUrgent bool

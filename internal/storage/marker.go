@@ -35,7 +35,7 @@ func getDiskStatus(marker, disk MarkerValue, recovered consensusState) raft.Disk
 	case disk.End.Address == 0:
 		return raft.DiskStale
 	case isSameRun && marker.End.Address <= disk.End.Address,
-		// The last run ended before it updated the marker, so its own verdict holds.
+		// The last run ended before it updated the marker, so its own health status holds.
 		marker.End != wal.End{} && marker.End == recovered.startMarker:
 		return recovered.pendingStatus
 	case isSameRun, disk.Term < marker.Term, disk.CommitIndex < marker.CommitIndex:

@@ -192,7 +192,7 @@ func TestFileMarkerIsKeyedByBoot(t *testing.T) {
 	}
 }
 
-func TestMarkerThatAnotherUserControlsIsRefused(t *testing.T) {
+func TestMarkerThatAnotherUserControlsIsRejected(t *testing.T) {
 	const otherUser = 12345
 	for name, test := range map[string]struct {
 		change     func(path string) error

@@ -41,7 +41,7 @@ func (s *Storage) lockDirectory() (err error) {
 }
 
 func (s *Storage) open() error {
-	if err := (dataDirectory{s.directory}).checkForeignFormat(); err != nil {
+	if err := (dataDirectory{s.directory}).checkMismatchedFormat(); err != nil {
 		return err
 	}
 	if err := s.lockDirectory(); err != nil {
@@ -116,7 +116,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	})
 	s.diskLog = DiskLog{log: s.log, getTime: s.config.Now, logger: s.config.Logger, readNeeded: make(chan struct{}, 1)}
 	machineConfig := s.config.Machine
-	machineConfig.Store.Values, machineConfig.Store.OnDamage = s.log, s.reportDamage
+	machineConfig.Store.Values, machineConfig.Store.OnCorruption = s.log, s.reportCorruption
 	s.machine = state.NewMachine(machineConfig)
 	manifest, checkpointBytes, err := loadCheckpoint(s.config.FS, s.directory.getPath(checkpointName), s.machine, s.config.CheckMemory)
 	if err != nil {
@@ -160,7 +160,7 @@ func (s *Storage) prepareWrite() error {
 	return s.format.writeRequiredVersion()
 }
 
-// beginRun classifies the disk and buffers the start record, which holds the verdict
+// beginRun classifies the disk and buffers the start record, which holds the health status
 // so that nothing can become durable, or reach the marker, before it.
 func (s *Storage) beginRun(end wal.End) error {
 	isTruncated, err := s.directory.isLastSegmentMissing(s.format.salt, end.Address)

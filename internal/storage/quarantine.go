@@ -56,7 +56,7 @@ func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
 	if isDone, err := s.scanValues(); !isDone {
 		return err
 	}
-	if damagedCount, _ := s.CountDamagedValues(); damagedCount > 0 || s.machine.Store().Stats().IsLoadingValues {
+	if corruptedCount, _ := s.CountCorruptedValues(); corruptedCount > 0 || s.machine.Store().Stats().IsLoadingValues {
 		return nil
 	}
 	for _, quarantine := range quarantines {

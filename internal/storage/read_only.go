@@ -25,7 +25,7 @@ type ReadOnlyOptions struct {
 // ReadOnly is as much of a stopped member's state as its files yield.
 type ReadOnly struct {
 	Machine *state.Machine
-	// Losses are noun phrases for what Machine lacks because of damage.
+	// Losses are noun phrases for what Machine lacks because of corruption.
 	Losses []string
 	// Notes are sentences on everything else that an operator must know.
 	Notes []string
@@ -48,7 +48,7 @@ func (r *ReadOnly) hasState() bool {
 }
 
 // OpenReadOnly locks a directory and recovers its state without changing any file.
-// Unlike Open it tolerates damage, and applies the log to its end. If a repair has
+// Unlike Open it tolerates corruption, and applies the log to its end. If a repair has
 // not replaced the directory's quarantined data yet, it reads that data.
 func OpenReadOnly(options ReadOnlyOptions) (opened *ReadOnly, err error) {
 	lock, err := vfs.ReadOnly{}.Lock(options.Directory)
@@ -91,7 +91,7 @@ func readDirectoryOrQuarantine(options ReadOnlyOptions) (*ReadOnly, error) {
 	return opened, err
 }
 
-// directoryReader recovers one set of files, as often as its damage requires.
+// directoryReader recovers one set of files, as often as its corruption requires.
 type directoryReader struct {
 	options   ReadOnlyOptions
 	config    Config
@@ -108,7 +108,7 @@ func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error)
 	}
 	opened, err := r.recoverState(r.loadIntactCheckpoint)
 	if errors.Is(err, ErrCorrupt) {
-		opened, err = r.recoverWithDamagedCheckpoint(err)
+		opened, err = r.recoverWithCorruptedCheckpoint(err)
 	}
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error)
 	return opened, nil
 }
 
-// loadSalt takes the log's salt from the format file or, if that is missing or damaged, from the segments.
+// loadSalt takes the log's salt from the format file or, if that is missing or corrupted, from the segments.
 func (r *directoryReader) loadSalt() error {
 	format, err := r.directory.readSmallFile(formatName)
 	isFound := format != nil
@@ -148,9 +148,9 @@ func (r *directoryReader) loadIntactCheckpoint(opened *ReadOnly) (replayPlan, er
 	return replayPlan{manifest: loaded, start: start}, err
 }
 
-// recoverWithDamagedCheckpoint replays the log from its first entry if that gives a newer
+// recoverWithCorruptedCheckpoint replays the log from its first entry if that gives a newer
 // state than the intact parts of the checkpoint. It can until a segment file is reused.
-func (r *directoryReader) recoverWithDamagedCheckpoint(cause error) (*ReadOnly, error) {
+func (r *directoryReader) recoverWithCorruptedCheckpoint(cause error) (*ReadOnly, error) {
 	fromLog, err := r.recoverState(func(*ReadOnly) (replayPlan, error) { return replayPlan{}, nil })
 	if err != nil {
 		return nil, err
@@ -159,7 +159,7 @@ func (r *directoryReader) recoverWithDamagedCheckpoint(cause error) (*ReadOnly, 
 	if fromLog.hasState() && len(fromLog.Losses) == 0 {
 		return fromLog, nil
 	}
-	fromCheckpoint, err := r.recoverState(r.loadDamagedCheckpoint)
+	fromCheckpoint, err := r.recoverState(r.loadCorruptedCheckpoint)
 	if err == nil && fromLog.hasState() && (fromCheckpoint.Machine.Store().Stats().Keys == 0 || fromLog.Machine.Store().Revision() >= fromCheckpoint.Machine.Store().Revision()) {
 		fromCheckpoint.Close()
 		return fromLog, nil

@@ -17,8 +17,8 @@ const maxSearchedBlockBytes = 4 << 20
 
 var errIncompleteState = errors.New("their results depend on the missing part of the checkpoint")
 
-// loadDamagedCheckpoint loads what the intact blocks of the checkpoint hold.
-func (r *directoryReader) loadDamagedCheckpoint(opened *ReadOnly) (replayPlan, error) {
+// loadCorruptedCheckpoint loads what the intact blocks of the checkpoint hold.
+func (r *directoryReader) loadCorruptedCheckpoint(opened *ReadOnly) (replayPlan, error) {
 	start, err := wal.FindStart(r.logConfig)
 	if err != nil {
 		return replayPlan{}, err

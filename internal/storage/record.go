@@ -38,7 +38,7 @@ func appendAppliedHeader(destination []byte, index uint64) []byte {
 // consensusState is what the log says besides its entries.
 type consensusState struct {
 	hardState raft.HardState
-	// pendingStatus is Open's verdict, until a hard state includes it.
+	// pendingStatus is Open's health status, until a hard state includes it.
 	pendingStatus raft.DiskStatus
 	// startMarker is the marker's End when the last run began.
 	startMarker wal.End

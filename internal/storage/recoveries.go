@@ -31,7 +31,7 @@ func (s *Storage) WriteRecoveries(file RecoveryFile, recoveries []raft.RecoveryE
 	return s.directory.writeSmallFile(string(file), raft.EncodeRecoveries(recoveries))
 }
 
-// restoreRecoveries is ReadRecoveries for Open, which continues without a damaged file.
+// restoreRecoveries is ReadRecoveries for Open, which continues without a corrupted file.
 func (s *Storage) restoreRecoveries(file RecoveryFile) ([]raft.RecoveryEntry, error) {
 	recoveries, err := s.ReadRecoveries(file)
 	if errors.Is(err, ErrCorrupt) || vfs.IsDeviceFailure(err) && s.config.DeletesUnreadableFiles {

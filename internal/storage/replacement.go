@@ -18,7 +18,7 @@ import (
 //   - The creation of member.forcing/previous commits the replacement. Before it, the data directory is unchanged.
 //     After it, FinishReplacement completes the moves, at a start with or without the flag.
 //   - No state is deleted. The earlier one ends in before-force-TIME, which is a data directory.
-//   - force-new-cluster exists if the last start that got past the replacement had the flag. It is outside member, so a wipe keeps it.
+//   - force-new-cluster exists if the last start that got past the replacement had the flag. It is outside member, so an erasure keeps it.
 const (
 	forcingName  = "member.forcing"
 	previousName = "previous"
@@ -35,7 +35,7 @@ type Replacement struct {
 // BeginReplacement creates and locks the data directory at path.
 func BeginReplacement(path string) (*Replacement, error) {
 	data := dataDirectory{directory{vfs.OS{}, path}}
-	if err := data.checkForeignFormat(); err != nil {
+	if err := data.checkMismatchedFormat(); err != nil {
 		return nil, err
 	}
 	if err := data.fileSystem.MakeDirectory(path); err != nil {

@@ -130,14 +130,14 @@ func TestAppendDoesNotWaitForTheMarker(t *testing.T) {
 }
 
 // No peer can be asked yet, so the start must leave the value to the repair.
-func TestOverdueCheckpointAtOpenKeepsADamagedValue(t *testing.T) {
+func TestOverdueCheckpointAtOpenKeepsACorruptedValue(t *testing.T) {
 	f := newRunningFixture(t)
-	damaged := f.newPut("damaged", 100)
-	f.commitOperations(damaged)
+	corrupted := f.newPut("damaged", 100)
+	f.commitOperations(corrupted)
 	f.writeSparseSegments(20)
 	f.requireNoError(f.storage.maintenance.writeCheckpointNow())
 	f.commitOperations(f.newCompaction())
-	f.requireNoError(f.memory.CorruptByte(f.findValue(damaged.value)))
+	f.requireNoError(f.memory.CorruptByte(f.findValue(corrupted.value)))
 	for range overdueRunCount + 1 {
 		f.requireNoError(f.open())
 		f.requireNoError(f.storage.flushLog())
@@ -145,7 +145,7 @@ func TestOverdueCheckpointAtOpenKeepsADamagedValue(t *testing.T) {
 	if stats := f.storage.Stats(); stats.CheckpointCount == 0 || stats.SegmentCount > 10 || f.storage.GetQuarantineReason() != "" {
 		t.Fatalf("%+v and quarantine %q, expected a checkpoint that frees most segments", stats, f.storage.GetQuarantineReason())
 	}
-	if err := f.model.checkMachine(t, f.storage.Machine()); !errors.Is(err, mvcc.ErrDamaged) {
+	if err := f.model.checkMachine(t, f.storage.Machine()); !errors.Is(err, mvcc.ErrCorrupted) {
 		t.Fatalf("the read returned %v, expected a damaged value", err)
 	}
 }

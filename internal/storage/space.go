@@ -61,7 +61,7 @@ type spaceState struct {
 // measureSpace keeps the previous result after an error, and then does not limit appends.
 func (m *maintainer) measureSpace() {
 	m.space.measuredAt = m.config.Now()
-	// In this order, a concurrent write counts twice against the append allowance.
+	// In this order, a concurrent write counts twice against the append budget.
 	m.space.writtenBytes = m.log.GetWrittenBytes()
 	fileSystem, err := m.config.FS.GetSpace(m.config.Directory)
 	if err != nil {

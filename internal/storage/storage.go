@@ -21,7 +21,7 @@ import (
 	"steadykv.example/steadykv/internal/storage/wal"
 )
 
-// ErrCorrupt is wrapped by errors that report damage to synced data.
+// ErrCorrupt is wrapped by errors that report corruption to synced data.
 var ErrCorrupt = wal.ErrCorrupt
 
 // Storage is an open data directory and its state machine.
@@ -191,7 +191,7 @@ func (s *Storage) SyncBatch() (writeID uint64, err error) {
 
 // WriteInitialStatus makes restored.DiskStatus durable in restored.HardState, while
 // no log writer runs. It must precede the WriteIdentity that forms a member, or a
-// crash would leave a founder with an empty log, which is stale.
+// crash would leave an initial member with an empty log, which is stale.
 func (s *Storage) WriteInitialStatus(restored *raft.Restored) error {
 	restored.HardState.DiskStatus = restored.DiskStatus
 	s.Append(&restored.HardState, nil, 0)

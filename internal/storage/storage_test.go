@@ -19,7 +19,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-func TestOpenRefusesForeignDirectories(t *testing.T) {
+func TestOpenRejectsMismatchedDirectories(t *testing.T) {
 	f := newRunningFixture(t)
 	if _, err := Open(f.config); !errors.Is(err, vfs.ErrLocked) {
 		t.Fatalf("a locked directory gave %v", err)
@@ -254,7 +254,7 @@ func FuzzLoadCheckpoint(fuzzer *testing.F) {
 	})
 }
 
-// FuzzReplay logs one arbitrary record. Open may refuse it, but must release the directory.
+// FuzzReplay logs one arbitrary record. Open may reject it, but must release the directory.
 func FuzzReplay(fuzzer *testing.F) {
 	fuzzer.Add(consensusState{}.appendTo([]byte{recordStart}), []byte{})
 	fuzzer.Add([]byte{recordHardState}, raft.AppendHardState(nil, raft.HardState{Term: 2}))

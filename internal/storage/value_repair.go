@@ -10,8 +10,8 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-// A repair is a cycle of the cleaner. It copies every value out of the damaged
-// segments, reading the damaged ones from peers, and the next checkpoint makes that
+// A repair is a cycle of the cleaner. It copies every value out of the corrupted
+// segments, reading the corrupted ones from peers, and the next checkpoint makes that
 // durable and deletes the files. See journal/value-repair.md.
 
 // Values that no peer supplied are tried again after repairSpacingFactor times the
@@ -22,7 +22,7 @@ const (
 	maxRepairSpacing    = time.Minute
 )
 
-// repairState is the part of maintainer that rewrites damaged values.
+// repairState is the part of maintainer that rewrites corrupted values.
 type repairState struct {
 	// isRunning is true while the relocator is that of a repair.
 	isRunning            bool
@@ -33,17 +33,17 @@ type repairState struct {
 	loggedValues []string
 }
 
-// CountDamagedValues returns the number of values that are known to be damaged, and
+// CountCorruptedValues returns the number of values that are known to be corrupted, and
 // of those repaired since Open. A repair counts once it is durable.
-func (s *Storage) CountDamagedValues() (damagedCount, repairedCount int64) {
+func (s *Storage) CountCorruptedValues() (corruptedCount, repairedCount int64) {
 	repairedCount = s.maintenance.repairedValueCount.Load()
 	stats := s.machine.Store().Stats()
-	return stats.DamagedValues + stats.RepairedValues - repairedCount, repairedCount
+	return stats.CorruptedValues + stats.RepairedValues - repairedCount, repairedCount
 }
 
-// reportDamage implements mvcc.Config.OnDamage.
-func (s *Storage) reportDamage(address uint64, cause error) {
-	if path := s.log.MarkDamaged(address); path != "" {
+// reportCorruption implements mvcc.Config.OnCorruption.
+func (s *Storage) reportCorruption(address uint64, cause error) {
+	if path := s.log.MarkCorrupted(address); path != "" {
 		s.config.Logger.Error("a stored value is damaged; fetching it from a peer and replacing its file", "file", path, "error", cause)
 		s.RequestMaintenance()
 	}
@@ -52,13 +52,13 @@ func (s *Storage) reportDamage(address uint64, cause error) {
 // planRepair starts a repair if one is due and the cleaner is idle.
 func (m *maintainer) planRepair() error {
 	store, now := m.machine.Store(), m.config.Now()
-	if m.relocator != nil || !m.log.HasDamagedSegments() && (now < m.repair.retryTime || store.Stats().DamagedValues == 0) {
+	if m.relocator != nil || !m.log.HasCorruptedSegments() && (now < m.repair.retryTime || store.Stats().CorruptedValues == 0) {
 		return nil
 	}
 	if err := m.log.SyncCold(); err != nil {
 		return err
 	}
-	selected := m.log.TakeDamagedSegments(1 + m.log.GetUsage().SegmentCount/cleaningBudgetDivisor)
+	selected := m.log.TakeCorruptedSegments(1 + m.log.GetUsage().SegmentCount/cleaningBudgetDivisor)
 	m.repair.isRunning, m.repair.startTime, m.repair.hasSegments = true, now, len(selected) > 0
 	m.startRelocation(selected)
 	m.isCleaningUrgent = true
@@ -88,14 +88,14 @@ func (m *maintainer) logUnavailableValues() {
 }
 
 // applyAvailable applies the entries through index, but stops before one that compares
-// a damaged value. The member applies the rest once it can reach its peers.
+// a corrupted value. The member applies the rest once it can reach its peers.
 func (r *replay) applyAvailable(index uint64) error {
 	r.loggedApplied, r.highestApplied = index, max(r.highestApplied, index)
 	if r.blockedBy != nil || r.machine.IsImporting() {
 		return nil
 	}
 	err := r.applyThrough(index)
-	if errors.Is(err, state.ErrValueNeeded) && errors.Is(err, mvcc.ErrDamaged) {
+	if errors.Is(err, state.ErrValueNeeded) && errors.Is(err, mvcc.ErrCorrupted) {
 		r.blockedBy, err = err, nil
 	}
 	return err

@@ -50,7 +50,7 @@ func TestRepairOfMissingSegmentSurvivesPowerLossAtEveryOperation(t *testing.T) {
 	path, _ := f.findValue(f.model.committed[1].value)
 	f.requireNoError(f.memory.Remove(path))
 	f.requireNoError(f.memory.SyncDirectory(filepath.Dir(path)))
-	damaged, errPowerLoss := f.memory, errors.New("power loss")
+	corrupted, errPowerLoss := f.memory, errors.New("power loss")
 	repair := func() (err error) {
 		if err = f.open(); err == nil {
 			f.storage.Machine().Store().SetPeers(singlePeer{peer.storage.Machine().Store()})
@@ -63,7 +63,7 @@ func TestRepairOfMissingSegmentSurvivesPowerLossAtEveryOperation(t *testing.T) {
 		return err
 	}
 	for operationLimit, isInterrupted := 0, true; isInterrupted; operationLimit++ {
-		f.replaceDisk(damaged.Clone())
+		f.replaceDisk(corrupted.Clone())
 		operationCount := 0
 		f.memory.SetHook(func(vfs.Operation, string) error {
 			operationCount++
@@ -77,13 +77,13 @@ func TestRepairOfMissingSegmentSurvivesPowerLossAtEveryOperation(t *testing.T) {
 			f.memory.SetHook(nil)
 			f.memory.LosePower(f.random)
 			f.requireNoError(repair())
-		} else if damagedCount, repairedCount := f.storage.CountDamagedValues(); damagedCount != 0 || repairedCount == 0 {
-			t.Fatalf("%d values are damaged and %d repaired", damagedCount, repairedCount)
+		} else if corruptedCount, repairedCount := f.storage.CountCorruptedValues(); corruptedCount != 0 || repairedCount == 0 {
+			t.Fatalf("%d values are damaged and %d repaired", corruptedCount, repairedCount)
 		}
 		f.memory.SetHook(nil)
 		f.memory.LosePower(f.random)
 		f.mustOpen()
-		if f.storage.log.HasDamagedSegments() || f.restored.Applied.Index != uint64(len(f.model.committed)) {
+		if f.storage.log.HasCorruptedSegments() || f.restored.Applied.Index != uint64(len(f.model.committed)) {
 			t.Fatalf("after %d operations, the segment is still needed or entries are lost", operationLimit)
 		}
 	}
@@ -105,7 +105,7 @@ func (f *fixture) commitPutIf(key, value string, compares ...*pb.Compare) {
 	f.commitEntry(raft.EntryCommand, state.AppendBatch(nil, header, []state.Command{state.NewTxnCommand(&pb.TxnRequest{Compare: compares, Success: []*pb.RequestOp{put}})}))
 }
 
-func TestReplayOfCompareOfDamagedValueKeepsTheDirectory(t *testing.T) {
+func TestReplayOfCompareOfCorruptedValueKeepsTheDirectory(t *testing.T) {
 	const value = "compared value"
 	for _, isImported := range []bool{false, true} {
 		c := &catchUp{fixture: newFixture(t, 1), source: newFixture(t, 1)}
@@ -192,7 +192,7 @@ func checkQuarantineWithMissingValue(t *testing.T, isSuperseded bool) {
 	intact.mustOpen()
 	intact.commitPutIf("a", value)
 	c.storage.Machine().Store().SetPeers(singlePeer{intact.storage.Machine().Store()})
-	for damagedCount := int64(1); damagedCount > 0; damagedCount, _ = c.storage.CountDamagedValues() {
+	for corruptedCount := int64(1); corruptedCount > 0; corruptedCount, _ = c.storage.CountCorruptedValues() {
 		expectQuarantines(1)
 		_, err := c.storage.Maintain()
 		c.requireNoError(err)

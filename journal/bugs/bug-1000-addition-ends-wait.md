@@ -3,4 +3,4 @@
 - **Found by** a model that read f2c20e43. No release has the bug.
 - **Symptom.** After a growth to three, the first disk was rolled back and its peers were down. One `member add` ended its wait, and an acknowledged key was missing.
 - **Fix.** The rule is removed. [etcd's habits](../etcd-habits.md#growth-from-one-member) has the options and the cost.
-- **Test.** `deployments.TestOldCopyOfSoleVoterKeepsWaitingAfterAnAddition`.
+- **Test.** `deployments.TestOldCopyOfSingleVoterKeepsWaitingAfterAnAddition`.

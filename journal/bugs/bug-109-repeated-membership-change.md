@@ -11,8 +11,8 @@ The leader dropped a copy only while the change was pending, and decided each la
 for other terms, decides a process's latest request once, and repeats that answer. The requester moves a change to a later
 term only after the committed log shows that it had no effect. If an import hid those entries, the call times out.
 
-**Tests.** `TestDelayedUpdateDoesNotUndoLaterOne`, `TestRefusedChangeDoesNotTakeEffectLater`,
-`TestRefusedPromotionDoesNotTakeEffectLater` and `TestChangeWithLostAnswerIsNotRepeated` in `internal/node/replica`. The testers' three cases hold.
+**Tests.** `TestDelayedUpdateDoesNotUndoLaterOne`, `TestRejectedChangeDoesNotTakeEffectLater`,
+`TestRejectedPromotionDoesNotTakeEffectLater` and `TestChangeWithLostResponseIsNotRepeated` in `internal/node/replica`. The testers' three cases hold.
 
 **Cost.** A member sends one change at a time. The two new values are in a list that earlier releases decode and ignore, so
 the guarantee needs this release on the requester and on the leader.

@@ -6,7 +6,7 @@
 
 **Cause.** The check needed a majority of `--initial-cluster`, counting the member itself, and ended with the first leader, also a foreign one.
 
-**Fix** (`formation.Directory`, `internal/node/member/foreign_directory.go`). A listed peer outside the directory's cluster now suffices, unless as many confirm the directory.
+**Fix** (`formation.Directory`, `internal/node/member/mismatched_directory.go`). A listed peer outside the directory's cluster now suffices, unless as many confirm the directory.
 The member waits for an answer if its directory knows none of the listed addresses, or if it is a sole voter that is told to join
 members which it never had. It keeps asking after it has a leader. A member that lists only itself stops when a cluster dials it under its name, if the directory has another name and address.
 

@@ -6,11 +6,11 @@
 
 **Cause.** It compared only the cluster ID with its peers.
 
-**Fix** (`internal/node/member/foreign_directory.go`). Before a sole voter starts, it asks its listed peers and its learners. It exits if one of its own cluster is unknown to it,
+**Fix** (`internal/node/member/mismatched_directory.go`). Before a sole voter starts, it asks its listed peers and its learners. It exits if one of its own cluster is unknown to it,
 or has committed beyond its log, and also when an unknown member dials it. If its disk is unverified, it waits for listed members that it [never had](bug-619-old-copy-after-removals.md).
 It does not catch up: had it once elected itself, it would have other entries than the cluster with the same indexes and terms. The operator empties the directory.
 
-**Tests.** `TestDiskOfFormerSoleVoterDoesNotElectItself` and `TestLastMemberRebootsWithFlagsThatListRemovedMembers`. The tester's case holds.
+**Tests.** `TestDiskOfFormerSingleVoterDoesNotElectItself` and `TestLastMemberRebootsWithFlagsThatListRemovedMembers`. The tester's case holds.
 
 **Cost.** After a reboot a sole voter listens for 600 ms, and an unreachable learner delays any start by 2 s.
 
@@ -22,4 +22,4 @@ it is dialed. No fix is possible, because it must serve in the second of these h
 
 A block-level copy keeps inode numbers and file times, and an image of the machine includes any file outside the data directory. Without a reboot, the marker makes the copy stale.
 
-**Second fix.** The [host record](../host-record.md) makes a copy of the volume stale after a reboot too, so the limit holds only for an image of the whole machine (`TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown`).
+**Second fix.** The [host record](../host-record.md) makes a copy of the volume stale after a reboot too, so the limit holds only for an image of the whole machine (`TestCopyOfSingleVoterDoesNotServeWhileItsPeersAreDown`).

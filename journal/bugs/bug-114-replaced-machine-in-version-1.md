@@ -14,7 +14,7 @@ one member of 0.2.0, and in a new cluster in which a member paused before the ve
   directory with another tag is foreign. It becomes stale once it learns that, and is promoted only after that status is synced. No format changes.
 
 **Tests.** `raft.TestReplacedMachineCannotLoseWriteInClusterVersion1`, `TestReplacedMachineThatReturnsCannotLoseWritesInClusterVersion1` and
-`formation.TestClusterFormsAtVersionThatAllFoundersAllow`. The simulator and raft's random faults now replace machines under version 1 too. `model/tags.go` covers the tags, and found [bug 653](bug-653-replaced-directory-counts-again.md).
+`formation.TestClusterFormsAtVersionThatAllInitialMembersAllow`. The simulator and raft's random faults now replace machines under version 1 too. `model/tags.go` covers the tags, and found [bug 653](bug-653-replaced-directory-counts-again.md).
 The tester's `flag` and `mixed` cases hold. `new_cluster` fails in its set-up, which requires version 1.
 
 **Cost.** Under version 1 an incarnation has 32 random bits, and one pair of directories in 65,536 has the same tag and stays unprotected.

@@ -10,6 +10,6 @@ two locks deleted the directory of a running server.
 **Fix.** `storage.Creation` holds one lock from the first check to the clean-up. `incomplete` is the first file of the restore, before the backup is verified, and the last to be removed,
 also in the clean-up. A missing directory is created under a temporary name with that file, and renamed. A restore that is killed before its first file cannot be told from one that never ran.
 
-**Tests.** `TestInterruptedCreationIsRefusedOrComplete` in `internal/storage`, and `TestDirectoryIsLockedAndIncompleteInEveryPhase` in `internal/storage/backup`.
+**Tests.** `TestInterruptedCreationIsRejectedOrComplete` in `internal/storage`, and `TestDirectoryIsLockedAndIncompleteInEveryPhase` in `internal/storage/backup`.
 
 The late case of `kill_restore.py` ends in its set-up, because its read times out. A model tester's reading is that the completed restore now waits for its peers.

@@ -10,6 +10,6 @@ Found by a model tester (operator's tools), and in the project's records.
 
 **Limit.** The file can lag if power fails before maintenance has synced it, or under an earlier release. A sync on the commit path would close the first window, but a busy slow disk writes one segment with each sync, and would need two. A damaged checkpoint without an intact block of keys exports nothing, with an error.
 
-**Tests.** `TestRestoreAdviceDoesNotRelyOnAppliedIndex` in `internal/node/member`; `TestExportReportsDamageToLastWrite` and `TestExportReportsDeletedLastSegment` in `internal/storage/backup`; `TestDeletedLastSegmentMakesTheDiskStaleAfterAReboot` in `internal/storage`.
+**Tests.** `TestRestoreAdviceDoesNotRelyOnAppliedIndex` in `internal/node/member`; `TestExportReportsCorruptionToLastWrite` and `TestExportReportsDeletedLastSegment` in `internal/storage/backup`; `TestDeletedLastSegmentMakesTheDiskStaleAfterAReboot` in `internal/storage`.
 
 **Changed tests.** `TestQuarantineSurvivesACrashAtEveryOperation` and `TestDiskUseIsFlatAndShrinksWhenQuiet` count files and bytes exactly, and now include the new file.

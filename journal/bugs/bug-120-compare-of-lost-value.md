@@ -36,12 +36,12 @@ alternative to a rare wrong answer is a stop, and the project ranks a wrong answ
 compare of it that commits while the value is still in memory, and a crash of all members before any of them logs the result. Status names the way out: an export,
 which lists its assumption, and a restore, which ends the watches of clients that may have seen the other branch.
 
-Entries of cluster version 2 keep that version's rule. The log of release 04687cf has no results, and without the rule `TestReplayOfCompareOfDamagedValueKeepsTheDirectory` ended in a quarantine.
+Entries of cluster version 2 keep that version's rule. The log of release 04687cf has no results, and without the rule `TestReplayOfCompareOfCorruptedValueKeepsTheDirectory` ended in a quarantine.
 
 Considered and not built: the proposer could add the compared key's revision and its own result to the entry, which decides every case in which the key did not change meanwhile.
 It would put a read of the value on the path of every value compare, for a case that needs a fault on every member.
 
-**Tests.** `TestReplayRepeatsComparesOfDamagedValue`, `TestCompareOfLostValueWithoutLoggedResult` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`,
+**Tests.** `TestReplayRepeatsComparesOfCorruptedValue`, `TestCompareOfLostValueWithoutLoggedResult` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`,
 `sim.TestLaggingMemberImportsResultOfCollidingCompare` and `sim.TestNoMemberGuessesResultOfCompareOfLostValue`. The last one replaces `TestCompareOfLostValueStopsNoWrites`, which demanded the guess.
 A random run that reaches this state ends there, after the simulator has confirmed that its faults destroyed every copy.
 

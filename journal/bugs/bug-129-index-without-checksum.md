@@ -26,11 +26,11 @@ Found by a model reviewer (`safety-review.md`).
 - Links between records and the log of creates and deletes have a parity, in bits that were unused. A record is verified before it moves to another hash bucket.
 - A scan verifies every key, and a watch also the changes that it skips.
 
-The earlier check also took a key that an import freed during a read of a lease's keys for damage (`TestFreedKeyIsNotReportedAsDamage`).
+The earlier check also took a key that an import freed during a read of a lease's keys for damage (`TestFreedKeyIsNotReportedAsCorruption`).
 
 **Cost.** Best of three alternating runs on a busy machine: deleting a million leased keys took 1.03 instead of 0.85 s, revoking them 0.86 instead of 0.82 s,
 and trimming them 1.91 instead of 1.54 s. A read of one key took 5.1 instead of 4.5 µs, and one of 500 keys 0.98 instead of 0.96 ms. A store holds at most 2^31 versions instead of 2^32.
 
-**Test.** `TestInvertedBitInIndexChangesNoAnswer` damages each of 28 fields in turn, and compares the answers of reads, writes, a revocation and a checkpoint with an intact store's.
+**Test.** `TestInvertedBitInIndexChangesNoResponse` damages each of 28 fields in turn, and compares the answers of reads, writes, a revocation and a checkpoint with an intact store's.
 
 **Limit.** No check in software covers all memory, because the checker's code, stack, counters and buffers are memory too; that needs ECC.

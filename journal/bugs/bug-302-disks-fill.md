@@ -7,7 +7,7 @@ Found by the model testers `storage`, `stress` and `contracts`, on disks of 128-
 | Txns without a put bypassed the growth window | A command above 1 KiB counts with its length | `TestPauseDelaysLongCommandsWithoutPuts` |
 | The capacity used `Bsize` | It uses `Frsize` | `TestBlockCountsAreInFragments` |
 | A full member passed `/readyz` | It fails | `TestBlockedDisksOfAMajorityAreReported` |
-| A catch-up, and Txns under the alarm, wrote garbage faster than it was freed | Near the reserve, each member's log grows in steps that wait for maintenance | `TestCatchUpFromTheLogFillsNoDisk`, `TestTxnsWithoutPutsFillNoDiskUnderTheAlarm`, `TestAppendAllowanceKeepsGarbageFromFillingTheDisk`, `TestAppendAllowanceLimitsFollowerAndLeader` |
+| A catch-up, and Txns under the alarm, wrote garbage faster than it was freed | Near the reserve, each member's log grows in steps that wait for maintenance | `TestCatchUpFromTheLogFillsNoDisk`, `TestTxnsWithoutPutsFillNoDiskUnderTheAlarm`, `TestAppendBudgetKeepsGarbageFromFillingTheDisk`, `TestAppendBudgetLimitsFollowerAndLeader` |
 | An import kept deleted keys until its cursor reached them | Above 80% of the capacity it discards the keys from its cursor on | `TestImportOfReplacedKeysFillsNoDisk`, `TestImportDiscardsEarlierKeysOnASmallDisk` |
 
 The test of Txns under the alarm depends on a race, and also passed twice without the fix.

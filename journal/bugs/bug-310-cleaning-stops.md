@@ -13,4 +13,4 @@ before the member appends, if most of the directory is garbage. With syncs of 1 
 
 **Cost.** That start is longer by up to two cycles of the cleaner and two checkpoints. A member that is killed within each such start, as in that run, takes no part until one completes.
 
-**Tests.** `TestCleaningProgressesWithOneCheckpointPerRun`, `TestLastingCheckpointErrorIsReportedAndDoesNotStopTrimming`, `TestOverdueCheckpointAtOpenKeepsADamagedValue` and `TestDiskUseIsBoundedIfNoRunCompletesACheckpoint` in `internal/storage`.
+**Tests.** `TestCleaningProgressesWithOneCheckpointPerRun`, `TestLastingCheckpointErrorIsReportedAndDoesNotStopTrimming`, `TestOverdueCheckpointAtOpenKeepsACorruptedValue` and `TestDiskUseIsBoundedIfNoRunCompletesACheckpoint` in `internal/storage`.

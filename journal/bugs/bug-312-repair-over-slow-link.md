@@ -16,4 +16,4 @@ A peer that sends a trickle must not hold a call for ever, so a call also has a 
 
 **Cost.** A call over a slow link now finishes there, instead of failing and trying the next peer.
 
-**Test.** `TestDamagedValueIsRepairedOverSlowLink` fails at 04687cf. The reproduction holds. `TestValueFetchHasATotalTimeout` covers the total timeout.
+**Test.** `TestCorruptedValueIsRepairedOverSlowLink` fails at 04687cf. The reproduction holds. `TestValueFetchHasATotalTimeout` covers the total timeout.

@@ -8,7 +8,7 @@
 store. So were the events of a queue that was unloaded for lack of memory, which ended the stream. The handover of `watch/detach.go` had no pending requests.
 
 **Fix.** The peer sends the page, or says that its first revision is large. The member then queues that revision for every watch of the scan,
-and each sender fetches its pieces from a peer (`watch/remote_piece.go`). The handover carries the number of unanswered progress requests and their
+and each sender fetches its pieces from a peer (`watch/remote_chunk.go`). The handover carries the number of unanswered progress requests and their
 revision, and the relay asks for them once it has created the watches.
 
 **Cost.** A large revision in the gap takes at least one call to a peer for each distinct watch. If a call fails, the stream ends and its client resumes.

@@ -13,5 +13,5 @@ denial returned. The session's secret authorizes that call, and a member checks 
 **Cost.** One log entry for each such denial. The command needs cluster version 3; before that, the write still waits for the hung member.
 A write that was applied at the hung member before its token expired also waits for that member, or times out.
 
-**Tests.** `TestWriteWithAnInvalidTokenIsRefusedWhileAMemberHangs`, `TestOnlyAnUnappliedWriteOfAKnownSessionIsRetired`, and `TestStoreMatchesModel`, which no longer excuses
+**Tests.** `TestWriteWithAnInvalidTokenIsRejectedWhileAMemberHangs`, `TestOnlyAnUnappliedWriteOfAKnownSessionIsRetired`, and `TestStoreMatchesModel`, which no longer excuses
 a repeated Txn with several operations. The three scripts pass.

@@ -91,7 +91,7 @@ while their clients had nothing to send. Lost acknowledgements inflate TCP's rou
 Plain TCP with BBR and the drain's options needed over 5 s for 20 KB on 1 of 60 connections, and for 60 KB on 18. Only a reset overtakes that data. It omits the progress,
 and it is sent once: a client that misses it waits until it sends something itself. Loss is not masked without UDP.
 
-**Tests.** `TestNoTrialBeginsWhileStreamsOfItsAddressMove`, `TestServedConnectionIsDrainedWhenItStalls` and `TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete` fail at 04687cf.
+**Tests.** `TestNoProbeBeginsWhileStreamsOfItsAddressMove`, `TestServedConnectionIsDrainedWhenItStalls` and `TestPromptDrainRejectsOnlyACallWhoseRequestIsIncomplete` fail at 04687cf.
 `TestProxyPrefersTheMemberOnItsMachine` and `TestMemberRedirectsTheProxyOnItsMachineOnlyWhileItCannotAnswer` cover the proxy.
 `TestConnectionThatLosesPacketsSwitchesToBBR`, `TestDrainedMemberLeavesTheBacklogToTheNextEndpoint` and `watch.TestWatchesResumeExactlyAfterRandomBacklogsAreDiscarded` cover the third fix.
 

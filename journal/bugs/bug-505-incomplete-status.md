@@ -8,7 +8,7 @@
 | A follower named no blocker of the cluster version, because Raft's messages tell only the leader | Below the highest version, members ask their peers every 5 s (`internal/node/member/rise_blockers.go`) | `TestFollowerNamesVersionBlocker` |
 | An unusable marker directory was only logged | Status lists it as an error | `TestStatusNamesUnusableMarkerDirectory` |
 | The commands rejected `unix://` | They dial the socket (`cmd/steadykv/endpoints.go`) | `TestStatusReachesUnixSockets` |
-| Endpoints of two clusters went unnoticed | `status` fails, and `accept-unverified-disks` sends nothing | `TestCommandsRefuseEndpointsOfTwoClusters` |
+| Endpoints of two clusters went unnoticed | `status` fails, and `accept-unverified-disks` sends nothing | `TestCommandsRejectEndpointsOfTwoClusters` |
 
 **Cost.** Until the cluster version is the highest, each member opens one connection to each peer every 5 s, or every second while one is down.
 

@@ -17,7 +17,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 | The same, waiver for old disks | **Original wrong.** Without the waiver 1 of 250 seeds fails. It applies only while status asks for the operator beside an old copy, which looks exactly like a lost write. Full liveness is still required once the faults end. |
 | 707fd4a, ead4ad5, excluded losses and disk bound | **Original wrong.** Those faults destroy the only copy of a value or a history, and a damaged value must keep its segment. `TestSegmentLossDuringBackfillLeavesOneCopy` checks where the exclusion ends. |
 | e40a3d5, operator of two voters | **Original wrong.** It refused the command that status names, which compares both logs, and the oracle still checks every write. The excluded volume move carried a marker that only the simulator writes. |
-| 16d2e45, 6de6ff4, operator beside a foreign copy | **Original wrong.** A disk that is known to be old must not count, so this is a bare majority after a power loss. `TestOperatorRecoversPowerLossBesideForeignCopy` and `TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration` require the recovery without a loss. |
+| 16d2e45, 6de6ff4, operator beside a foreign copy | **Original wrong.** A disk that is known to be old must not count, so this is a bare majority after a power loss. `TestOperatorRecoversPowerLossBesideMismatchedCopy` and `TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration` require the recovery without a loss. |
 | 7aa4524, no `Grant` or `Revoke` of clientv3 | **Expected failure** of bug 125, which existed. The workload avoids the client's retries, so that any second application is the server's. |
 | ecea2b1, growing timeouts | **Original wrong:** it failed 20 of 60 runs on one shared core, because a scheduling delay shortens a timeout as a retry does. `api.TestCallsWithEqualTimeoutsAreNoRetries` has its condition with exact times. |
 | 6d11948, expired JWT | **Original wrong:** it could kill a member that no longer had the stream. The replacement accepted an end without any move, and now requires one. |
@@ -33,7 +33,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 | 960579d, hung disk for read errors | **Original wrong:** it failed in both runs. Each read error delays the loader by 5 s, and the test injected one again after 200 ms. A hung disk also fails every read that needs it. The relay's change is set-up only. |
 | d6c3acc, 4a40f25, tests that run apart | **Not restored;** see the expected failures below. A member drains only if its peers are faster, and the abuse test forbids an election, so both depend on free processors and would be intermittent. Each passed once on the busy machine. `routing.TestSharedSlownessMovesNothing` covers saturated processors. |
 | `TestSlowSyncsAloneShedNothing` | **Expected failure** of bug 639: `TestSyncsThatAreSlowFromTheStartShedNothing`. |
-| Seed 61012190 | **Restored** from cluster version 2 on: a pause no longer extends the exclusion, and `TestWipeWhileAVoterIsAddedNeedsNoOperator` scripts the case. In version 1 it is an **expected failure** of bug 651. |
+| Seed 61012190 | **Restored** from cluster version 2 on: a pause no longer extends the exclusion, and `TestErasureWhileAVoterIsAddedNeedsNoOperator` scripts the case. In version 1 it is an **expected failure** of bug 651. |
 | Seed 7001372, "no value is lost" | **Original wrong.** Two of three members had been wiped and lacked revision 18, so a random corrupt byte hit its only copy. The simulator now takes such a value as lost, if no other member's segments have it. The seed passes with the same faults. |
 | Values load on a full disk | **Restored** as `TestValuesLoadOnAFullDisk`, from the journal's description. It passes. |
 | 9bf3bc8, `pollBacklog` | **Original wrong.** It still fails, at revision 1,978 of 2,050. That run's queue has 1 KiB, so each of the client's 2,000 polls gets at most about one revision, and the member waits for room. The limit and the member's step times are unchanged. |
@@ -47,7 +47,7 @@ The restored tests found [bug 652](bug-652-writes-before-an-import.md), which is
 | a9251f6, directory tag | **Yes for safety.** It extends the foreign copy above to cluster version 1, where the operator is a recorded cost of the fix of bug 114. |
 | 2ea9386, the operator stops a member | **No, for liveness.** Without it 3 of 3,000 seeds fail. In each, status asks for the command and names a faulty member with a longer log. Waiting for that member is the cost of the fix of bug 102. Its other case, `RecoveryAcceptOld`, stops a member that status does not name; none of those seeds needed it. |
 | The operator beside a stale disk with the longest log | **No, for liveness.** Phase 2 stops that member even if another faulty one has its whole log. Phase 3 obeyed `accept_old` without checking that the others lack a quorum, which could hide a needless request. Neither case occurred in 1,500 seeds. Phase 3 now checks that (`hasQuorumWithoutStaleDisks`), and 3,000 seeds pass. A model reviewer found it stricter, and it failed none of 10,000 further seeds. |
-| `TestCompareOfDamagedValueIsApplied` | **Not alone.** The replay uses the logged result, so no real process needs the damaged value any more. `storage.TestReplayOfCompareOfDamagedValueKeepsTheDirectory` and the new `sim.TestCompareOfLostValueStopsNoWrites` cover an entry without a result. |
+| `TestCompareOfCorruptedValueIsApplied` | **Not alone.** The replay uses the logged result, so no real process needs the damaged value any more. `storage.TestReplayOfCompareOfCorruptedValueKeepsTheDirectory` and the new `sim.TestCompareOfLostValueStopsNoWrites` cover an entry without a result. |
 | `TestDeletedKeysCostAWriteNothing` | **Now yes.** Its bound counted the new key; it also requires the cost of an empty store. |
 | ba7ec42, watch model | **Yes.** The wider condition applies only to a begun message whose revision is compacted, in the concurrent test. Every event is still required. |
 | 78b79bb, repeated attempts | **Not alone,** because one good attempt suffices. The new `sim.TestHeartbeatIntervalAloneCausesNoElection`, and `raft.TestHandoffTakesOneTermWhileAllDisksAreSlow`, allow one attempt each. |

@@ -17,14 +17,14 @@ Members treat a proxy as a client, so it cannot vouch for a token.
 **Undone.** Repeating the call on a member caused bug 648.
 Waiting on one watch of all contenders from 10 s before the expiry caused bugs [714](bug-714-lock-waiters-take-quadratic-memory.md) and [715](bug-715-lock-granted-from-old-events.md).
 
-**Fix.** Before a call with a JWT waits, the proxy obtains a ticket from a member (`lockservice/ticket.go`).
+**Fix.** Before a call with a JWT waits, the proxy obtains a ticket from a member (`lockservice/lock_token.go`).
 That is an HMAC of the JWT, the existing key, its create revision and the call's claim, under a key derived from the one that signs JWTs.
 Members with only a `pub-key` use the [keys of login proofs](../login-waves.md#the-key-of-a-proof) instead: `TestWaitingLockOnProxyOutlastsJWTOfAnotherIssuer`.
 After `invalid auth token`, the ticket lets any member finish that wait or delete that key. The JWT's signature, password and permissions are still checked.
 Neither step creates a key or changes a value (648), a waiter keeps only its ticket (714), and a linearizable read grants the lock (715).
 Without a ticket, the call behaves as before.
 
-**Tests.** `TestWaitingLockOnProxyOutlastsItsJWT`, `TestProxyKeepsLockQueueAfterJWTsExpire` and `TestLockTicketAuthorizesOnlyItsKeyAndToken`.
+**Tests.** `TestWaitingLockOnProxyOutlastsItsJWT`, `TestProxyKeepsLockQueueAfterJWTsExpire` and `TestLockTokenAuthorizesOnlyItsKeyAndToken`.
 In a tester's workload of 192 contenders with 2 s JWTs and 45 s of random faults, 2,384 calls got `invalid auth token` before and 12 after, in one run each. None did without faults. No lock had two holders.
 
 **Cost.** One more read for each such waiter, and three internal methods on the members' client port.

@@ -9,4 +9,4 @@
 **Fix.** Renewals in a body of known length count as working calls, since the fix of bug 303.
 A renewal stream without `Content-Length` has a class of its own, which may use the last quarter of the budget as they do.
 
-**Test.** `TestJSONWatchesCauseNoRefusedRenewal`.
+**Test.** `TestJSONWatchesCauseNoRejectedRenewal`.

@@ -8,4 +8,4 @@
 
 **Fix.** That of [bug 619](bug-619-old-copy-after-removals.md): the directory records every URL that members have had. A directory of an earlier release recognizes a removed founder by its name too.
 
-**Tests.** `TestLastMemberRebootsWithUpdatedURLOfRemovedFounder` and `formation.TestSoleVoterWaitsOnlyForPeersThatMayBeLaterMembers`.
+**Tests.** `TestLastMemberRebootsWithUpdatedURLOfRemovedInitialMember` and `formation.TestSingleVoterWaitsOnlyForPeersThatMayBeLaterMembers`.

@@ -10,7 +10,7 @@ and every URL of the directory's first configuration. It also let an empty forme
 **Fix** (`internal/node/member/peer_url_history.go`, `formation.Directory.MayBeOutdated`). The file `peer-urls` records the URLs that members have had. Each start drops the former ones that the flag no longer lists.
 A sole voter waits for every listed peer that is neither in that file nor answers as empty. The file is local, so it works in every cluster version, and earlier releases ignore it.
 
-**Tests.** `TestCopyOfSoleVoterWithRemovedMemberWaitsForLaterMember`, `TestCopyOfSoleVoterWaitsForLaterMemberAtURLOfRemovedFounder` and `formation.TestSoleVoterWaitsOnlyForPeersThatMayBeLaterMembers`.
+**Tests.** `TestCopyOfSingleVoterWithRemovedMemberWaitsForLaterMember`, `TestCopyOfSingleVoterWaitsForLaterMemberAtURLOfRemovedInitialMember` and `formation.TestSingleVoterWaitsOnlyForPeersThatMayBeLaterMembers`.
 
 **Cost.** One small synced file write for each new peer URL. A sole voter also waits for a listed former member that came and went while it was down or ran an earlier release. Its log and status say to correct the flag.
 

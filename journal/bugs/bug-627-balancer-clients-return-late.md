@@ -8,4 +8,4 @@
   In both, A hears no peer, gets the same health checks, and gets no new connection once it has failed them. Before that, a balancer that selects by source address returns each client to A in both.
   In the first history such a client keeps its lease only if A sends GOAWAY after failing the checks. In the second, that GOAWAY starts the backoff. The first is the commoner fault, and keeps its behavior.
 - **Avoidance.** A balancer that falls back to the live members when none is ready; see [health](../../docs/clients.md#balancers). With that, the tester's 60 s outage delayed no event by more than 0.5 s.
-- **Tests.** `TestBalancerClientStaysConnectedIfNoQuorumIsPossible`, `TestLeaderIsExcludedOnlyWithoutASilentQuorum`. `TestBalancerClientStaysConnectedIfAllMembersAreCutOff` is an expected failure.
+- **Tests.** `TestBalancerClientStaysConnectedIfNoQuorumIsPossible`, `TestLeaderIsExcludedOnlyWithoutAnUnresponsiveQuorum`. `TestBalancerClientStaysConnectedIfAllMembersAreCutOff` is an expected failure.

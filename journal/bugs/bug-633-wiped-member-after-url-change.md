@@ -8,7 +8,7 @@
 
 **Fix.** A member that joins stores its peer's first membership in `first-configuration`, and answers with that. The message names `--initial-cluster-state=existing` first.
 
-**Test.** `TestWipedMembersRejoinAfterAllPeerURLsHaveChanged`.
+**Test.** `TestErasedMembersRejoinAfterAllPeerURLsHaveChanged`.
 
 **Limit.** Releases before 0.4.0 pass nothing on. If every directory was replaced with one of them running, after all URLs had changed, an empty member relies on [its peers' flags](bug-687-wiped-member-after-upgrade.md).
 

@@ -22,4 +22,4 @@ Three more attempts, in the same model, only moved the threshold. None met the t
 A small batch that took over 200 ms, and no longer than the fastest since the path was idle, now opens a full window eight times as fast.
 The [gate](../fairness.md) before this window still delays such a load for a few commits.
 
-**Test.** `TestSyncsThatAreSlowFromTheStartShedNothing`, and `fairness.TestHighBaseLatencyRefusesNothingAndKeepsTheThroughput` for the gate. Both are models.
+**Test.** `TestSyncsThatAreSlowFromTheStartShedNothing`, and `fairness.TestHighBaseLatencyRejectsNothingAndKeepsTheThroughput` for the gate. Both are models.

@@ -11,7 +11,7 @@ and every endpoint returned old values and acknowledged writes at old revisions.
 It exits if the description proves a committed promotion, or a commit beyond its own log at the start. The second test ends with the first link, because that peer can relay.
 After a reboot it also waits for the learners that `--initial-cluster` lists. A starting member answers with its log's membership and commit index.
 
-**Tests.** `TestCopyOfSoleVoterDoesNotLeadItsPromotedLearners`, `TestSoleVoterWithLearnerServesAfterRestartAndReboot` and `formation.TestOnlyCommittedPromotionOutdatesSoleVoter`.
+**Tests.** `TestCopyOfSingleVoterDoesNotLeadItsPromotedLearners`, `TestSingleVoterWithLearnerServesAfterRestartAndReboot` and `formation.TestOnlyCommittedPromotionOutdatesSingleVoter`.
 Scripts also passed with learners of both releases, a damaged, wiped or moved learner, a link cut in one or both directions, and 20 crashes under load.
 
 **Cost.** After a reboot, a sole voter stays `forming` while a learner of `--initial-cluster` is down, until the flag is corrected. An unlisted learner does not hold it back.
@@ -19,8 +19,8 @@ Scripts also passed with learners of both releases, a damaged, wiped or moved le
 **Limits.** With flags that list no learner, the copy serves until one returns, as in bug 113. A single promotion that the learner does not know to be committed
 equals one that the voter lost in a crash, so the voter leads. Releases before 0.4.0 report no commit index, so their answers prove only two or more promotions.
 
-**Failed attempt.** A build waited after a reboot for every learner in the log. The expected-failure test passed, but `TestSoleVoterWithLearnerServesAfterRestartAndReboot` failed:
+**Failed attempt.** A build waited after a reboot for every learner in the log. The expected-failure test passed, but `TestSingleVoterWithLearnerServesAfterRestartAndReboot` failed:
 a sole voter whose learner had never started did not serve, so the learner could not be removed either. A failed `kubeadm join` and a reboot lead there.
 That member has the same disk, flags and messages as the copy.
 
-**Second fix.** The [host record](../host-record.md) shows the promotions, so these limits hold only for an image of the whole machine (`TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown`).
+**Second fix.** The [host record](../host-record.md) shows the promotions, so these limits hold only for an image of the whole machine (`TestCopyOfSingleVoterDoesNotServeWhileItsPromotedLearnersAreDown`).

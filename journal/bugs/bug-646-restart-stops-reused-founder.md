@@ -8,10 +8,10 @@
 
 **Fix** (`internal/node/member/node.go`, `previous_cluster.go`). A member starts with the peers of its applied configuration. A dial does not count if the dialer's log has the removal of the member that it expects.
 
-**Test.** `TestRestartedMemberDoesNotStopNewClusterOfRemovedFounder`.
+**Test.** `TestRestartedMemberDoesNotStopNewClusterOfRemovedInitialMember`.
 
 **Second fix** (`internal/node/member/host_record.go`). A dialer that was down lacks the removal, but the founder knew of it. A member that exits as removed now records that in `--marker-dir`,
-and a later member of another cluster ignores dials that expect it. `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder` fails without it. It costs one small file for each removal, until a reboot.
+and a later member of another cluster ignores dials that expect it. `TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedInitialMember` fails without it. It costs one small file for each removal, until a reboot.
 
 **Third fix.** The [host record](../host-record.md) of the removal outlasts a reboot. A founder that was down at its removal writes it when a former peer reports the removal. The same test covers both.
 

@@ -6,6 +6,6 @@
 
 **Cause.** It waited as a sole voter that may be outdated. That wait ends with a refusal, which applies only to a disk that can elect itself.
 
-**Fix** (`internal/node/member/foreign_directory.go`). A stale disk does not wait. It cannot campaign, and catches up with the leader.
+**Fix** (`internal/node/member/mismatched_directory.go`). A stale disk does not wait. It cannot campaign, and catches up with the leader.
 
-**Test.** `TestStaleDiskOfFormerSoleVoterCatchesUp`. The tester's case with a quarantine passes too.
+**Test.** `TestStaleDiskOfFormerSingleVoterCatchesUp`. The tester's case with a quarantine passes too.

@@ -9,6 +9,6 @@
 **Why it stays.** Members of release 0.2.0 count that voter, so a newer member cannot use another quorum beside them. From version 2 on, an added voter counts only once it has caught up.
 Until then, add a learner and promote it.
 
-**Tests.** `TestWipeWhileAVoterIsAddedNeedsNoOperator` and, expected to fail, `TestWipeWhileAVoterIsAddedInVersion1NeedsNoOperator`.
+**Tests.** `TestErasureWhileAVoterIsAddedNeedsNoOperator` and, expected to fail, `TestWipeWhileAVoterIsAddedInVersion1NeedsNoOperator`.
 
 **Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). The expected failures went with the code for earlier versions.

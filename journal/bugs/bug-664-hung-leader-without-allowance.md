@@ -9,6 +9,6 @@ uncommitted entry, and every rule that replaces a leader needs one of those.
 
 **Fix.** A leader that has had no append allowance for five election timeouts hands off, if healthy peers that accept entries are a majority by themselves.
 
-**Tests.** `raft.TestLeaderWithoutAppendAllowanceHandsOff` and `TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed`.
+**Tests.** `raft.TestLeaderWithoutAppendBudgetHandsOff` and `TestLeaderKeepsItsTermWhileItsBudgetIsRenewed`.
 
 **Cost.** Such a hang stops writes for 1 s. A leader whose cleaning takes longer than that hands off too.

@@ -18,7 +18,7 @@ It prefers those successors: a model tester showed that with two nearly full dis
 **Cost.** A follower's window shows only an allowance below 16 MiB. If all disks are large and nearly full, the handoff therefore gains nothing, and each new leader
 would repeat it. So a leader that took over for lack of room waits the full second during its first 10 minutes.
 
-**Tests.** `raft.TestCommitsContinueWhileOnlyTheLeaderLacksAllowance`, `TestHandoffForLackOfRoomSkipsANearlyFullFollower` and `TestRepeatedAllowancePausesCauseOneHandoff`.
+**Tests.** `raft.TestCommitsContinueWhileOnlyTheLeaderLacksBudget`, `TestHandoffForLackOfRoomSkipsANearlyFullFollower` and `TestRepeatedBudgetPausesCauseOneHandoff`.
 
-**Replaced test.** `TestLeaderKeepsItsTermWhileItsAllowanceIsRenewed` required the bug: ten pauses of 500 ms without a handoff, beside unrestricted followers.
+**Replaced test.** `TestLeaderKeepsItsTermWhileItsBudgetIsRenewed` required the bug: ten pauses of 500 ms without a handoff, beside unrestricted followers.
 Its followers now have nearly full disks too.

@@ -16,8 +16,8 @@ An emptied survivor joined whichever cluster had the longer log. Of several that
 
 **Second fix** (`formation.DropReplacedClusters`). An empty survivor joined the former cluster if no other listed peer ran.
 The [record in the marker directory](bug-112-wiped-founders.md) shows which cluster ran at a peer URL last, and an empty member of a restored cluster joins no other that does not serve
-(`TestEmptySurvivorDoesNotJoinFormerCluster`).
+(`TestEmptyRemainingMemberDoesNotJoinFormerCluster`).
 
 **Failed attempt.** Restored members kept running beside the cluster that they had replaced. That was undone, because it caused [bug 735](bug-735-restored-cluster-splits.md).
 
-**Third fix.** The [replaced cluster stops](../restore-succession.md) instead (`TestReturningQuorumStopsBeforeItServes`), and the record of an empty survivor outlasts a reboot (`TestRebootedEmptySurvivorDoesNotJoinFormerCluster`).
+**Third fix.** The [replaced cluster stops](../restore-succession.md) instead (`TestReturningQuorumStopsBeforeItServes`), and the record of an empty survivor outlasts a reboot (`TestRebootedEmptyRemainingMemberDoesNotJoinFormerCluster`).

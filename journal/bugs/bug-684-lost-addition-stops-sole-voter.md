@@ -7,10 +7,10 @@ When it dialed the only voter, at once or after the cluster had shrunk, that vot
 
 **Cause.** Every unknown member of the cluster counted as proof of an old copy.
 
-**Fix** (`formation.Directory.LacksSender`, `internal/node/member/foreign_directory.go`). A description says whether its member has seen the commit of its own addition.
+**Fix** (`formation.Directory.LacksSender`, `internal/node/member/mismatched_directory.go`). A description says whether its member has seen the commit of its own addition.
 If not, that member proves nothing, unless it knows another voter that the directory lacks. A sole voter now rejects unknown dialers, because only a rejected one describes itself, and logs such a member.
 
-**Tests.** `TestSoleVoterServesBesideMemberWhoseAdditionWasLost` and `formation.TestOnlyCommittedAdditionOutdatesSoleVoter`. Both variants of the tester's script hold.
+**Tests.** `TestSingleVoterServesBesideMemberWhoseAdditionWasLost` and `formation.TestOnlyCommittedAdditionOutdatesSingleVoter`. Both variants of the tester's script hold.
 
 **Cost.** One more byte in the description, which no release has. A member that has not caught up to its addition no longer stops an old copy.
 
@@ -19,4 +19,4 @@ A pause of the voter, also during its start, is [bug 702](bug-702-lost-descripti
 **Limits.** The member with the lost ID must be added again and emptied, as before. If it runs a release before 0.4.0, it describes nothing and looks like a real member, so it still stops a sole voter.
 `TestSoleVoterServesBesideEarlierReleaseWhoseAdditionWasLost` is the expected failure of that case.
 
-**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). `TestSoleVoterServesBesidePreviousReleaseWhoseAdditionWasLost` replaces the expected failure.
+**Closed in 0.5.0**, which [runs only at cluster version 3 or higher](../migration.md). `TestSingleVoterServesBesidePreviousReleaseWhoseAdditionWasLost` replaces the expected failure.

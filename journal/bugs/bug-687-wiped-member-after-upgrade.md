@@ -9,9 +9,9 @@
 **Fix** (`formation.Identity.IsConfiguredWithToken`). A description now has a digest of its process's `--initial-cluster-token`. If no answer has the founders' configuration,
 an empty member joins when all of them run with its token, and are a serving quorum. A leftover member, as in bug 115, is no such quorum.
 
-**Tests.** `TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder` and `formation.TestConfiguredTokenCountsOnlyForServingQuorumWithoutFounders`. The tester's script holds.
+**Tests.** `TestWipedMemberRejoinsAfterEarlierReleaseReplacedFounder` and `formation.TestConfiguredTokenCountsOnlyForServingQuorumWithoutInitialMembers`. The tester's script holds.
 
 **Cost.** Eight more bytes in the description, which no release has. In such a cluster, a new token separates nothing once a quorum has been restarted with it on the old data.
 
-**Second fix** (`formation.DropOtherTokens`). The [host record](../host-record.md) shows in which cluster the peer URL last ran with this token (`TestWipedFounderRejoinsWithTheTokenOfItsLastRun`, `TestWipedOneOfTwoVotersRejoinsAfterPreviousReleaseReplacedFounder`).
+**Second fix** (`formation.DropOtherTokens`). The [host record](../host-record.md) shows in which cluster the peer URL last ran with this token (`TestErasedInitialMemberRejoinsWithTheTokenOfItsLastRun`, `TestErasedOneOfTwoVotersRejoinsAfterPreviousReleaseReplacedInitialMember`).
 Only a reinstalled machine without a serving quorum still needs `--initial-cluster-state=existing`, as every added member does in etcd.

@@ -8,11 +8,11 @@
 
 **Fix** (`internal/node/member/undescribed_dials.go`). On a running member, such dials count only once they have continued for 1 s.
 
-**Tests.** `TestSoleVoterServesBesideMemberWhoseAdditionWasLost` and `member.TestOnlyContinuedDialsWithoutDescriptionCount`. The tester's script holds, and peers of both earlier releases still stopped an old copy.
+**Tests.** `TestSingleVoterServesBesideMemberWhoseAdditionWasLost` and `member.TestOnlyContinuedDialsWithoutDescriptionCount`. The tester's script holds, and peers of both earlier releases still stopped an old copy.
 
 **Cost.** Those peers stop a serving old copy about 1 s later.
 
 **Second fix.** A member that had not begun to serve still believed one dial. It now delays its start by up to 5 s, until that dialer has described itself
-(`TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition`). A dialer that never does still stops it.
+(`TestPauseDuringStartDoesNotStopSingleVoterBesideLostAddition`). A dialer that never does still stops it.
 
 **Since 0.5.0** every peer sends a description, so a dial without one is ignored, and both fixes are deleted.

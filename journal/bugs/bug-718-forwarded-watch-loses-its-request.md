@@ -6,5 +6,5 @@
 - **Cause.** A member forwarded the stream to a peer that had just stopped serving. It took the refusal for a call that had sent nothing, and routed the stream again.
   The create request had already been consumed, and clientv3 sends no other until that one is answered.
 - **Fix.** Such a refusal ends the stream, and the client resumes it.
-- **Test.** `TestForwardedWatchThatItsPeerRefusesEnds`. A model tester's runs with isolations failed 17 of 34 times before the fix, and none of 34 after it.
+- **Test.** `TestForwardedWatchThatItsPeerRejectsEnds`. A model tester's runs with isolations failed 17 of 34 times before the fix, and none of 34 after it.
 - **Cost.** One more reconnection of the stream.

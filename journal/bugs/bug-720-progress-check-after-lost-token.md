@@ -16,6 +16,6 @@ its holder is faulty or unverified, its stop was killed, or its member has start
 
 A model that did not write the change found the original wrong, and the replacement otherwise as strict.
 
-**Test.** `chaos.TestOperatorRecoversFromWipeOfTokenHolder`.
+**Test.** `chaos.TestOperatorRecoversFromErasureOfTokenHolder`.
 
 **Cost.** None: only the test changed.

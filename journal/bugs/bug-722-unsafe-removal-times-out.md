@@ -9,7 +9,7 @@
 
 **Fix.** The unit is at most 200 ms, as for the margins of bug 307.
 
-**Test.** `raft.TestUnsafeRemovalIsRefusedInTimeWithAnyElectionTimeout`.
+**Test.** `raft.TestUnsafeRemovalIsRejectedInTimeWithAnyElectionTimeout`.
 
 **Cost.** With a raised timeout too, a change is refused if the remaining voters need 4.2 s longer than the leader to sync the probe's entry.
 Under load that entry also waits for the sync in progress: a model tester saw a safe removal refused with follower syncs of 2.5 s.

@@ -1,6 +1,6 @@
 # Bug 723: a member panicked after importing a restored state
 
-**Found by** a model developer, in a run of `TestEmptySurvivorDoesNotJoinFormerCluster`.
+**Found by** a model developer, in a run of `TestEmptyRemainingMemberDoesNotJoinFormerCluster`.
 
 **Symptom.** An empty member of a newly restored cluster imported the state at index 1, and exited with a nil pointer dereference.
 

@@ -12,6 +12,6 @@
 - **Second fix (0.5.0).** Until that first read, a forwarded call reserved too little, and a write could commit before its response proved too large. Checkpoints of cluster version 4
   store the length, which costs one to three bytes for each version. A flag in each chunk's kind says so, because an export must decode a chunk without the header.
   The path above remains for history that a checkpoint of version 3 holds, until it is read or compacted.
-  `server.TestForwardedReadAfterARestartReservesTheUncompressedValue` and `quota.TestWriteWithOversizedResponseIsRefusedAfterARestart` were expected failures before.
+  `server.TestForwardedReadAfterARestartReservesTheUncompressedValue` and `quota.TestWriteWithOversizedResponseIsRejectedAfterARestart` were expected failures before.
 - **Tests.** `mvcc.TestRangeOfUnloadedValuesStaysWithinItsReservation`, `mvcc.TestPreviousValuesOnDiskAreMeasuredUncompressed` and `server.TestReadAfterARestartReservesTheUncompressedValue`.
   The tester's script now ends in `ResourceExhausted`. A member also survived a list, 12 concurrent pages and a delete with `prev_kv`, each just after a kill.

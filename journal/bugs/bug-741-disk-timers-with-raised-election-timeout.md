@@ -15,7 +15,7 @@ The last wait could outlast the 15 s for which `accept-unverified-disks` waits f
 **Fix.** Their unit is at most 200 ms (`getDiskTimeout`). A first version let a leader that had lost its quorum ask for the operator before it stepped down, although a later leader could exist.
 The shorter wait therefore counts only up to a quorum's last answer.
 
-**Tests.** `raft.TestLeaderWithoutAllowanceHandsOffInTimeWithAnyElectionTimeout`, `raft.TestBlockedLeaderAsksForOperatorInTimeWithAnyElectionTimeout` and `raft.TestLeaderWithoutQuorumDoesNotAskForOperator`.
+**Tests.** `raft.TestLeaderWithoutBudgetHandsOffInTimeWithAnyElectionTimeout`, `raft.TestBlockedLeaderAsksForOperatorInTimeWithAnyElectionTimeout` and `raft.TestLeaderWithoutQuorumDoesNotAskForOperator`.
 
 **Cost.** A raised timeout no longer postpones a handoff for lack of room. The defaults are unchanged.
 

@@ -6,4 +6,4 @@
 - **Fix.** `Cost.ReadBytes` holds it. A call reserves it once, up to the limit of one response, and only the rest can cause a refusal. The same holds for the reservation of a sort.
 - **Cost.** A response near the limit uses more than it reserves, by at most the compressed copy. No other large response runs meanwhile.
   With 2 GiB, lists of 520 MB that compress to 85% raised the RSS from 752 to 1,469 MiB, sampled after each list, and the member survived.
-- **Tests.** `api.TestCompressedCopyIsReservedOnceAndCausesNoRefusal` and `mvcc.TestCompressedCopyIsMeasuredSeparately`. The scripts of bugs 726, 730 and 742 pass.
+- **Tests.** `api.TestCompressedCopyIsReservedOnceAndCausesNoRejection` and `mvcc.TestCompressedCopyIsMeasuredSeparately`. The scripts of bugs 726, 730 and 742 pass.

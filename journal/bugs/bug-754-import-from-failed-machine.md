@@ -9,6 +9,6 @@ It had revision 7 instead of 8.
 
 **Fix.** The source tests it after it opens each view, and refuses.
 
-**Test.** `snapshot.TestSourceRefusesAfterPartlyAppliedEntry`.
+**Test.** `snapshot.TestSourceRejectsAfterPartlyAppliedEntry`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A refused wait fails with `invalid auth token`, as it did without tickets, and a refused issue yields no ticket.
 Issues and deletions no longer count as waiting calls, so the failed call's key is deleted while its successors wait.
 
-**Test.** `lockservice.TestRefusedTicketCallIsNotRepeated`.
+**Test.** `lockservice.TestRejectedLockTokenCallIsNotRepeated`.
 
 **Cost.** Such a call loses its position in the queue.

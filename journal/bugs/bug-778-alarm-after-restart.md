@@ -10,4 +10,4 @@ That member clears the alarm once it has the capacity and is not near any quota.
 **Rejected, without building them.** Taking the first sample after a start would also clear a manual alarm, and a member with a larger disk would
 clear one that the others need. A local file cannot be written on a full disk.
 
-**Test.** `quota.TestAlarmEndsIfForeignFileIsDeletedWhileMembersAreStopped`, which was an expected failure.
+**Test.** `quota.TestAlarmEndsIfMismatchedFileIsDeletedWhileMembersAreStopped`, which was an expected failure.

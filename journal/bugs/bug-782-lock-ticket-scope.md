@@ -10,6 +10,6 @@
 The oldest key gets no further claim, so a ticket causes at most one write. If that revision is compacted, the wait fails with `invalid auth token` and keeps the key.
 A replicated record of each grant would avoid that failure, at the price of a table and a command.
 
-**Test.** `auth.TestRestoredClusterRefusesLockTicket` and `auth.TestLockTicketRewritesItsKeyAtMostOnce`.
+**Test.** `auth.TestRestoredClusterRejectsLockToken` and `auth.TestLockTokenRewritesItsKeyAtMostOnce`.
 
 **Cost.** Of two calls with the same name and lease that wait in a proxy beyond their JWT's expiry and beyond a compaction, the earlier one fails. The later one holds the lock.

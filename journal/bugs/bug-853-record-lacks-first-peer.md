@@ -7,5 +7,5 @@
   which it never starts could not start afresh without an operator.
 - **Fix:** An added member can get data only after a description has told it its ID. Its query says that it is unformed, and the member that answers first syncs
   the URLs of all members without a name to its record. A joiner of release 0.4.0 does not say that, and is recorded once it has published its name.
-- **Test:** `faults.TestWipedFounderWaitsForJoinerThatHasNotPublishedItsName`, and `faults.TestWipedFounderDoesNotWaitForAddedMemberThatNeverStarted` against the rejected rule.
+- **Test:** `faults.TestErasedInitialMemberWaitsForJoinerThatHasNotPublishedItsName`, and `faults.TestErasedInitialMemberDoesNotWaitForAddedMemberThatNeverStarted` against the rejected rule.
   They replace a test that put an earlier record back, which no crash can do any more.

@@ -6,4 +6,4 @@
 - **Fix.** A member near its quota asks its peers, and now states its own level in that request. A silent voter counts as full if that was its last level, or after two minutes of failed requests,
   which covers a peer that has restarted since. Counting every silent voter as full was rejected, because the alarm would outlast a restart of seconds.
 - **Cost.** Of three voters, one beyond its quota and one that is down for two minutes raise `NOSPACE`. etcd raises it for the first alone.
-- **Tests.** `TestMemberThatIsOutOfMemoryCountsAsFull`, `member.TestSilentVoterCountsAsFullOnlyAfterARestartWouldHaveEnded`.
+- **Tests.** `TestMemberThatIsOutOfMemoryCountsAsFull`, `member.TestUnresponsiveVoterCountsAsFullOnlyAfterARestartWouldHaveEnded`.

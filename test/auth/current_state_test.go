@@ -39,7 +39,7 @@ func checkStreamAccess(ctx context.Context, t *testing.T, conn *grpc.ClientConn,
 	return !response.Canceled, invoke(ctx, conn, "Lease/LeaseKeepAlive", &pb.LeaseKeepAliveRequest{ID: agentLease}) == nil
 }
 
-func TestLaggingMemberRefusesTheStreamsOfARevokedUser(t *testing.T) {
+func TestLaggingMemberRejectsTheStreamsOfARevokedUser(t *testing.T) {
 	t.Parallel()
 	agent, root, leader, follower := startLaggingCluster(t)
 	canWatch, canRenew := checkStreamAccess(agent, t, follower, func() {
@@ -52,7 +52,7 @@ func TestLaggingMemberRefusesTheStreamsOfARevokedUser(t *testing.T) {
 	}
 }
 
-func TestLaggingMemberRefusesAnonymousStreamsAfterAuthEnable(t *testing.T) {
+func TestLaggingMemberRejectsAnonymousStreamsAfterAuthEnable(t *testing.T) {
 	t.Parallel()
 	_, _, leader, follower := startLaggingCluster(t)
 	anonymous := harness.NewContext(t)
@@ -66,7 +66,7 @@ func TestLaggingMemberRefusesAnonymousStreamsAfterAuthEnable(t *testing.T) {
 	}
 }
 
-func TestMemberThatLacksTheRootUserRefusesAnonymousStreams(t *testing.T) {
+func TestMemberThatLacksTheRootUserRejectsAnonymousStreams(t *testing.T) {
 	t.Parallel()
 	_, _, leader, follower := startLaggingCluster(t)
 	anonymous := harness.NewContext(t)
@@ -84,7 +84,7 @@ func TestMemberThatLacksTheRootUserRefusesAnonymousStreams(t *testing.T) {
 }
 
 // The follower lags for longer than auth enable takes, so only the expiry of its confirmation protects it.
-func TestMemberThatLagsBeyondAuthEnableRefusesAnonymousWatches(t *testing.T) {
+func TestMemberThatLagsBeyondAuthEnableRejectsAnonymousWatches(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--bcrypt-cost=4"}})
 	leaderMember, ctx := cluster.WaitForLeader(), harness.NewContext(t)
@@ -112,7 +112,7 @@ func TestMemberWithoutAuthStateDoesNotDecideAlone(t *testing.T) {
 	for _, member := range cluster.Members {
 		member.Kill()
 	}
-	harness.RequireNoError(t, cluster.Members[0].Wipe())
+	harness.RequireNoError(t, cluster.Members[0].Erase())
 	harness.RequireNoError(t, cluster.Members[0].Start())
 	harness.WaitUntil(t, "the member listens", func() bool {
 		_, err := cluster.Members[0].Request(t.Context(), "GET", "/livez", nil)

@@ -32,7 +32,7 @@ type identityCaller struct {
 	expectedErr error
 }
 
-func (c identityCaller) expectGRPCRefusals(t *testing.T) {
+func (c identityCaller) expectGRPCRejections(t *testing.T) {
 	transports := []credentials.TransportCredentials{insecure.NewCredentials()}
 	if c.clientTLS != nil {
 		// A client that offers HTTP/1.1 too reaches another server.
@@ -52,14 +52,14 @@ func (c identityCaller) expectGRPCRefusals(t *testing.T) {
 			{"KV/Range", readSecret}, {"KV/RangeStream", readSecret}, {"KV/Put", &pb.PutRequest{Key: readSecret.Key}}, {"Watch/Watch", newWatchRequest("secret", "")},
 			{"Lease/LeaseKeepAlive", &pb.LeaseKeepAliveRequest{ID: secretLease}}, {"Auth/UserList", &pb.AuthUserListRequest{}}, {"Maintenance/Hash", &pb.HashRequest{}},
 		} {
-			c.expectRefusal(t, sent.method, fmt.Sprint(invoke(ctx, conn, sent.method, sent.message)))
+			c.expectRejection(t, sent.method, fmt.Sprint(invoke(ctx, conn, sent.method, sent.message)))
 		}
-		c.expectRefusal(t, "Lock", fmt.Sprint(acquireLock(ctx, conn, 0)))
+		c.expectRejection(t, "Lock", fmt.Sprint(acquireLock(ctx, conn, 0)))
 		conn.Close()
 	}
 }
 
-func (c identityCaller) expectJSONRefusals(t *testing.T) {
+func (c identityCaller) expectJSONRejections(t *testing.T) {
 	for _, usesHTTP2 := range []bool{false, true} {
 		transport := &http.Transport{TLSClientConfig: c.clientTLS.Clone(), ForceAttemptHTTP2: usesHTTP2}
 		for path, body := range map[string]string{
@@ -67,7 +67,7 @@ func (c identityCaller) expectJSONRefusals(t *testing.T) {
 			"/v3/watch": `{"create_request":{"key":"c2VjcmV0"}}`, "/v3/lease/keepalive": `{"ID":2}`, "/v3/lock/lock": `{"name":"c2VjcmV0"}`,
 			"/v3/election/leader": `{"name":"c2VjcmV0"}`, "/v3/auth/user/list": `{}`, "/v3/maintenance/snapshot": `{}`,
 		} {
-			c.expectRefusal(t, path, c.readFirstJSONResponse(t, transport, path, body))
+			c.expectRejection(t, path, c.readFirstJSONResponse(t, transport, path, body))
 		}
 		transport.CloseIdleConnections()
 	}
@@ -95,7 +95,7 @@ func (c identityCaller) readFirstJSONResponse(t *testing.T, transport *http.Tran
 	return string(content[:length])
 }
 
-func (c identityCaller) expectRefusal(t *testing.T, method, result string) {
+func (c identityCaller) expectRejection(t *testing.T, method, result string) {
 	t.Helper()
 	if !strings.Contains(result, rpctypes.ErrorDesc(c.expectedErr)) {
 		t.Errorf("%s of the caller with %s returned %s, expected %v", method, c.name, result, c.expectedErr)
@@ -135,7 +135,7 @@ func TestNoCallerActsAsTheServerOrAsAHeaderSays(t *testing.T) {
 			identityCaller{"an invalid token, on " + member.Name, plainURLs[member], nil, "invalid", rpctypes.ErrGRPCInvalidAuthToken})
 	}
 	for _, caller := range callers {
-		caller.expectGRPCRefusals(t)
-		caller.expectJSONRefusals(t)
+		caller.expectGRPCRejections(t)
+		caller.expectJSONRejections(t)
 	}
 }

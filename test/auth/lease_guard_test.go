@@ -11,7 +11,7 @@ import (
 )
 
 // The follower checks the request before it knows that the lease holds the secret.
-// No auth state has changed, so only the lease IDs of the guard can refuse the write.
+// No auth state has changed, so only the lease IDs of the guard can reject the write.
 func TestLeaseWriteIsCheckedAgainstTheKeysAtItsCommit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--bcrypt-cost=4", "--election-timeout=1000"}})

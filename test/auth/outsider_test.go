@@ -97,15 +97,15 @@ func TestOutsidersGetNothingAndChangeNothing(t *testing.T) {
 	before := cluster.WaitForStatus(leader, "has the write", func(status harness.Status) bool { return status.Revision == 2 })
 	memberIdentity := authority.NewClientConfig(authority.Issue(t, "member1", "127.0.0.1"))
 	// GetClientCertificate presents a certificate that the server's list of authorities excludes.
-	foreignIdentity := authority.NewClientConfig(testcert.NewAuthority(t).Issue(t, "root"))
-	foreignIdentity.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return &foreignIdentity.Certificates[0], nil
+	mismatchedIdentity := authority.NewClientConfig(testcert.NewAuthority(t).Issue(t, "root"))
+	mismatchedIdentity.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &mismatchedIdentity.Certificates[0], nil
 	}
 
 	for name, identity := range map[string]*tls.Config{
 		"no TLS":          nil,
 		"no certificate":  authority.NewClientConfig(nil),
-		"other authority": foreignIdentity,
+		"other authority": mismatchedIdentity,
 		"revoked":         authority.NewClientConfig(revoked),
 		"other name":      authority.NewClientConfig(authority.Issue(t, "agent")),
 	} {

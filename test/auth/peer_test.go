@@ -106,31 +106,31 @@ func TestMembersWithOneAuthorityUpgradeRotateAndChange(t *testing.T) {
 	t.Parallel()
 	authority := testcert.NewAuthority(t)
 	cluster := harness.NewCluster(t, harness.Options{MemberCount: 3, Authority: authority})
-	founders := cluster.Members[:3:3]
-	for _, member := range founders {
+	initialMembers := cluster.Members[:3:3]
+	for _, member := range initialMembers {
 		member.Binary = harness.PreviousRelease.Build(t)
 	}
-	cluster.StartMembers(founders...)
-	for _, member := range founders {
+	cluster.StartMembers(initialMembers...)
+	for _, member := range initialMembers {
 		harness.RequireNoError(t, member.Terminate(harness.Timeout))
 		member.Binary = harness.BuildSteadykv(t)
 		cluster.StartMembers(member)
-		expectWritesOnAll(t, cluster, founders...)
+		expectWritesOnAll(t, cluster, initialMembers...)
 	}
 
-	// The wiped member catches up from peers whose keys have changed while they ran.
-	for _, member := range founders {
+	// The erased member catches up from peers whose keys have changed while they ran.
+	for _, member := range initialMembers {
 		replacePeerCertificate(t, member, authority.Issue(t, member.Name, "127.0.0.1", "localhost"))
 	}
-	absent := founders[0]
+	absent := initialMembers[0]
 	absent.Kill()
-	harness.RequireNoError(t, absent.Wipe())
+	harness.RequireNoError(t, absent.Erase())
 	cluster.StartMembers(absent)
-	expectWritesOnAll(t, cluster, founders...)
+	expectWritesOnAll(t, cluster, initialMembers...)
 
 	// One member misses the addition of its next leader.
 	absent.Kill()
-	client := cluster.NewClient(founders[1:]...)
+	client := cluster.NewClient(initialMembers[1:]...)
 	joined, err := cluster.NewMember()
 	harness.RequireNoError(t, err)
 	added, err := client.MemberAddAsLearner(harness.NewContext(t), []string{joined.PeerURL})

@@ -12,7 +12,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-func TestMemberThatCannotForwardRefusesTheRenewalOfARevokedUser(t *testing.T) {
+func TestMemberThatCannotForwardRejectsTheRenewalOfARevokedUser(t *testing.T) {
 	t.Parallel()
 	err := renewAfterMissedChange(t, func(root *clientv3.Client) error {
 		_, err := root.UserRevokeRole(harness.NewContext(t), "agent", "agent")

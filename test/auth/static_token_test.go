@@ -62,11 +62,11 @@ func TestDrainKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 		options.UseNamespaces = true
 		cluster := startCluster(t, options)
 		watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
-		victim := cluster.ListOthers(leader)[0]
-		cluster.SetFault(victim, harness.Fault{Process: harness.ProcessFault{PauseDuration: 150 * time.Millisecond, PausePeriod: 250 * time.Millisecond}})
+		faultTarget := cluster.ListOthers(leader)[0]
+		cluster.SetFault(faultTarget, harness.Fault{Process: harness.ProcessFault{PauseDuration: 150 * time.Millisecond, PausePeriod: 250 * time.Millisecond}})
 		harness.WaitUntil(t, "the member drains", func() bool {
 			expectEventsDuring(t, time.Second, leader, watches)
-			return cluster.ReadMetric(victim, "steadykv_client_drains_total") > 0
+			return cluster.ReadMetric(faultTarget, "steadykv_client_drains_total") > 0
 		})
 		expectEventsDuring(t, 8*time.Second, leader, watches)
 	})
@@ -75,10 +75,10 @@ func TestDrainKeepsWatchesWithExpiredStaticTokens(t *testing.T) {
 func TestWatchesWithExpiredStaticTokensOutlastAHungDisk(t *testing.T) {
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t), harness.SmallBufferFlag))
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
-	victim := cluster.ListOthers(leader)[0]
-	cluster.HangDiskWithWriter(victim, newRootClient(t, []string{leader.ClientURL}))
+	faultTarget := cluster.ListOthers(leader)[0]
+	cluster.HangDiskWithWriter(faultTarget, newRootClient(t, []string{leader.ClientURL}))
 	expectEventsDuring(t, 5*time.Second, leader, watches)
-	cluster.SetFault(victim, harness.Fault{})
+	cluster.SetFault(faultTarget, harness.Fault{})
 	expectEventsDuring(t, 5*time.Second, leader, watches)
 }
 
@@ -87,10 +87,10 @@ func TestWatchesWithExpiredStaticTokensOutlastACut(t *testing.T) {
 	knownbug.AllowFailure(t, 689, "invalid auth token")
 	cluster := startCluster(t, harness.NewFaultOptions(3, formatJWTFlag(t)))
 	watches, leader := openStaticWatches(t, cluster, cluster.Endpoints()), findLeaderAsRoot(t, cluster)
-	victim := cluster.ListOthers(leader)[0]
-	cluster.SetFault(victim, harness.NewIsolation())
+	faultTarget := cluster.ListOthers(leader)[0]
+	cluster.SetFault(faultTarget, harness.NewIsolation())
 	time.Sleep(3 * time.Second)
-	cluster.SetFault(victim, harness.Fault{})
+	cluster.SetFault(faultTarget, harness.Fault{})
 	expectEventsDuring(t, 3*time.Second, leader, watches)
 }
 

@@ -47,7 +47,7 @@ func expectValidTokenAfterCut(t *testing.T, ttlFlag string, cutDelay, cutDuratio
 	}
 }
 
-func TestExpiredTokenIsRefusedDuringAOneWayCut(t *testing.T) {
+func TestExpiredTokenIsRejectedDuringAOneWayCut(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, harness.NewFaultOptions(3, simpleTokenFlag))
 	leader := findLeaderAsRoot(t, cluster)

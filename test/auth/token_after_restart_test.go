@@ -18,7 +18,7 @@ func TestRestartedMemberAcceptsTokenWithAShortTimeout(t *testing.T) {
 	expectValidTokenWithShortTimeouts(t)
 }
 
-// A clientv3 with Config.Token cannot log in after a refusal.
+// A clientv3 with Config.Token cannot log in after a rejection.
 func TestRestartedMemberAcceptsTokenOfClientV3WithAShortTimeout(t *testing.T) {
 	t.Parallel()
 	expectValidTokenWithShortTimeouts(t, rpctypes.MetadataClientAPIVersionKey, "3.6")

@@ -38,7 +38,7 @@ func runSnapshotCommand(t *testing.T, arguments ...string) string {
 func restoreMembers(t *testing.T, path string, members []*harness.Member, flags ...string) {
 	t.Helper()
 	for _, member := range members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		runSnapshotCommand(t, append([]string{"restore", path, "--data-dir", member.DataDirectory, "--name", member.Name,
 			"--initial-cluster", member.InitialCluster, "--initial-advertise-peer-urls", member.PeerURL}, flags...)...)
 	}
@@ -237,7 +237,7 @@ func TestRevisionBumpEndsOldWatchesAsCompacted(t *testing.T) {
 	}
 }
 
-func TestContradictoryBumpFlagsAreRefused(t *testing.T) {
+func TestContradictoryBumpFlagsAreRejected(t *testing.T) {
 	t.Parallel()
 	for _, flags := range []string{"--bump-revision=0 --mark-compacted", "--bump-revision=1 --mark-compacted=false"} {
 		output, err := exec.Command(harness.BuildSteadykv(t), strings.Fields("snapshot restore absent.db "+flags)...).CombinedOutput()

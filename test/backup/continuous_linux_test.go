@@ -340,7 +340,7 @@ func TestFullDiskRaisesAgeAndLeavesNoGap(t *testing.T) {
 	}
 }
 
-func TestDamagedOrMissingIncrementFailsRestoreAndVerification(t *testing.T) {
+func TestCorruptedOrMissingIncrementFailsRestoreAndVerification(t *testing.T) {
 	t.Parallel()
 	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
 	writer := backups.startWriter(source)
@@ -349,19 +349,19 @@ func TestDamagedOrMissingIncrementFailsRestoreAndVerification(t *testing.T) {
 		backups.waitForRevision(putKey(t, source.NewClient(), "key"))
 	}
 	writer.kill()
-	damaged, path := backups.listFiles("changes/*/*-3")[0], filepath.Join(t.TempDir(), "extracted.db")
-	content, err := os.ReadFile(damaged)
+	corrupted, path := backups.listFiles("changes/*/*-3")[0], filepath.Join(t.TempDir(), "extracted.db")
+	content, err := os.ReadFile(corrupted)
 	harness.RequireNoError(t, err)
 	otherContent, err := os.ReadFile(backups.listFiles("changes/*/*-4")[0])
 	harness.RequireNoError(t, err)
 	flipped := slices.Clone(content)
 	flipped[len(flipped)-40] ^= 1
 	for _, replacement := range [][]byte{flipped, content[:len(content)-1], content[:30], otherContent, {}} {
-		harness.RequireNoError(t, os.WriteFile(damaged, replacement, 0o600))
-		backups.requireFailure(filepath.Base(damaged)+": the backup is corrupt", "extract", path)
-		backups.requireFailure(filepath.Base(damaged)+": the backup is corrupt", "verify")
+		harness.RequireNoError(t, os.WriteFile(corrupted, replacement, 0o600))
+		backups.requireFailure(filepath.Base(corrupted)+": the backup is corrupt", "extract", path)
+		backups.requireFailure(filepath.Base(corrupted)+": the backup is corrupt", "verify")
 	}
-	harness.RequireNoError(t, os.Remove(damaged))
+	harness.RequireNoError(t, os.Remove(corrupted))
 	backups.requireFailure("is missing", "extract", path)
 	backups.requireFailure("is missing", "extract", path, "--at-revision=3")
 	backups.requireFailure("is missing", "verify")
@@ -375,8 +375,8 @@ func TestContinuousBackupWorksThroughProxy(t *testing.T) {
 	writer := startProcess(t, backups.newCommand("run", "--interval=100ms", "--endpoints", source.StartProxy().ClientURL))
 	writer.waitForOutput("wrote and verified a full backup")
 	source.WaitForLeader().Kill()
-	survivor := source.WaitForLeader()
-	if timelines := backups.waitForRevision(putKey(t, source.NewClient(survivor), "key")); len(timelines) != 1 {
+	remainingMember := source.WaitForLeader()
+	if timelines := backups.waitForRevision(putKey(t, source.NewClient(remainingMember), "key")); len(timelines) != 1 {
 		t.Errorf("timelines are %+v, expected one", timelines)
 	}
 }
@@ -394,7 +394,7 @@ func TestPlannedStopSavesEveryEarlierWrite(t *testing.T) {
 	}
 }
 
-func TestOlderClustersRefuseContinuousBackup(t *testing.T) {
+func TestOlderClustersRejectContinuousBackup(t *testing.T) {
 	t.Parallel()
 	for _, options := range []harness.Options{
 		{Arguments: []string{"--max-cluster-version=3"}},
@@ -491,7 +491,7 @@ func TestRestoreKeysFailsBesideWriterOfItsPrefix(t *testing.T) {
 	}
 }
 
-// Only a member that has sent a segment holds the later changes through a compaction, and only its refusal is final.
+// Only a member that has sent a segment holds the later changes through a compaction, and only its rejection is final.
 func TestWriterWithPasswordUsesEveryEndpoint(t *testing.T) {
 	t.Parallel()
 	source, backups := harness.StartCluster(t, harness.Options{MemberCount: 2, Arguments: []string{"--bcrypt-cost=4"}}), newDirectoryLocation(t)

@@ -64,19 +64,19 @@ func TestMemberOfRestoreWithDefaultFlagsMovesIntoPlace(t *testing.T) {
 	}
 }
 
-func TestDeletingMemberIsAWipe(t *testing.T) {
+func TestDeletingMemberIsAnErasure(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	putKey(t, cluster.NewClient(), "saved")
-	wiped := cluster.Members[0]
-	id := cluster.GetMemberID(wiped)
-	wiped.Kill()
-	deleteMemberDirectory(t, wiped)
-	if files := harness.ListDataFiles(wiped); len(files) != 1 {
+	erased := cluster.Members[0]
+	id := cluster.GetMemberID(erased)
+	erased.Kill()
+	deleteMemberDirectory(t, erased)
+	if files := harness.ListDataFiles(erased); len(files) != 1 {
 		t.Fatalf("the files %v remain, expected only the lock", files)
 	}
-	cluster.StartMembers(wiped)
-	if keys := readKeys(t, cluster.NewClient(wiped), 0); keys.Count != 1 || cluster.GetMemberID(wiped) != id {
-		t.Fatalf("the member has {%v} and ID %x, expected the saved key and ID %x", keys, cluster.GetMemberID(wiped), id)
+	cluster.StartMembers(erased)
+	if keys := readKeys(t, cluster.NewClient(erased), 0); keys.Count != 1 || cluster.GetMemberID(erased) != id {
+		t.Fatalf("the member has {%v} and ID %x, expected the saved key and ID %x", keys, cluster.GetMemberID(erased), id)
 	}
 }

@@ -125,7 +125,7 @@ func findInSegments(t *testing.T, member *harness.Member, text string) (path str
 	return "", 0
 }
 
-func TestExportOfDamagedAndQuarantinedData(t *testing.T) {
+func TestExportOfCorruptedAndQuarantinedData(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	member, client := cluster.Members[0], cluster.NewClient()

@@ -34,7 +34,7 @@ func TestRestoredMembersAtNewPeerURLsStopAfterReturnToOldCluster(t *testing.T) {
 	}
 	restoreAsCluster(t, path, restored...)
 	cluster.StartMembers(restored...)
-	requireRefusedStart(t, cluster, replacedText, former...)
+	requireRejectedStart(t, cluster, replacedText, former...)
 	cluster.Kill()
 	for _, member := range former {
 		deleteConflictFile(t, member)

@@ -8,8 +8,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// restoreSurvivors restores two survivors of five, which keep their flags, and a new machine, which is last in restored.
-func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []*harness.Member) {
+// restoreRemainingMembers restores two remaining members of five, which keep their flags, and a new machine, which is last in restored.
+func restoreRemainingMembers(t *testing.T) (cluster *harness.Cluster, restored, lost []*harness.Member) {
 	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-cluster-version=3"}})
 	// The former cluster gets the longer log.
 	client := cluster.NewClient()
@@ -21,13 +21,13 @@ func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []
 	cluster.Kill()
 	added, err := cluster.NewMember()
 	harness.RequireNoError(t, err)
-	survivors, lost := cluster.Members[:2], cluster.Members[2:5]
-	restored = []*harness.Member{survivors[0], survivors[1], added}
+	remainingMembers, lost := cluster.Members[:2], cluster.Members[2:5]
+	restored = []*harness.Member{remainingMembers[0], remainingMembers[1], added}
 	for _, member := range restored {
 		member.InitialCluster = localcluster.FormatInitialCluster(restored)
 	}
 	restoreMembers(t, path, restored)
-	for _, member := range survivors {
+	for _, member := range remainingMembers {
 		member.InitialCluster = formerList
 	}
 	cluster.StartMembers(restored...)
@@ -36,7 +36,7 @@ func restoreSurvivors(t *testing.T) (cluster *harness.Cluster, restored, lost []
 
 func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t)
+	cluster, restored, lost := restoreRemainingMembers(t)
 	// The previous release does not stop by itself.
 	for _, member := range lost[:2] {
 		member.Binary = harness.PreviousRelease.Build(t)
@@ -48,14 +48,14 @@ func TestReturnOfLostMachinesDoesNotStopRestoredCluster(t *testing.T) {
 	cluster.StartMembers(restored[0])
 	requireServing(t, cluster, restored...)
 	// An empty member that joined the former cluster, which has no quorum, would never be ready.
-	harness.RequireNoError(t, restored[0].Wipe())
+	harness.RequireNoError(t, restored[0].Erase())
 	cluster.StartMembers(restored[0])
 }
 
 // Both clusters would serve, because the previous release does not stop by itself.
 func TestQuorumOfPreviousReleaseStopsRestoredMembersThatListIt(t *testing.T) {
 	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t)
+	cluster, restored, lost := restoreRemainingMembers(t)
 	for _, member := range lost {
 		member.Binary = harness.PreviousRelease.Build(t)
 	}
@@ -63,31 +63,31 @@ func TestQuorumOfPreviousReleaseStopsRestoredMembersThatListIt(t *testing.T) {
 	waitForExit(t, cluster, "if a restore has replaced that cluster", restored[:2]...)
 }
 
-func TestEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
+func TestEmptyRemainingMemberDoesNotJoinFormerCluster(t *testing.T) {
 	t.Parallel()
-	startEmptySurvivorBesideLostMachines(t, false)
+	startEmptyRemainingMemberBesideLostMachines(t, false)
 }
 
-func TestRebootedEmptySurvivorDoesNotJoinFormerCluster(t *testing.T) {
+func TestRebootedEmptyRemainingMemberDoesNotJoinFormerCluster(t *testing.T) {
 	t.Parallel()
-	startEmptySurvivorBesideLostMachines(t, true)
+	startEmptyRemainingMemberBesideLostMachines(t, true)
 }
 
-func startEmptySurvivorBesideLostMachines(t *testing.T, isRebooted bool) {
-	cluster, restored, lost := restoreSurvivors(t)
-	survivor := restored[0]
+func startEmptyRemainingMemberBesideLostMachines(t *testing.T, isRebooted bool) {
+	cluster, restored, lost := restoreRemainingMembers(t)
+	remainingMember := restored[0]
 	cluster.Kill()
-	harness.RequireNoError(t, survivor.Wipe())
+	harness.RequireNoError(t, remainingMember.Erase())
 	if isRebooted {
-		cluster.DeleteMarkers(survivor)
+		cluster.DeleteMarkers(remainingMember)
 	}
-	joinCount := cluster.CountInLog(survivor, "became a member")
-	harness.RequireNoError(t, errors.Join(lost[0].Start(), survivor.Start()))
+	joinCount := cluster.CountInLog(remainingMember, "became a member")
+	harness.RequireNoError(t, errors.Join(lost[0].Start(), remainingMember.Start()))
 	harness.WaitUntil(t, "the survivor waits for the restored cluster", func() bool {
-		if cluster.CountInLog(survivor, "became a member") > joinCount {
+		if cluster.CountInLog(remainingMember, "became a member") > joinCount {
 			t.Fatal("the empty survivor has joined the former cluster")
 		}
-		return cluster.CountInLog(survivor, "was last in the restored cluster") > 0
+		return cluster.CountInLog(remainingMember, "was last in the restored cluster") > 0
 	})
 	cluster.StartMembers(restored[1:]...)
 	cluster.WaitForMembers(restored...)

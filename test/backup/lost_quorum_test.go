@@ -64,15 +64,15 @@ func TestForcedClusterServesGrowsAndIgnoresLeftoverFlag(t *testing.T) {
 		t.Run("version "+clusterVersion, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-cluster-version=" + clusterVersion}})
-			survivor, second, lost := cluster.Members[0], cluster.Members[1], cluster.Members[2:]
+			remainingMember, second, lost := cluster.Members[0], cluster.Members[1], cluster.Members[2:]
 			putOnAll(t, cluster, "kept")
-			survivor.Kill()
+			remainingMember.Kill()
 			lostRevision := putOnAll(t, cluster, "lost")
 			cluster.Kill()
 
-			addForceFlag(survivor, second)
-			cluster.StartMembers(survivor)
-			client := cluster.NewClient(survivor)
+			addForceFlag(remainingMember, second)
+			cluster.StartMembers(remainingMember)
+			client := cluster.NewClient(remainingMember)
 			requireKeys(t, client, "kept")
 			if revision := putKey(t, client, "new"); revision <= lostRevision {
 				t.Fatalf("revision is %d, expected more than the lost %d", revision, lostRevision)
@@ -81,15 +81,15 @@ func TestForcedClusterServesGrowsAndIgnoresLeftoverFlag(t *testing.T) {
 			if err := response.Err(); !errors.Is(err, rpctypes.ErrCompacted) {
 				t.Fatalf("a watch that has seen the lost write ends with %v, expected %v", err, rpctypes.ErrCompacted)
 			}
-			requireRefusedStart(t, cluster, replacedText, lost...)
+			requireRejectedStart(t, cluster, replacedText, lost...)
 
 			// The second member has the flag from its first start on an empty directory.
-			members := []*harness.Member{survivor, second}
+			members := []*harness.Member{remainingMember, second}
 			_, err := client.MemberAdd(harness.NewContext(t), []string{second.PeerURL})
-			harness.RequireNoError(t, errors.Join(err, second.Wipe()))
+			harness.RequireNoError(t, errors.Join(err, second.Erase()))
 			second.InitialCluster, second.InitialClusterState = localcluster.FormatInitialCluster(members), "existing"
 			cluster.StartMembers(second)
-			clusterID := cluster.ReadStatus(survivor).ClusterID
+			clusterID := cluster.ReadStatus(remainingMember).ClusterID
 			cluster.Kill()
 			cluster.StartMembers(members...)
 			for _, member := range members {
@@ -100,16 +100,16 @@ func TestForcedClusterServesGrowsAndIgnoresLeftoverFlag(t *testing.T) {
 			}
 
 			// A start without the flag enables it again.
-			survivor.Kill()
-			survivor.Arguments = survivor.Arguments[:len(survivor.Arguments)-1]
-			cluster.StartMembers(survivor)
+			remainingMember.Kill()
+			remainingMember.Arguments = remainingMember.Arguments[:len(remainingMember.Arguments)-1]
+			cluster.StartMembers(remainingMember)
 			cluster.Kill()
-			addForceFlag(survivor)
-			cluster.StartMembers(survivor)
-			survivor.Kill()
-			cluster.DeleteMarkers(survivor)
-			cluster.StartMembers(survivor)
-			requireKeys(t, cluster.NewClient(survivor), "kept", "new")
+			addForceFlag(remainingMember)
+			cluster.StartMembers(remainingMember)
+			remainingMember.Kill()
+			cluster.DeleteMarkers(remainingMember)
+			cluster.StartMembers(remainingMember)
+			requireKeys(t, cluster.NewClient(remainingMember), "kept", "new")
 		})
 	}
 }
@@ -122,7 +122,7 @@ func TestForcedMemberStopsBesideServingClusterAndKeepsItsState(t *testing.T) {
 	forced.Kill()
 	cluster.WaitForLeader(others...)
 	addForceFlag(forced)
-	requireRefusedStart(t, cluster, "which still serves", forced)
+	requireRejectedStart(t, cluster, "which still serves", forced)
 	requireServing(t, cluster, others...)
 	paths, err := filepath.Glob(filepath.Join(forced.DataDirectory, "before-force-*"))
 	if err != nil || len(paths) != 1 {
@@ -149,38 +149,38 @@ func TestTwoForcedMembersFormOneCluster(t *testing.T) {
 	waitForStatusError(t, cluster, second, "is about to form a new cluster too")
 	second.Kill()
 	cluster.WaitForMembers(first)
-	requireRefusedStart(t, cluster, "already runs the new cluster", second)
+	requireRejectedStart(t, cluster, "already runs the new cluster", second)
 	requireServing(t, cluster, first)
 }
 
-func TestBackupOfRunningSurvivorRestoresWithAMajority(t *testing.T) {
+func TestBackupOfRunningRemainingMemberRestoresWithAMajority(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--bcrypt-cost=4"}})
-	behind, survivor, path := cluster.Members[0], cluster.Members[1], filepath.Join(t.TempDir(), "survivor.db")
+	behind, remainingMember, path := cluster.Members[0], cluster.Members[1], filepath.Join(t.TempDir(), "survivor.db")
 	behind.Kill()
 	putOnAll(t, cluster, "kept")
 	runEtcdctl := func(arguments ...string) {
-		harness.RunCommand(t, cluster.NewEtcdctl(append(arguments, "--endpoints="+survivor.ClientURL)...))
+		harness.RunCommand(t, cluster.NewEtcdctl(append(arguments, "--endpoints="+remainingMember.ClientURL)...))
 	}
 	runEtcdctl("user", "add", "root:secret")
 	runEtcdctl("user", "grant-role", "root", "root")
 	runEtcdctl("auth", "enable")
-	requireRefusal := func(expected string, flags ...string) {
+	requireRejection := func(expected string, flags ...string) {
 		t.Helper()
-		arguments := append([]string{"snapshot", "save", path, "--without-quorum", "--endpoints=" + survivor.ClientURL}, flags...)
+		arguments := append([]string{"snapshot", "save", path, "--without-quorum", "--endpoints=" + remainingMember.ClientURL}, flags...)
 		if output, err := exec.Command(harness.BuildSteadykv(t), arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
 			t.Fatalf("the command ended with %v and %q, expected an error with %q", err, output, expected)
 		}
 	}
-	requireRefusal("has a leader", "--user=root:secret")
+	requireRejection("has a leader", "--user=root:secret")
 	for _, member := range cluster.Members[2:] {
 		member.Kill()
 	}
 	startMembers(t, behind)
-	waitForStatusError(t, cluster, survivor, "--without-quorum")
+	waitForStatusError(t, cluster, remainingMember, "--without-quorum")
 	waitForStatusError(t, cluster, behind, "--without-quorum")
-	requireRefusal("user name is empty")
-	requireRefusal("authentication failed", "--user=root:wrong")
+	requireRejection("user name is empty")
+	requireRejection("authentication failed", "--user=root:wrong")
 	runSnapshotCommand(t, "save", path, "--without-quorum", "--user=root:secret", "--endpoints="+strings.Join(cluster.Endpoints(), ","))
 
 	cluster.Kill()
@@ -203,8 +203,8 @@ func TestAbsentMembersJoinClusterThatAMajorityRestored(t *testing.T) {
 	startMembers(t, majority[2])
 	cluster.WaitForMembers(majority...)
 	putKey(t, cluster.NewClient(majority...), "new")
-	requireRefusedStart(t, cluster, replacedText, returning)
-	harness.RequireNoError(t, returning.Wipe())
+	requireRejectedStart(t, cluster, replacedText, returning)
+	harness.RequireNoError(t, returning.Erase())
 	cluster.StartMembers(restoredLate, returning)
 	majority[0].Kill()
 	majority[1].Kill()

@@ -10,7 +10,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// A name of the drill can resolve to production. Its members then dial like the former peers of a wiped founder.
+// A name of the drill can resolve to production. Its members then dial like the former peers of an erased initial member.
 func TestDialsOfDrillDoNotStopProduction(t *testing.T) {
 	t.Parallel()
 	production, redirectDrill := startProductionAndDrill(t)
@@ -22,17 +22,17 @@ func TestDialsOfDrillDoNotStopProduction(t *testing.T) {
 func startProductionAndDrill(t *testing.T) (_ *harness.Cluster, redirectDrill func()) {
 	t.Helper()
 	production, drill := harness.StartCluster(t, harness.Options{}), harness.NewCluster(t, harness.Options{MemberCount: 3})
-	founder, namesake := production.Members[0], drill.Members[0]
+	initialMember, namesake := production.Members[0], drill.Members[0]
 	restoreMembers(t, saveSnapshot(t, production), drill.Members)
 	for _, member := range drill.Members {
-		member.InitialClusterToken = founder.InitialClusterToken
+		member.InitialClusterToken = initialMember.InitialClusterToken
 	}
 	drill.StartMembers(drill.Members...)
 	namesakeID, dialers := drill.GetMemberID(namesake), drill.ListOthers(namesake)
 	namesake.Kill()
 	drill.WaitForLeader(dialers...)
 	return production, func() {
-		_, err := drill.NewClient(dialers...).MemberUpdate(harness.NewContext(t), namesakeID, []string{founder.PeerURL})
+		_, err := drill.NewClient(dialers...).MemberUpdate(harness.NewContext(t), namesakeID, []string{initialMember.PeerURL})
 		harness.RequireNoError(t, err)
 	}
 }
@@ -60,9 +60,9 @@ func TestDialOfUnconfirmedReinstatementDoesNotStopRestoredCluster(t *testing.T) 
 	dialer, err := transport.New(transport.Config{ID: 1, ClusterID: 1, Handler: ignoredEvents{}, Describe: describe})
 	harness.RequireNoError(t, err)
 	defer dialer.Close()
-	answer, err := dialer.Query(harness.NewContext(t), restored[0].PeerURL)
+	response, err := dialer.Query(harness.NewContext(t), restored[0].PeerURL)
 	harness.RequireNoError(t, err)
-	own, err := formation.DecodeDescription(answer)
+	own, err := formation.DecodeDescription(response)
 	harness.RequireNoError(t, err)
 
 	claimed = own
@@ -86,17 +86,17 @@ func TestDialOfUnconfirmedReinstatementDoesNotStopRestoredCluster(t *testing.T) 
 func TestDrillOnSameMachineDoesNotStopProductionAtRestart(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
+	initialMember := cluster.Members[0]
 	drill, err := cluster.NewMember()
 	harness.RequireNoError(t, err)
-	drill.Name, drill.InitialCluster, drill.HostRecordDirectory = founder.Name, founder.InitialCluster, founder.HostRecordDirectory
-	drill.InitialClusterState, drill.Arguments = "new", append(drill.Arguments, "--initial-advertise-peer-urls="+founder.PeerURL)
+	drill.Name, drill.InitialCluster, drill.HostRecordDirectory = initialMember.Name, initialMember.InitialCluster, initialMember.HostRecordDirectory
+	drill.InitialClusterState, drill.Arguments = "new", append(drill.Arguments, "--initial-advertise-peer-urls="+initialMember.PeerURL)
 	runSnapshotCommand(t, "restore", saveSnapshot(t, cluster), "--data-dir", drill.DataDirectory, "--name", drill.Name, "--initial-cluster", drill.InitialCluster)
 	cluster.StartMembers(drill)
 	drill.Kill()
-	harness.WaitUntil(t, "production deletes the drill's record", func() bool { return len(harness.ListHostRecords(founder, "membership")) == 0 })
-	founder.Kill()
-	cluster.StartMembers(founder)
+	harness.WaitUntil(t, "production deletes the drill's record", func() bool { return len(harness.ListHostRecords(initialMember, "membership")) == 0 })
+	initialMember.Kill()
+	cluster.StartMembers(initialMember)
 }
 
 func TestMistakenRestoreYieldsToClusterAfterRollingRestart(t *testing.T) {
@@ -118,14 +118,14 @@ func TestMistakenRestoreYieldsToClusterAfterRollingRestart(t *testing.T) {
 }
 
 // The old directory of the restored machine is lost, and a supervisor starts the restored one again.
-func TestSoleRestoredMemberStopsAfterReturnToOldCluster(t *testing.T) {
+func TestSingleRestoredMemberStopsAfterReturnToOldCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	path, restored, former := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
 	cluster.Kill()
 	restoreAsCluster(t, path, restored)
 	cluster.StartMembers(restored)
-	requireRefusedStart(t, cluster, replacedText, former...)
+	requireRejectedStart(t, cluster, replacedText, former...)
 	restored.Kill()
 	for _, member := range former {
 		deleteConflictFile(t, member)

@@ -48,8 +48,8 @@ func waitForExit(t *testing.T, cluster *harness.Cluster, expectedText string, me
 	}
 }
 
-// requireRefusedStart starts members, and requires that each exits with expectedText before it has a leader.
-func requireRefusedStart(t *testing.T, cluster *harness.Cluster, expectedText string, members ...*harness.Member) {
+// requireRejectedStart starts members, and requires that each exits with expectedText before it has a leader.
+func requireRejectedStart(t *testing.T, cluster *harness.Cluster, expectedText string, members ...*harness.Member) {
 	t.Helper()
 	countLeaders := func() (count int) {
 		for _, member := range members {
@@ -97,17 +97,17 @@ func pauseMembers(t *testing.T, members ...*harness.Member) (resume func()) {
 
 func TestReturningQuorumStopsBeforeItServes(t *testing.T) {
 	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t)
-	requireRefusedStart(t, cluster, replacedText, lost...)
+	cluster, restored, lost := restoreRemainingMembers(t)
+	requireRejectedStart(t, cluster, replacedText, lost...)
 	requireServing(t, cluster, restored...)
 	cluster.Kill()
-	requireRefusedStart(t, cluster, replacedText, lost...)
+	requireRejectedStart(t, cluster, replacedText, lost...)
 	runSnapshotCommand(t, "export", lost[0].DataDirectory, filepath.Join(t.TempDir(), "kept.db"))
 }
 
 func TestQuorumThatReturnedUnnoticedStopsWhenRestoredClusterAnswers(t *testing.T) {
 	t.Parallel()
-	cluster, restored, lost := restoreSurvivors(t)
+	cluster, restored, lost := restoreRemainingMembers(t)
 	resume := pauseMembers(t, restored...)
 	cluster.StartMembers(lost...)
 	resume()
@@ -115,16 +115,16 @@ func TestQuorumThatReturnedUnnoticedStopsWhenRestoredClusterAnswers(t *testing.T
 	requireServing(t, cluster, restored...)
 }
 
-func TestPausedQuorumStopsBesideSoleRestoredMember(t *testing.T) {
+func TestPausedQuorumStopsBesideSingleRestoredMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	path, survivor, paused := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
+	path, remainingMember, paused := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
 	resume := pauseMembers(t, paused...)
-	restoreAsCluster(t, path, survivor)
-	cluster.StartMembers(survivor)
+	restoreAsCluster(t, path, remainingMember)
+	cluster.StartMembers(remainingMember)
 	resume()
 	waitForExit(t, cluster, replacedText, paused...)
-	requireServing(t, cluster, survivor)
+	requireServing(t, cluster, remainingMember)
 }
 
 // The transport reports a rejection once, and the session with the replaced peer can still count as connected then.
@@ -134,38 +134,38 @@ func TestQuorumStopsAfterRejectionByPeerThatCountsAsConnected(t *testing.T) {
 	const condition = "n.transport.GetLinkStats(member.ID).Mode == transport.ModeDown"
 	binary := harness.BuildPatched(t, "steadykv-lingering-sessions", "../../internal/node/member/replacement.go", condition, condition+" && time.Now().Unix()%5 == 0")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, ConfigureMember: func(member *harness.Member) { member.Binary = binary }})
-	path, survivor, paused := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
+	path, remainingMember, paused := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
 	resume := pauseMembers(t, paused...)
-	restoreAsCluster(t, path, survivor)
-	cluster.StartMembers(survivor)
+	restoreAsCluster(t, path, remainingMember)
+	cluster.StartMembers(remainingMember)
 	harness.WaitUntil(t, "the peers count as connected", func() bool { return time.Now().Unix()%5 == 1 })
 	resume()
 	waitForExit(t, cluster, replacedText, paused...)
 }
 
-// The survivor was added, so it has another ID than a founder at its peer URL, and its machine has no record.
+// The remaining member was added, so it has another ID than an initial member at its peer URL, and its machine has no record.
 func TestBackupOfEachReleaseIdentifiesTheReplacedCluster(t *testing.T) {
 	t.Parallel()
 	for name, binary := range map[string]string{"current": harness.BuildSteadykv(t), "previous": harness.PreviousRelease.Build(t)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 2, ConfigureMember: func(member *harness.Member) { member.Binary = binary }})
-			survivor, err := cluster.NewMember()
+			remainingMember, err := cluster.NewMember()
 			harness.RequireNoError(t, err)
 			harness.WaitUntil(t, "the member is added", func() bool {
-				_, err := cluster.NewClient(cluster.Members[0]).MemberAdd(harness.NewContext(t), []string{survivor.PeerURL})
+				_, err := cluster.NewClient(cluster.Members[0]).MemberAdd(harness.NewContext(t), []string{remainingMember.PeerURL})
 				return err == nil
 			})
-			cluster.StartMembers(survivor)
+			cluster.StartMembers(remainingMember)
 			path := saveSnapshot(t, cluster)
 			cluster.Kill()
 			for _, member := range cluster.Members {
 				member.Binary = harness.BuildSteadykv(t)
 			}
-			cluster.ReinstallMachine(survivor)
-			restoreAsCluster(t, path, survivor)
-			cluster.StartMembers(survivor)
-			requireRefusedStart(t, cluster, replacedText, cluster.Members[:2]...)
+			cluster.ReinstallMachine(remainingMember)
+			restoreAsCluster(t, path, remainingMember)
+			cluster.StartMembers(remainingMember)
+			requireRejectedStart(t, cluster, replacedText, cluster.Members[:2]...)
 		})
 	}
 }
@@ -186,7 +186,7 @@ func TestSecondRestoreStopsBothEarlierClusters(t *testing.T) {
 			}
 			restoreAsCluster(t, path, members[0])
 			cluster.StartMembers(members[0])
-			requireRefusedStart(t, cluster, replacedText, members[1:]...)
+			requireRejectedStart(t, cluster, replacedText, members[1:]...)
 			requireServing(t, cluster, members[0])
 		})
 	}
@@ -211,9 +211,9 @@ func TestOperatorReturnsToReplacedCluster(t *testing.T) {
 	restoreAsCluster(t, path, restored...)
 	cluster.StartMembers(restored...)
 	waitForKeyCount(t, proxied, 0)
-	requireRefusedStart(t, cluster, replacedText, former[1:]...)
+	requireRejectedStart(t, cluster, replacedText, former[1:]...)
 	deleteConflictFile(t, former[1])
-	requireRefusedStart(t, cluster, replacedText, former[1])
+	requireRejectedStart(t, cluster, replacedText, former[1])
 
 	for _, member := range restored {
 		member.Kill()
@@ -222,12 +222,12 @@ func TestOperatorReturnsToReplacedCluster(t *testing.T) {
 	cluster.DeleteMarkers(former[0])
 	former[0].InitialCluster = formerList
 	// Only its host record shows the restore.
-	requireRefusedStart(t, cluster, replacedText, former[0])
+	requireRejectedStart(t, cluster, replacedText, former[0])
 	for _, member := range former {
 		deleteConflictFile(t, member)
 	}
 	cluster.StartMembers(former...)
-	requireRefusedStart(t, cluster, replacedText, restored[1:]...)
+	requireRejectedStart(t, cluster, replacedText, restored[1:]...)
 	requireServing(t, cluster, former...)
 	waitForKeyCount(t, proxied, 2)
 }
@@ -242,27 +242,27 @@ func TestMistakenRestoreStopsForGood(t *testing.T) {
 			production := cluster.ListOthers(restored...)
 			restoreAsCluster(t, path, restored...)
 			startMembers(t, restored...)
-			var refused *harness.Member
+			var rejected *harness.Member
 			harness.WaitUntil(t, "a restored member exits", func() bool {
 				index := slices.IndexFunc(restored, func(member *harness.Member) bool { return !member.IsRunning() })
-				refused = restored[max(index, 0)]
+				rejected = restored[max(index, 0)]
 				return index >= 0
 			})
-			waitForExit(t, cluster, mistakeText, refused)
+			waitForExit(t, cluster, mistakeText, rejected)
 			requireServing(t, cluster, production...)
 
 			// A supervisor restarts it during an outage.
 			cluster.Kill()
-			requireRefusedStart(t, cluster, mistakeText, refused)
+			requireRejectedStart(t, cluster, mistakeText, rejected)
 			cluster.StartMembers(production...)
-			harness.RequireNoError(t, refused.Wipe())
-			refused.InitialCluster = production[0].InitialCluster
-			cluster.StartMembers(refused)
+			harness.RequireNoError(t, rejected.Erase())
+			rejected.InitialCluster = production[0].InitialCluster
+			cluster.StartMembers(rejected)
 		})
 	}
 }
 
-func TestSoleMemberRestoredDuringPartitionYieldsToServingCluster(t *testing.T) {
+func TestSingleMemberRestoredDuringPartitionYieldsToServingCluster(t *testing.T) {
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, UseNamespaces: true})
 		mistaken := cluster.ListOthers(cluster.WaitForLeader())[0]
@@ -337,8 +337,8 @@ func waitForKeyCount(t *testing.T, client *clientv3.Client, expected int64) {
 	})
 }
 
-// requireProxyRefusal requires that proxy finds another cluster, and serves no read from it.
-func requireProxyRefusal(t *testing.T, cluster *harness.Cluster, proxy *harness.Member) {
+// requireProxyRejection requires that proxy finds another cluster, and serves no read from it.
+func requireProxyRejection(t *testing.T, cluster *harness.Cluster, proxy *harness.Member) {
 	t.Helper()
 	client := cluster.NewClient(proxy)
 	for deadline := time.Now().Add(8 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -352,14 +352,14 @@ func requireProxyRefusal(t *testing.T, cluster *harness.Cluster, proxy *harness.
 func TestProxyDoesNotUseNewEmptyCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
-	founder, proxy := cluster.Members[0], cluster.StartProxy()
+	initialMember, proxy := cluster.Members[0], cluster.StartProxy()
 	putKey(t, cluster.NewClient(proxy), "key")
 	path := saveSnapshot(t, cluster)
-	harness.RequireNoError(t, founder.Wipe())
-	cluster.StartMembers(founder)
-	requireProxyRefusal(t, cluster, proxy)
+	harness.RequireNoError(t, initialMember.Erase())
+	cluster.StartMembers(initialMember)
+	requireProxyRejection(t, cluster, proxy)
 	restoreMembers(t, path, cluster.Members, "--bump-revision=0")
-	cluster.StartMembers(founder)
+	cluster.StartMembers(initialMember)
 	waitForKeyCount(t, cluster.NewClient(proxy), 1)
 }
 
@@ -379,5 +379,5 @@ func TestProxyDoesNotReturnToReplacedCluster(t *testing.T) {
 	cluster.RollBackData(member)
 	cluster.ReinstallMachine(member)
 	cluster.StartMembers(member)
-	requireProxyRefusal(t, cluster, proxy)
+	requireProxyRejection(t, cluster, proxy)
 }

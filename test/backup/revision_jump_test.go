@@ -65,7 +65,7 @@ func TestReturnToReplacedClusterExceedsRevisionsOfRestoredOne(t *testing.T) {
 	restoreAsCluster(t, path, restored)
 	cluster.StartMembers(restored)
 	lostRevision := putKey(t, cluster.NewClient(restored), "lost")
-	requireRefusedStart(t, cluster, replacedText, former...)
+	requireRejectedStart(t, cluster, replacedText, former...)
 	restored.Kill()
 	for _, member := range former {
 		deleteConflictFile(t, member)

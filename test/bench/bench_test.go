@@ -72,10 +72,10 @@ func TestLoadReusesItsKeysAndDetectsAChangedValue(t *testing.T) {
 		t.Errorf("runs=%+v, output=%q, expected one delay-layer run between READY and MARK", runs, output)
 	}
 
-	victimPath := filepath.Join(t.TempDir(), "victim")
-	_, output = runBench[matrixRun](t, commandLine, "--fault-command=true", "--recovery-command=echo $VICTIM_INDEX $VICTIM_ENDPOINT > "+victimPath)
-	if victim, err := os.ReadFile(victimPath); err != nil || !strings.Contains(output, fmt.Sprintf("VICTIM %sREADY", victim)) {
-		t.Errorf("the command received %q, err=%v, expected the victim in %q", victim, err, output)
+	faultTargetPath := filepath.Join(t.TempDir(), "victim")
+	_, output = runBench[matrixRun](t, commandLine, "--fault-command=true", "--recovery-command=echo $VICTIM_INDEX $VICTIM_ENDPOINT > "+faultTargetPath)
+	if faultTarget, err := os.ReadFile(faultTargetPath); err != nil || !strings.Contains(output, fmt.Sprintf("VICTIM %sREADY", faultTarget)) {
+		t.Errorf("the command received %q, err=%v, expected the victim in %q", faultTarget, err, output)
 	}
 
 	client := cluster.NewClient()
@@ -106,8 +106,8 @@ func TestFaultsSelectAZone(t *testing.T) {
 		t.Skip(err)
 	}
 	type zonedRun struct {
-		Victims []int
-		Result  struct {
+		FaultTargets []int `json:"victims"`
+		Result       struct {
 			Writes struct {
 				P50 float64 `json:"p50_ms"`
 			}
@@ -115,7 +115,7 @@ func TestFaultsSelectAZone(t *testing.T) {
 	}
 	const commandLine = "faults --zones=2,2,1 --zone-round-trip=20ms --faults=fsync-slow=1ms:leader-zone --cooldown=0s"
 	runs, output := runBench[zonedRun](t, commandLine, "--server="+harness.BuildSteadykv(t))
-	if len(runs) != 1 || len(runs[0].Victims) != 2 || runs[0].Victims[0]/2 != runs[0].Victims[1]/2 {
+	if len(runs) != 1 || len(runs[0].FaultTargets) != 2 || runs[0].FaultTargets[0]/2 != runs[0].FaultTargets[1]/2 {
 		t.Fatalf("runs=%+v, expected the two members of a zone as victims", runs)
 	}
 	if runs[0].Result.Writes.P50 < 20 {
@@ -162,7 +162,7 @@ func TestCatchUpComparesHashes(t *testing.T) {
 	}
 }
 
-// The isolated leader redirects or loses calls and streams, and the compactor runs meanwhile. A wrong answer fails the command.
+// The isolated leader redirects or loses calls and streams, and the compactor runs meanwhile. A wrong response fails the command.
 func TestLeanClientChecksAnswersAcrossALeaderChange(t *testing.T) {
 	t.Parallel()
 	runs, _ := runBench[matrixRun](t, "faults --members=3 --faults=none,isolate --roles=leader --cooldown=0s --lean-client --compaction-interval=2s",

@@ -45,7 +45,7 @@ func TestNetworkFaultsDelayAPut(t *testing.T) {
 		}
 
 		cluster.SetFault(member, harness.Fault{Network: harness.NetworkFault{ClientLoss: 1}})
-		requireNoAnswer(t, member)
+		requireNoResponse(t, member)
 		_, err := localcluster.SendRequest(harness.NewContext(t), load.NewHTTPClient(nil), http.MethodGet, cluster.GetMonitoringURL(member)+"/metrics", nil)
 		harness.RequireNoError(t, err)
 		cluster.SetFault(member, harness.Fault{})
@@ -53,7 +53,7 @@ func TestNetworkFaultsDelayAPut(t *testing.T) {
 	})
 }
 
-func requireNoAnswer(t *testing.T, member *harness.Member) {
+func requireNoResponse(t *testing.T, member *harness.Member) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
@@ -81,15 +81,15 @@ func TestPausesRepeatUntilTheFaultEnds(t *testing.T) {
 	}
 	cluster.SetFault(member, harness.Fault{Process: harness.ProcessFault{PauseDuration: time.Hour}})
 	harness.WaitUntil(t, "the long pause begins", func() bool { return strings.Contains(readProcessFile(t, member, "status"), "(stopped)") })
-	requireNoAnswer(t, member)
+	requireNoResponse(t, member)
 	cluster.SetFault(member, harness.Fault{})
 	cluster.WaitForMembers(member)
 }
 
 func TestCPUQuotaLimitsABusyMember(t *testing.T) {
 	t.Parallel()
-	// The allowance covers the first period's quota and the resolution of the CPU time.
-	const quota, allowance = 0.02, 50 * time.Millisecond
+	// The budget covers the first period's quota and the resolution of the CPU time.
+	const quota, budget = 0.02, 50 * time.Millisecond
 	cluster := harness.StartCluster(t, harness.Options{UseEtcd: true})
 	member := cluster.Members[0]
 	initialGroups := readProcessFile(t, member, "cgroup")
@@ -98,7 +98,7 @@ func TestCPUQuotaLimitsABusyMember(t *testing.T) {
 	for time.Since(startTime) < 2*time.Second {
 		cluster.GetHTTP(member, "/metrics")
 	}
-	if used, elapsed := member.GetUsage().CPU-startCPU, time.Since(startTime); used > time.Duration(quota*float64(elapsed))+allowance {
+	if used, elapsed := member.GetUsage().CPU-startCPU, time.Since(startTime); used > time.Duration(quota*float64(elapsed))+budget {
 		t.Errorf("the member used %s of CPU time in %s, expected a share of %g", used, elapsed, quota)
 	}
 	cluster.SetFault(member, harness.Fault{})
@@ -124,7 +124,7 @@ func TestPagedOutExecutableIsReadFromTheLimitedDisk(t *testing.T) {
 		initialCount := countMajorFaults()
 		cluster.SetFault(member, harness.Fault{Process: harness.ProcessFault{DiskIOPS: 1, PageOutPeriod: 50 * time.Millisecond}})
 		harness.WaitUntil(t, "the member reads a page", func() bool { return countMajorFaults() > initialCount })
-		requireNoAnswer(t, member)
+		requireNoResponse(t, member)
 		cluster.SetFault(member, harness.Fault{})
 		cluster.WaitForMembers(member)
 	})

@@ -23,8 +23,8 @@ func TestLeanClientCountsHungStreamsAndRestoresThem(t *testing.T) {
 
 func checkSeriesOfStreamFaults(t *testing.T, clientFlag string) {
 	runs, _ := runBench[struct {
-		Victims []int
-		Result  struct {
+		FaultTargets []int `json:"victims"`
+		Result       struct {
 			HungStreams int `json:"hung_watch_streams"`
 		}
 		Reaction struct {
@@ -34,7 +34,7 @@ func checkSeriesOfStreamFaults(t *testing.T, clientFlag string) {
 	}](t, "faults --members=3 --agents=60 --cooldown=0s --roles=follower --faults=kill,freeze=1h",
 		"--duration=3s", "--request-timeout=1s", clientFlag, "--server="+harness.BuildEtcd(t))
 	killed, frozen := runs[0], runs[1]
-	if victim := killed.Victims[0]; killed.Reaction.Final[victim] >= killed.Reaction.Initial[victim] {
+	if faultTarget := killed.FaultTargets[0]; killed.Reaction.Final[faultTarget] >= killed.Reaction.Initial[faultTarget] {
 		t.Errorf("run=%+v, expected that the killed member has lost watch streams", killed)
 	}
 	if !slices.Equal(frozen.Reaction.Initial, killed.Reaction.Initial) {

@@ -76,7 +76,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 // Few seeds reach this state, in which every member runs and the operator is still needed.
-func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
+func TestOperatorRecoversPowerLossBesideMismatchedCopy(t *testing.T) {
 	r := newRun(t, clusterShape{voterCount: 3})
 	copied := r.targets[0]
 	r.reboot(copied)
@@ -84,7 +84,7 @@ func TestOperatorRecoversPowerLossBesideForeignCopy(t *testing.T) {
 	r.recoverCluster()
 	r.cluster.Kill()
 	r.cluster.RollBackData(copied.Member)
-	copied.wasDamaged, copied.mayBeOld, copied.mayBeForeign = true, true, true
+	copied.wasCorrupted, copied.mayBeOld, copied.mayBeMismatched = true, true, true
 	r.losePower()
 	r.recoverCluster()
 	if r.totals["accept-unverified-disks"] == 0 {
@@ -117,9 +117,9 @@ type run struct {
 	usesPackage bool
 
 	windowCount int
-	// damageable members may lose their data in this window. They are a minority,
+	// corruptible members may lose their data in this window. They are a minority,
 	// and only the first maxCopyCount may return with an old disk that looks intact.
-	damageable []*target
+	corruptible []*target
 	// keepsData spares every disk in this window, so that data ages through checkpoints and cleaning.
 	keepsData bool
 	// steps describes the faults of this window.
@@ -135,11 +135,11 @@ type target struct {
 	fault               harness.Fault
 	hasCopy             bool
 	// isCopyOutdated means that the disk may have drawn a generation since its copy, and
-	// mayBeForeign that it was last rolled back to such a copy.
-	isCopyOutdated, mayBeForeign bool
+	// mayBeMismatched that it was last rolled back to such a copy.
+	isCopyOutdated, mayBeMismatched bool
 	// The rest is about this window. mayBeOld means that the disk can lack writes and look intact.
-	wasRebooted, wasDamaged, mayBeOld bool
-	token                             *stopToken
+	wasRebooted, wasCorrupted, mayBeOld bool
+	token                               *stopToken
 	// joinFailureCount is the count of joinFailureText before the latest start of a replica.
 	joinFailureCount int
 }
@@ -210,13 +210,13 @@ func (r *run) summarize(window *history.History) {
 
 func (r *run) runWindow() {
 	r.windowCount++
-	r.steps, r.damageable, r.keepsData = nil, nil, r.random.IntN(3) == 0
+	r.steps, r.corruptible, r.keepsData = nil, nil, r.random.IntN(3) == 0
 	// In some windows, each fault follows before the cluster has reacted to the last.
 	maxPause := choose(r, maxStepPause, maxStepPause, maxStepPause/8)
 	for _, index := range r.random.Perm(len(r.targets))[:r.voterCount/2] {
-		r.damageable = append(r.damageable, r.targets[index])
+		r.corruptible = append(r.corruptible, r.targets[index])
 	}
-	r.damageValues()
+	r.corruptValues()
 	if r.random.IntN(4) == 0 {
 		r.beginReplacement()
 	}
@@ -269,7 +269,7 @@ func (r *run) runStep() {
 // requireProgress requires writes whenever a majority is healthy and has verified disks.
 func (r *run) requireProgress() {
 	verified := slices.DeleteFunc(slices.Clone(r.targets), func(current *target) bool {
-		return !current.isHealthy() || current.wasRebooted || current.wasDamaged
+		return !current.isHealthy() || current.wasRebooted || current.wasCorrupted
 	})
 	if r.replacement == nil && len(verified) > r.voterCount/2 {
 		r.recordStep("progress check")
@@ -312,7 +312,7 @@ func (r *run) recoverCluster() {
 	})
 	r.waitForDrainsToEnd(r.targets)
 	for _, current := range r.targets {
-		current.wasRebooted, current.wasDamaged, current.mayBeOld, current.mayBeForeign = false, false, false, false
+		current.wasRebooted, current.wasCorrupted, current.mayBeOld, current.mayBeMismatched = false, false, false, false
 		current.token = nil
 	}
 	r.waitForValueRepair()
@@ -341,14 +341,14 @@ func (r *run) acceptDisksIfRequired() {
 			if status.DiskStatus == "" {
 				return
 			}
-			// A foreign copy does not complete the quorum. The command is safe if a majority runs without the copies.
-			if current.mayBeForeign {
+			// A mismatched copy does not complete the quorum. The command is safe if a majority runs without the copies.
+			if current.mayBeMismatched {
 				uncountedCount++
 			}
 			requiredRequestCount = r.voterCount/2 + 1
 			continue
 		}
-		if current.wasDamaged && status.DiskStatus == "stale" {
+		if current.wasCorrupted && status.DiskStatus == "stale" {
 			uncountedCount++
 		}
 		if status.Recovery == "accept_unverified" || status.Recovery == "accept_old" && r.isLongestLogStale() {

@@ -10,7 +10,7 @@ import (
 // stepsPerDiskError is the number of random steps after which injectDiskErrors adds its own.
 const stepsPerDiskError = 6
 
-// injectDiskErrors adds errors that damage no data: on one member until it is healed,
+// injectDiskErrors adds errors that corrupt no data: on one member until it is healed,
 // or on all members at once for up to maxStepPause.
 func (r *run) injectDiskErrors() {
 	name, disk := "transient errors", choose(r,

@@ -24,10 +24,10 @@ import (
 // controlTimeout bounds a request or a wait that the faults may prevent from succeeding.
 const controlTimeout = time.Second
 
-func (t *target) canAnswer() bool { return !t.isStopped && !t.isPaused }
+func (t *target) canRespond() bool { return !t.isStopped && !t.isPaused }
 
 func (t *target) isHealthy() bool {
-	return t.canAnswer() && reflect.ValueOf(t.fault).IsZero()
+	return t.canRespond() && reflect.ValueOf(t.fault).IsZero()
 }
 
 func choose[Element any](r *run, elements ...Element) Element {
@@ -41,7 +41,7 @@ func (r *run) pauseBriefly() {
 // findLeader returns nil if no member that can answer considers itself the leader.
 func (r *run) findLeader() *target {
 	for _, current := range r.targets {
-		if current.canAnswer() && current.id != 0 && r.cluster.ReadStatus(current.Member).Leader == current.id {
+		if current.canRespond() && current.id != 0 && r.cluster.ReadStatus(current.Member).Leader == current.id {
 			return current
 		}
 	}
@@ -79,7 +79,7 @@ func (r *run) callMembers(members []*harness.Member, call func(context.Context, 
 
 // setFault assumes that a request that failed has added its fault, and not removed one.
 func (r *run) setFault(current *target, fault harness.Fault) {
-	if !current.canAnswer() {
+	if !current.canRespond() {
 		return
 	}
 	body, err := json.Marshal(fault)
@@ -120,7 +120,7 @@ func (r *run) injectFault(current *target) {
 	case choice < 14:
 		r.recordStep("kill", current.Name)
 		r.stop(current)
-		if r.random.IntN(2) == 0 && !current.wasDamaged && !r.replacement.isJoining(current) {
+		if r.random.IntN(2) == 0 && !current.wasCorrupted && !r.replacement.isJoining(current) {
 			r.cluster.CopyData(current.Member)
 			current.hasCopy, current.isCopyOutdated = true, current.wasRebooted
 		}
@@ -138,10 +138,10 @@ func (r *run) injectFault(current *target) {
 		r.injectLinkFault(current)
 	case choice < 84 || r.keepsData:
 		r.injectDiskFault(current)
-	case slices.Contains(r.damageable, current):
-		r.damageDisk(current)
+	case slices.Contains(r.corruptible, current):
+		r.corruptDisk(current)
 	default:
-		r.damageDisk(choose(r, r.damageable...))
+		r.corruptDisk(choose(r, r.corruptible...))
 	}
 }
 
@@ -200,7 +200,7 @@ func (r *run) injectLinkFault(current *target) {
 			transport.LinkFault{BytesPerSecond: 200 << 10})
 	} else if r.random.IntN(4) == 0 {
 		name, fault.Link = "damaged packets", choose(r,
-			transport.LinkFault{DamageIn: 0.01, DamageOut: 0.01}, transport.LinkFault{DamageIn: 0.3}, transport.LinkFault{DamageOut: 0.3})
+			transport.LinkFault{CorruptionIn: 0.01, CorruptionOut: 0.01}, transport.LinkFault{CorruptionIn: 0.3}, transport.LinkFault{CorruptionOut: 0.3})
 	}
 	r.recordStep(name, current.Name, fault.Link)
 	r.setFault(current, fault)
@@ -218,9 +218,9 @@ func (r *run) injectDiskFault(current *target) {
 	r.setFault(current, fault)
 }
 
-func (r *run) damageDisk(current *target) {
-	choice, wasDamaged := r.random.IntN(4), current.wasDamaged
-	current.wasDamaged = true
+func (r *run) corruptDisk(current *target) {
+	choice, wasCorrupted := r.random.IntN(4), current.wasCorrupted
+	current.wasCorrupted = true
 	if choice == 0 {
 		r.recordStep("failed sync", current.Name)
 		r.setFault(current, harness.Fault{Disk: vfs.DiskFault{SyncError: true}})
@@ -228,12 +228,12 @@ func (r *run) damageDisk(current *target) {
 	}
 	r.stop(current)
 	switch files := harness.ListDataFiles(current.Member); {
-	case choice == 1 && slices.Contains(r.damageable[:r.maxCopyCount], current) && current.hasCopy:
+	case choice == 1 && slices.Contains(r.corruptible[:r.maxCopyCount], current) && current.hasCopy:
 		r.recordStep("rollback", current.Name)
 		r.cluster.RollBackData(current.Member)
-		current.mayBeOld, current.mayBeForeign = true, current.isCopyOutdated
-	case choice == 2 && slices.Contains(r.damageable[:r.maxCopyCount], current) && !wasDamaged:
-		// Damage to the last write looks like a torn tail, so the disk may be old.
+		current.mayBeOld, current.mayBeMismatched = true, current.isCopyOutdated
+	case choice == 2 && slices.Contains(r.corruptible[:r.maxCopyCount], current) && !wasCorrupted:
+		// Corruption to the last write looks like a torn tail, so the disk may be old.
 		maps.DeleteFunc(files, func(_ string, size int64) bool { return size == 0 })
 		for _, path := range slices.Sorted(maps.Keys(files)) {
 			if offset := r.random.Int64N(files[path]); r.random.IntN(3) == 0 {
@@ -244,7 +244,7 @@ func (r *run) damageDisk(current *target) {
 		current.mayBeOld = true
 	default:
 		r.recordStep("wipe", current.Name)
-		harness.RequireNoError(r.t, current.Wipe())
+		harness.RequireNoError(r.t, current.Erase())
 	}
 	current.isCopyOutdated = true
 	if r.random.IntN(2) == 0 {
@@ -271,13 +271,13 @@ func (r *run) injectDuringHandoff() {
 	<-done
 }
 
-// injectDuringCatchUp wipes a member, and hits it or a peer once its transfer has begun.
+// injectDuringCatchUp erases a member, and hits it or a peer once its transfer has begun.
 func (r *run) injectDuringCatchUp() {
-	receiver := choose(r, r.damageable...)
+	receiver := choose(r, r.corruptible...)
 	r.recordStep("wipe", receiver.Name)
 	r.stop(receiver)
-	harness.RequireNoError(r.t, receiver.Wipe())
-	receiver.wasDamaged, receiver.isCopyOutdated = true, true
+	harness.RequireNoError(r.t, receiver.Erase())
+	receiver.wasCorrupted, receiver.isCopyOutdated = true, true
 	r.heal(receiver)
 	if wait.Until(r.t.Context(), controlTimeout, "a transfer begins", func() bool { return r.cluster.ReadStatus(receiver.Member).CatchUp != "" }) == nil {
 		r.recordStep("catch-up", receiver.Name)

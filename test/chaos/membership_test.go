@@ -84,8 +84,8 @@ func (r *run) finishReplacement() {
 		harness.RequireNoError(r.t, os.RemoveAll(path))
 	}
 	r.targets = slices.DeleteFunc(r.targets, func(current *target) bool { return current == p.leaving })
-	if index := slices.Index(r.damageable, p.leaving); index >= 0 {
-		r.damageable[index] = p.joining
+	if index := slices.Index(r.corruptible, p.leaving); index >= 0 {
+		r.corruptible[index] = p.joining
 	}
 	r.replacement = nil
 }

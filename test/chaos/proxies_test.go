@@ -23,7 +23,7 @@ func (r *run) injectProxyFault() {
 		r.recordStep("terminate proxy", proxy.Name)
 		r.restartProxy(proxy, func() { _ = proxy.Terminate(controlTimeout); proxy.Kill() })
 	case choice < 22:
-		// Afterwards all its calls are late, and every member has been silent.
+		// Afterwards all its calls are late, and every member has been unresponsive.
 		r.recordStep("pause proxy", proxy.Name)
 		harness.RequireNoError(r.t, proxy.Pause())
 		r.injectFault(r.chooseTarget())

@@ -26,7 +26,7 @@ func (r *run) listServers() []*harness.Member {
 	return slices.Concat(r.listMembers(), r.cluster.Replicas)
 }
 
-// runReplicaStep may damage the disks of all replicas, because no promise depends on them.
+// runReplicaStep may corrupt the disks of all replicas, because no promise depends on them.
 func (r *run) runReplicaStep() {
 	r.detectReplicaExits()
 	replica := choose(r, r.replicas...)
@@ -81,7 +81,7 @@ func (r *run) injectReplicaFault(replica *target) {
 	default:
 		r.recordStep("wipe replica", replica.Name)
 		r.stop(replica)
-		harness.RequireNoError(r.t, replica.Wipe())
+		harness.RequireNoError(r.t, replica.Erase())
 		r.healReplica(replica)
 	}
 }

@@ -27,7 +27,7 @@ func TestOperatorRecoversPowerLossBesideStaleLongestLog(t *testing.T) {
 	r.load.Finish(r.listMembers()...)
 }
 
-// createStaleLongestLog wipes a follower while nothing can commit, and the leader once that follower has its log.
+// createStaleLongestLog erases a follower while nothing can commit, and the leader once that follower has its log.
 // It returns false if the leader changes before then, because hung disks elect no other.
 func (r *run) createStaleLongestLog() bool {
 	leader := r.targets[slices.Index(r.listMembers(), r.cluster.WaitForLeader())]
@@ -37,13 +37,13 @@ func (r *run) createStaleLongestLog() bool {
 		current.fault = harness.Fault{Disk: vfs.DiskFault{Hang: true}}
 		r.cluster.SetFault(current.Member, current.fault)
 	}
-	wipe := func(current *target) {
+	erase := func(current *target) {
 		r.stop(current)
-		harness.RequireNoError(r.t, current.Wipe())
-		current.wasDamaged = true
+		harness.RequireNoError(r.t, current.Erase())
+		current.wasCorrupted = true
 		r.heal(current)
 	}
-	wipe(followers[0])
+	erase(followers[0])
 	var leaderStatus harness.Status
 	r.cluster.WaitForStatus(followers[0].Member, "has uncommitted entries", func(status harness.Status) bool {
 		leaderStatus = r.cluster.ReadStatus(leader.Member)
@@ -52,18 +52,18 @@ func (r *run) createStaleLongestLog() bool {
 	if leaderStatus.Leader != leader.id {
 		return false
 	}
-	wipe(leader)
+	erase(leader)
 	return true
 }
 
-// isLongestLogStale reports whether only disks that were damaged in this window, and know it, have the longest log.
+// isLongestLogStale reports whether only disks that were corrupted in this window, and know it, have the longest log.
 // Another disk must be unverified, because a verified majority needs no operator.
 func (r *run) isLongestLogStale() bool {
 	var staleEnd, otherEnd raft.LogEnd
 	hasUnverifiedDisk := false
 	for _, current := range r.targets {
 		status, end := r.cluster.ReadStatus(current.Member), &otherEnd
-		if current.wasDamaged && status.DiskStatus == "stale" {
+		if current.wasCorrupted && status.DiskStatus == "stale" {
 			end = &staleEnd
 		}
 		hasUnverifiedDisk = hasUnverifiedDisk || status.DiskStatus == "unverified"

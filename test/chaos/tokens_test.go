@@ -20,8 +20,8 @@ type stopToken struct {
 	mayBeUnsynced bool
 }
 
-// Few seeds reach this state, in which a majority was neither rebooted nor damaged and still needs the operator.
-func TestOperatorRecoversFromWipeOfTokenHolder(t *testing.T) {
+// Few seeds reach this state, in which a majority was neither rebooted nor corrupted and still needs the operator.
+func TestOperatorRecoversFromErasureOfTokenHolder(t *testing.T) {
 	r := newRun(t, clusterShape{voterCount: 3})
 	killed, terminated, holder := r.targets[0], r.targets[1], r.targets[2]
 	for terminated.token == nil || terminated.token.mayBeUnsynced {
@@ -34,8 +34,8 @@ func TestOperatorRecoversFromWipeOfTokenHolder(t *testing.T) {
 		}
 	}
 	r.stop(holder)
-	harness.RequireNoError(t, holder.Wipe())
-	holder.wasDamaged = true
+	harness.RequireNoError(t, holder.Erase())
+	holder.wasCorrupted = true
 	for _, current := range r.targets {
 		r.heal(current)
 	}

@@ -7,27 +7,27 @@ import (
 )
 
 const (
-	// damageableFillCount values of the initial Fill are never overwritten.
-	damageableFillCount = 90
+	// corruptibleFillCount values of the initial Fill are never overwritten.
+	corruptibleFillCount = 90
 	// patternBytes of such a value are stored verbatim, even if the value is compressed.
 	patternBytes = 32
 )
 
-// damageValues starts a window with a different damaged value on every member, or
-// with one on one member. Each keeps a copy outside the window's damageable members.
-func (r *run) damageValues() {
+// corruptValues starts a window with a different corrupted value on every member, or
+// with one on one member. Each keeps a copy outside the window's corruptible members.
+func (r *run) corruptValues() {
 	name, targets := "damaged values on all", r.targets
 	if r.windowCount%2 == 0 {
-		name, targets = "damaged value", r.damageable[:1]
+		name, targets = "damaged value", r.corruptible[:1]
 	}
 	r.writeCheckpoints(targets)
 	client := r.cluster.NewClient(r.listMembers()...)
 	defer client.Close()
 	for i, current := range targets {
-		key := fmt.Sprintf("fill/%05d", 1+(r.windowCount*r.voterCount+i)%damageableFillCount)
+		key := fmt.Sprintf("fill/%05d", 1+(r.windowCount*r.voterCount+i)%corruptibleFillCount)
 		response, err := client.Get(harness.NewContext(r.t), key)
 		harness.RequireNoError(r.t, err)
-		if !r.cluster.DamageValue(current.Member, string(response.Kvs[0].Value[:patternBytes])) {
+		if !r.cluster.CorruptValue(current.Member, string(response.Kvs[0].Value[:patternBytes])) {
 			r.t.Fatalf("%s does not store the value of key %q", current.Name, key)
 		}
 		r.recordStep(name, current.Name, key)
@@ -39,7 +39,7 @@ func (r *run) damageValues() {
 	}
 }
 
-// writeCheckpoints writes until no restart of targets replays an earlier write, whose damage would make the disk stale.
+// writeCheckpoints writes until no restart of targets replays an earlier write, whose corruption would make the disk stale.
 func (r *run) writeCheckpoints(targets []*target) {
 	const metricName = "steadykv_checkpoints_total"
 	var initialCounts []float64

@@ -26,7 +26,7 @@ func startHTTP2Balancer(t *testing.T, first, second *harness.Member) *harness.Me
 	return &harness.Member{ClientURL: "http://" + balancer.Address}
 }
 
-func requireNoRepeatedPutAcrossACrash(t *testing.T, client *clientv3.Client, victim *harness.Member) {
+func requireNoRepeatedPutAcrossACrash(t *testing.T, client *clientv3.Client, faultTarget *harness.Member) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	var writers sync.WaitGroup
@@ -51,7 +51,7 @@ func requireNoRepeatedPutAcrossACrash(t *testing.T, client *clientv3.Client, vic
 		})
 	}
 	time.Sleep(time.Second)
-	victim.Kill()
+	faultTarget.Kill()
 }
 
 func TestCrashBehindHTTP2BalancerAppliesNoPutTwice(t *testing.T) {
@@ -63,8 +63,8 @@ func TestCrashBehindHTTP2BalancerAppliesNoPutTwice(t *testing.T) {
 	})
 	t.Run("balancer, proxies, members", func(t *testing.T) {
 		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
-		victim := cluster.StartProxy()
-		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(startHTTP2Balancer(t, victim, cluster.StartProxy())), victim)
+		faultTarget := cluster.StartProxy()
+		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(startHTTP2Balancer(t, faultTarget, cluster.StartProxy())), faultTarget)
 	})
 	t.Run("proxy, balancer, members", func(t *testing.T) {
 		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))

@@ -19,8 +19,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// censusDelay lets the members learn of each other's clients.
-const censusDelay = 3 * time.Second
+// connectionCountsDelay lets the members learn of each other's clients.
+const connectionCountsDelay = 3 * time.Second
 
 // runInNamespaces calls run with three members that have a network namespace each.
 func runInNamespaces(t *testing.T, run func(*harness.Cluster)) {
@@ -65,10 +65,10 @@ func requireNoFailure(t *testing.T, set *benchclients.Set) {
 }
 
 // waitForDrain reads the metrics on the link that no fault affects.
-func waitForDrain(t *testing.T, cluster *harness.Cluster, victim *harness.Member, sendTraffic func()) {
+func waitForDrain(t *testing.T, cluster *harness.Cluster, faultTarget *harness.Member, sendTraffic func()) {
 	harness.WaitUntil(t, "the member drains", func() bool {
 		sendTraffic()
-		metrics, err := localcluster.SendRequest(t.Context(), http.DefaultClient, http.MethodGet, cluster.GetMonitoringURL(victim)+"/metrics", nil)
+		metrics, err := localcluster.SendRequest(t.Context(), http.DefaultClient, http.MethodGet, cluster.GetMonitoringURL(faultTarget)+"/metrics", nil)
 		return err == nil && strings.Contains(string(metrics), "\nsteadykv_client_drains_total 1\n")
 	})
 }
@@ -78,8 +78,8 @@ func newDelayFault() harness.Fault {
 	return harness.Fault{Link: transport.LinkFault{Delay: delay}, Network: harness.NetworkFault{PeerDelayIn: delay, ClientDelayIn: delay, ClientDelayOut: delay}}
 }
 
-func endHoldDown(cluster *harness.Cluster, victim *harness.Member) {
-	if response, err := http.Post(cluster.GetMonitoringURL(victim)+"/debug/reset-routing", "", nil); err == nil {
+func endHoldDown(cluster *harness.Cluster, faultTarget *harness.Member) {
+	if response, err := http.Post(cluster.GetMonitoringURL(faultTarget)+"/debug/reset-routing", "", nil); err == nil {
 		response.Body.Close()
 	}
 }
@@ -110,11 +110,11 @@ func TestRollingRestartFailsNoCallOfClientsWithOneEndpoint(t *testing.T) {
 
 func TestDrainSuitsEveryClientOnOneAddress(t *testing.T) {
 	runInNamespaces(t, func(cluster *harness.Cluster) {
-		victim := cluster.ListOthers(cluster.WaitForLeader())[0]
-		ctx, victimID := harness.NewContext(t), cluster.GetMemberID(victim)
-		set := startOneEndpointClients(t, slices.Insert(cluster.ListOthers(victim), 0, victim))
+		faultTarget := cluster.ListOthers(cluster.WaitForLeader())[0]
+		ctx, faultTargetID := harness.NewContext(t), cluster.GetMemberID(faultTarget)
+		set := startOneEndpointClients(t, slices.Insert(cluster.ListOthers(faultTarget), 0, faultTarget))
 		direct, writer := cluster.NewClient(), cluster.NewClient()
-		harness.WaitUntil(t, "the client uses the member", func() bool { return isInRotation(t, direct, victimID) })
+		harness.WaitUntil(t, "the client uses the member", func() bool { return isInRotation(t, direct, faultTargetID) })
 		loadCtx, stopLoad := context.WithCancel(ctx)
 		defer stopLoad()
 		var largePuts errgroup.Group
@@ -124,10 +124,10 @@ func TestDrainSuitsEveryClientOnOneAddress(t *testing.T) {
 			}
 			return err
 		})
-		time.Sleep(censusDelay)
+		time.Sleep(connectionCountsDelay)
 
-		cluster.SetFault(victim, newDelayFault())
-		waitForDrain(t, cluster, victim, func() {})
+		cluster.SetFault(faultTarget, newDelayFault())
+		waitForDrain(t, cluster, faultTarget, func() {})
 		// The second client connects during the drain.
 		for _, client := range []*clientv3.Client{direct, cluster.NewClient()} {
 			waitForCalls(t, set, 100)
@@ -137,19 +137,19 @@ func TestDrainSuitsEveryClientOnOneAddress(t *testing.T) {
 					harness.RequireNoError(t, err)
 				}
 				time.Sleep(time.Second)
-				return !isInRotation(t, client, victimID)
+				return !isInRotation(t, client, faultTargetID)
 			})
 		}
-		_, err := cluster.NewClient(victim).Get(ctx, "a")
+		_, err := cluster.NewClient(faultTarget).Get(ctx, "a")
 		harness.RequireNoError(t, err)
 		stopLoad()
 		harness.RequireNoError(t, largePuts.Wait())
 		requireNoFailure(t, set)
 
-		cluster.SetFault(victim, harness.Fault{})
+		cluster.SetFault(faultTarget, harness.Fault{})
 		harness.WaitUntil(t, "the client returns", func() bool {
-			endHoldDown(cluster, victim)
-			return isInRotation(t, direct, victimID)
+			endHoldDown(cluster, faultTarget)
+			return isInRotation(t, direct, faultTargetID)
 		})
 	})
 }
@@ -159,9 +159,9 @@ func TestWatchResumesAfterItsGoAwayWasLost(t *testing.T) {
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		const lossDuration = 7 * time.Second
 		leader := cluster.WaitForLeader()
-		ctx, victim, writer := harness.NewContext(t), cluster.ListOthers(leader)[0], cluster.NewClient(leader)
+		ctx, faultTarget, writer := harness.NewContext(t), cluster.ListOthers(leader)[0], cluster.NewClient(leader)
 		var watches []clientv3.WatchChan
-		for cluster.ReadMetric(victim, "etcd_debugging_mvcc_watch_stream_total") < 4 {
+		for cluster.ReadMetric(faultTarget, "etcd_debugging_mvcc_watch_stream_total") < 4 {
 			// The harness's clients send keepalive pings.
 			client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints()})
 			harness.RequireNoError(t, err)
@@ -170,17 +170,17 @@ func TestWatchResumesAfterItsGoAwayWasLost(t *testing.T) {
 			<-watch
 			watches = append(watches, watch)
 		}
-		time.Sleep(censusDelay)
+		time.Sleep(connectionCountsDelay)
 		var revision int64
 		putKey := func() {
 			response, err := writer.Put(ctx, "key", "")
 			harness.RequireNoError(t, err)
 			revision = response.Header.Revision
 		}
-		cluster.SetFault(victim, harness.Fault{Network: harness.NetworkFault{ClientLoss: 1}})
-		waitForDrain(t, cluster, victim, putKey)
+		cluster.SetFault(faultTarget, harness.Fault{Network: harness.NetworkFault{ClientLoss: 1}})
+		waitForDrain(t, cluster, faultTarget, putKey)
 		time.Sleep(lossDuration)
-		cluster.SetFault(victim, harness.Fault{})
+		cluster.SetFault(faultTarget, harness.Fault{})
 		putKey()
 		for index, watch := range watches {
 			for lastRevision := int64(0); lastRevision < revision; {

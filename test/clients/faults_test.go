@@ -157,7 +157,7 @@ func TestRoundRobinClientFailsNoCallInARollingRestart(t *testing.T) {
 	for i, member := range cluster.Members {
 		harness.RequireNoError(t, member.Terminate(harness.Timeout))
 		if i == 0 {
-			harness.RequireNoError(t, member.Wipe())
+			harness.RequireNoError(t, member.Erase())
 		}
 		cluster.StartMembers(member)
 	}

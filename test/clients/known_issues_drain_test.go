@@ -14,11 +14,11 @@ import (
 func TestSlowInterfaceFailsNoWrite(t *testing.T) {
 	knownbug.AllowFailure(t, 413, "a write failed")
 	runInNamespaces(t, func(cluster *harness.Cluster) {
-		client, victim, value := cluster.NewClient(), cluster.ListOthers(cluster.WaitForLeader())[0], harness.NewRandomValue(32<<10)
+		client, faultTarget, value := cluster.NewClient(), cluster.ListOthers(cluster.WaitForLeader())[0], harness.NewRandomValue(32<<10)
 		var writers errgroup.Group
 		for index := range 500 {
 			if index == 200 {
-				cluster.SetFault(victim, harness.Fault{Network: harness.NetworkFault{ClientBytesPerSecond: 32 << 10}})
+				cluster.SetFault(faultTarget, harness.Fault{Network: harness.NetworkFault{ClientBytesPerSecond: 32 << 10}})
 			}
 			writers.Go(func() error {
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

@@ -20,7 +20,7 @@ func TestLossOnAllLinksDelaysNoWatch(t *testing.T) {
 	knownbug.AllowFailure(t, 412, "watch streams lack an event")
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		leader := cluster.WaitForLeader()
-		ctx, writer, victim := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
+		ctx, writer, faultTarget := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
 		var pendingCount atomic.Int64
 		for range clientCount {
 			client := cluster.NewClient()
@@ -40,7 +40,7 @@ func TestLossOnAllLinksDelaysNoWatch(t *testing.T) {
 				}()
 			}
 		}
-		cluster.SetFault(victim, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3}, Network: harness.NetworkFault{ClientLoss: 0.3}})
+		cluster.SetFault(faultTarget, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3}, Network: harness.NetworkFault{ClientLoss: 0.3}})
 		for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 			_, err := writer.Put(ctx, "key", harness.NewRandomValue(8<<10))
 			harness.RequireNoError(t, err)

@@ -22,12 +22,12 @@ func TestDrainOfDelayedMemberStarts(t *testing.T) {
 func checkDelayedMemberDrains(t *testing.T, beforeFault func(*harness.Cluster)) {
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, UseNamespaces: true})
-		victim := cluster.ListOthers(cluster.WaitForLeader())[0]
+		faultTarget := cluster.ListOthers(cluster.WaitForLeader())[0]
 		// A member without clients cannot measure their delay, and only redirects.
-		startClients(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.SingleEndpoint, benchclients.JSON}}, []*harness.Member{victim})
+		startClients(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.SingleEndpoint, benchclients.JSON}}, []*harness.Member{faultTarget})
 		beforeFault(cluster)
-		time.Sleep(censusDelay)
-		cluster.SetFault(victim, newDelayFault())
-		waitForDrain(t, cluster, victim, func() {})
+		time.Sleep(connectionCountsDelay)
+		cluster.SetFault(faultTarget, newDelayFault())
+		waitForDrain(t, cluster, faultTarget, func() {})
 	})
 }

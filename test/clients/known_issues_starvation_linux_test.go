@@ -19,7 +19,7 @@ func TestDrainOfStarvedMemberFailsNoWriteAndLosesNoLease(t *testing.T) {
 	knownbug.AllowFailure(t, 413, "writes failed")
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-		ctx, victim := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
+		ctx, faultTarget := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
 		clients := make([]*clientv3.Client, clientCount)
 		var lostLeaseCount, failedCount atomic.Int64
 		var setup sync.WaitGroup
@@ -61,8 +61,8 @@ func TestDrainOfStarvedMemberFailsNoWriteAndLosesNoLease(t *testing.T) {
 				})
 			}
 		}
-		writeFor(censusDelay)
-		cluster.SetFault(victim, harness.Fault{Process: harness.ProcessFault{CPUQuota: 0.03}})
+		writeFor(connectionCountsDelay)
+		cluster.SetFault(faultTarget, harness.Fault{Process: harness.ProcessFault{CPUQuota: 0.03}})
 		writeFor(ttlSeconds * time.Second)
 		calls.Wait()
 		if failedCount.Load() > 0 || lostLeaseCount.Load() > 0 {

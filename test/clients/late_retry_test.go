@@ -34,14 +34,14 @@ func TestLateRetryAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint(t *testing
 		_, err = client.KeepAlive(ctx, lease.ID)
 		harness.RequireNoError(t, err)
 		// This call follows the drain's release of its clients.
-		timer := time.AfterFunc(censusDelay+6*time.Second, func() { _, _ = client.Put(ctx, "key", "") })
+		timer := time.AfterFunc(connectionCountsDelay+6*time.Second, func() { _, _ = client.Put(ctx, "key", "") })
 		defer timer.Stop()
 	}
-	time.Sleep(censusDelay)
-	victim := cluster.ListOthers(leader)[0]
-	harness.RequireNoError(t, victim.Pause())
+	time.Sleep(connectionCountsDelay)
+	faultTarget := cluster.ListOthers(leader)[0]
+	harness.RequireNoError(t, faultTarget.Pause())
 	time.Sleep(1500 * time.Millisecond)
-	harness.RequireNoError(t, victim.Resume())
+	harness.RequireNoError(t, faultTarget.Resume())
 	time.Sleep((ttlSeconds + 7) * time.Second)
 	listed, err := cluster.NewClient(leader).Leases(ctx)
 	harness.RequireNoError(t, err)

@@ -15,8 +15,8 @@ import (
 // A client with one attempt would get the error of a redirect.
 func TestDrainOfPausedMemberFailsNoCallOfAClientWithOneAttempt(t *testing.T) {
 	runInNamespaces(t, func(cluster *harness.Cluster) {
-		ctx, victim := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
-		limited, err := clientv3.New(clientv3.Config{Endpoints: []string{victim.ClientURL}, MaxUnaryRetries: 1, Logger: zap.NewNop()})
+		ctx, faultTarget := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
+		limited, err := clientv3.New(clientv3.Config{Endpoints: []string{faultTarget.ClientURL}, MaxUnaryRetries: 1, Logger: zap.NewNop()})
 		harness.RequireNoError(t, err)
 		defer limited.Close()
 		// The peers know the address from the second client.
@@ -33,9 +33,9 @@ func TestDrainOfPausedMemberFailsNoCallOfAClientWithOneAttempt(t *testing.T) {
 			return lastErr
 		}
 		// Before its drain, a member that lags on a busy machine redirects every client.
-		_ = callFor(2 * censusDelay)
-		cluster.SetFault(victim, harness.Fault{Process: harness.ProcessFault{PauseDuration: 300 * time.Millisecond, PausePeriod: time.Second}})
-		waitForDrain(t, cluster, victim, func() { _ = callFor(100 * time.Millisecond) })
+		_ = callFor(2 * connectionCountsDelay)
+		cluster.SetFault(faultTarget, harness.Fault{Process: harness.ProcessFault{PauseDuration: 300 * time.Millisecond, PausePeriod: time.Second}})
+		waitForDrain(t, cluster, faultTarget, func() { _ = callFor(100 * time.Millisecond) })
 		harness.RequireNoError(t, callFor(3*time.Second))
 	})
 }

@@ -18,10 +18,10 @@ func TestDrainFindsFewEventsInALossySocket(t *testing.T) {
 	const eventCount, valueBytes, windowBytes, maxBytes = 40, 8 << 10, 1 << 20, 48 << 10
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		leader := cluster.WaitForLeader()
-		ctx, writer, victim := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
-		victimID := cluster.GetMemberID(victim)
+		ctx, writer, faultTarget := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
+		faultTargetID := cluster.GetMemberID(faultTarget)
 		var readBytes atomic.Int64
-		dialer := newWrappingDialer(victim, func(conn net.Conn) net.Conn { return countingConn{conn, &readBytes} })
+		dialer := newWrappingDialer(faultTarget, func(conn net.Conn) net.Conn { return countingConn{conn, &readBytes} })
 		var watches []clientv3.WatchChan
 		harness.WaitUntil(t, "three watches are on the member", func() bool {
 			client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{
@@ -29,22 +29,22 @@ func TestDrainFindsFewEventsInALossySocket(t *testing.T) {
 			}})
 			harness.RequireNoError(t, err)
 			t.Cleanup(func() { client.Close() })
-			if watch := client.Watch(ctx, "key", clientv3.WithCreatedNotify()); (<-watch).Header.MemberId == victimID {
+			if watch := client.Watch(ctx, "key", clientv3.WithCreatedNotify()); (<-watch).Header.MemberId == faultTargetID {
 				watches = append(watches, watch)
 			} else {
 				client.Close()
 			}
 			return len(watches) == 3
 		})
-		time.Sleep(censusDelay)
-		cluster.SetFault(victim, harness.Fault{Network: harness.NetworkFault{ClientLoss: 1}})
+		time.Sleep(connectionCountsDelay)
+		cluster.SetFault(faultTarget, harness.Fault{Network: harness.NetworkFault{ClientLoss: 1}})
 		for range eventCount {
 			_, err := writer.Put(ctx, "key", harness.NewRandomValue(valueBytes))
 			harness.RequireNoError(t, err)
 			time.Sleep(40 * time.Millisecond)
 		}
-		waitForDrain(t, cluster, victim, func() {})
-		cluster.SetFault(victim, harness.Fault{})
+		waitForDrain(t, cluster, faultTarget, func() {})
+		cluster.SetFault(faultTarget, harness.Fault{})
 		expectAllVersions(t, watches, eventCount)
 		if bytesPerWatch := readBytes.Load() / int64(len(watches)); bytesPerWatch > maxBytes {
 			t.Errorf("the drained member sent %d bytes for each watch, expected at most %d", bytesPerWatch, maxBytes)

@@ -40,14 +40,14 @@ func newWrappingDialer(member *harness.Member, wrap func(net.Conn) net.Conn) grp
 	})
 }
 
-// drainWithBlockedWrites holds writeMutex from before createBacklog until victim has moved its streams.
-func drainWithBlockedWrites(t *testing.T, cluster *harness.Cluster, victim *harness.Member, writeMutex *sync.RWMutex, createBacklog func()) {
+// drainWithBlockedWrites holds writeMutex from before createBacklog until fault target has moved its streams.
+func drainWithBlockedWrites(t *testing.T, cluster *harness.Cluster, faultTarget *harness.Member, writeMutex *sync.RWMutex, createBacklog func()) {
 	writeMutex.Lock()
 	defer writeMutex.Unlock()
 	createBacklog()
-	ctx, reader := harness.NewContext(t), cluster.NewClient(victim)
-	cluster.SetFault(victim, newDelayFault())
-	waitForDrain(t, cluster, victim, func() { _, _ = reader.Get(ctx, "absent") })
+	ctx, reader := harness.NewContext(t), cluster.NewClient(faultTarget)
+	cluster.SetFault(faultTarget, newDelayFault())
+	waitForDrain(t, cluster, faultTarget, func() { _, _ = reader.Get(ctx, "absent") })
 	time.Sleep(3 * time.Second)
 }
 
@@ -74,11 +74,11 @@ func TestDrainOfABackloggedStreamDeliversNoEarlierWrite(t *testing.T) {
 	const clientCount, streamsPerClient, eventCount = 8, 6, 60
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		leader := cluster.WaitForLeader()
-		ctx, writer, victim := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
+		ctx, writer, faultTarget := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
 		_, err := writer.Put(ctx, "idle", "before")
 		harness.RequireNoError(t, err)
 		var writeMutex sync.RWMutex
-		dialer := newWrappingDialer(victim, func(conn net.Conn) net.Conn { return blockingConn{conn, &writeMutex} })
+		dialer := newWrappingDialer(faultTarget, func(conn net.Conn) net.Conn { return blockingConn{conn, &writeMutex} })
 		watches := make(map[string][]clientv3.WatchChan)
 		for range clientCount {
 			client, err := clientv3.New(clientv3.Config{Endpoints: harness.ListEndpoints(cluster.Members), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dialer}})
@@ -94,8 +94,8 @@ func TestDrainOfABackloggedStreamDeliversNoEarlierWrite(t *testing.T) {
 				}
 			}
 		}
-		time.Sleep(censusDelay)
-		drainWithBlockedWrites(t, cluster, victim, &writeMutex, func() {
+		time.Sleep(connectionCountsDelay)
+		drainWithBlockedWrites(t, cluster, faultTarget, &writeMutex, func() {
 			for range eventCount {
 				_, err := writer.Put(ctx, "busy", harness.NewRandomValue(8<<10))
 				harness.RequireNoError(t, err)
@@ -133,10 +133,10 @@ func TestDrainedMemberLeavesTheBacklogToTheNextEndpoint(t *testing.T) {
 	const streamCount, eventCount, valueBytes, windowBytes = 6, 64, 64 << 10, 64 << 10
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		leader := cluster.WaitForLeader()
-		ctx, writer, victim := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
+		ctx, writer, faultTarget := harness.NewContext(t), cluster.NewClient(leader), cluster.ListOthers(leader)[0]
 		var writeMutex sync.RWMutex
 		var readBytes atomic.Int64
-		dialer := newWrappingDialer(victim, func(conn net.Conn) net.Conn { return blockingConn{countingConn{conn, &readBytes}, &writeMutex} })
+		dialer := newWrappingDialer(faultTarget, func(conn net.Conn) net.Conn { return blockingConn{countingConn{conn, &readBytes}, &writeMutex} })
 		client, err := clientv3.New(clientv3.Config{
 			Endpoints: harness.ListEndpoints(cluster.Members), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dialer, grpc.WithStaticStreamWindowSize(windowBytes)},
 		})
@@ -144,7 +144,7 @@ func TestDrainedMemberLeavesTheBacklogToTheNextEndpoint(t *testing.T) {
 		defer client.Close()
 		_, err = client.Get(ctx, "absent")
 		harness.RequireNoError(t, err)
-		time.Sleep(censusDelay)
+		time.Sleep(connectionCountsDelay)
 		var watches []clientv3.WatchChan
 		for index := range streamCount {
 			watch := client.Watch(metadata.AppendToOutgoingContext(ctx, "stream", fmt.Sprint(index)), "busy", clientv3.WithCreatedNotify())
@@ -153,7 +153,7 @@ func TestDrainedMemberLeavesTheBacklogToTheNextEndpoint(t *testing.T) {
 				t.Fatalf("watch %d was not created", index)
 			}
 		}
-		drainWithBlockedWrites(t, cluster, victim, &writeMutex, func() {
+		drainWithBlockedWrites(t, cluster, faultTarget, &writeMutex, func() {
 			for range eventCount {
 				_, err := writer.Put(ctx, "busy", harness.NewRandomValue(valueBytes))
 				harness.RequireNoError(t, err)

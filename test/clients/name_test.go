@@ -14,7 +14,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// newClientOfName returns a connected client whose dialer, like that of a DNS name, tries the next of members only after a refusal.
+// newClientOfName returns a connected client whose dialer, like that of a DNS name, tries the next of members only after a rejection.
 func newClientOfName(t *testing.T, members []*harness.Member) *clientv3.Client {
 	client := newDialingClient(t, "http://cluster.test:2379", func(ctx context.Context, _ string) (conn net.Conn, err error) {
 		for _, member := range members {

@@ -67,7 +67,7 @@ func TestBalancerClientStaysConnectedIfAllMembersAreCutOff(t *testing.T) {
 	})
 }
 
-// The dialer, like that of a DNS name, tries the second address only if the first refuses.
+// The dialer, like that of a DNS name, tries the second address only if the first rejects.
 func TestClientOfANameLeavesCutOffMember(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
 	followers := cluster.ListOthers(cluster.WaitForLeader())

@@ -31,21 +31,21 @@ func (d requestDelayer) HandleRPC(_ context.Context, event stats.RPCStats) {
 	}
 }
 
-func TestRefusedWatchOfABusyClientOutlastsACut(t *testing.T) {
+func TestRejectedWatchOfABusyClientOutlastsACut(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(3)), harness.NewContext(t)
-	victim := cluster.ListOthers(cluster.WaitForLeader())[0]
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{victim.ClientURL}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithStatsHandler(requestDelayer{new(atomic.Bool)})}})
+	faultTarget := cluster.ListOthers(cluster.WaitForLeader())[0]
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{faultTarget.ClientURL}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithStatsHandler(requestDelayer{new(atomic.Bool)})}})
 	harness.RequireNoError(t, err)
 	defer client.Close()
 	_, err = client.Put(ctx, "key", "")
 	harness.RequireNoError(t, err)
-	cluster.SetFault(victim, harness.NewIsolation())
+	cluster.SetFault(faultTarget, harness.NewIsolation())
 	time.Sleep(1500 * time.Millisecond)
 	responses := make(chan clientv3.WatchResponse, 1)
 	go func() { responses <- <-client.Watch(ctx, "key", clientv3.WithRev(1)) }()
 	time.Sleep(2 * time.Second)
-	cluster.SetFault(victim, harness.Fault{})
+	cluster.SetFault(faultTarget, harness.Fault{})
 	if response := <-responses; len(response.Events) != 1 {
 		t.Errorf("the watch has no event, and the error %v", response.Err())
 	}

@@ -10,7 +10,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// batchingConn returns all input of 50 ms in one read, so that its client, like a busy process, gets a trial's preface together with the GOAWAY.
+// batchingConn returns all input of 50 ms in one read, so that its client, like a busy process, gets a probe's preface together with the GOAWAY.
 type batchingConn struct{ net.Conn }
 
 func (c batchingConn) Read(destination []byte) (int, error) {
@@ -40,11 +40,11 @@ func TestDrainAfterOnePauseExpiresNoLeaseOfClientsWithOneEndpoint(t *testing.T) 
 		_, err = client.KeepAlive(ctx, lease.ID)
 		harness.RequireNoError(t, err)
 	}
-	time.Sleep(censusDelay)
-	victim := cluster.ListOthers(leader)[0]
-	harness.RequireNoError(t, victim.Pause())
+	time.Sleep(connectionCountsDelay)
+	faultTarget := cluster.ListOthers(leader)[0]
+	harness.RequireNoError(t, faultTarget.Pause())
 	time.Sleep(1500 * time.Millisecond)
-	harness.RequireNoError(t, victim.Resume())
+	harness.RequireNoError(t, faultTarget.Resume())
 	time.Sleep(ttlSeconds * time.Second)
 	listed, err := cluster.NewClient(leader).Leases(ctx)
 	harness.RequireNoError(t, err)

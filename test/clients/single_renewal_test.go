@@ -23,13 +23,13 @@ func delayFirstRequest(ctx context.Context, description *grpc.StreamDesc, conn *
 func TestKeepAliveOnceOfABusyClientOutlastsACut(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(3)), harness.NewContext(t)
-	victim := cluster.ListOthers(cluster.WaitForLeader())[0]
+	faultTarget := cluster.ListOthers(cluster.WaitForLeader())[0]
 	client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(delayFirstRequest)}})
 	harness.RequireNoError(t, err)
 	defer client.Close()
 	lease, err := client.Grant(ctx, 600)
 	harness.RequireNoError(t, err)
-	cluster.SetFault(victim, harness.NewIsolation())
+	cluster.SetFault(faultTarget, harness.NewIsolation())
 	time.Sleep(1500 * time.Millisecond)
 	for range 12 {
 		if _, err := client.KeepAliveOnce(ctx, lease.ID); err != nil {

@@ -36,19 +36,19 @@ func waitForReadiness(t *testing.T, member *harness.Member, health grpc_health_v
 
 func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 	runInNamespaces(t, func(cluster *harness.Cluster) {
-		ctx, victim := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
+		ctx, faultTarget := harness.NewContext(t), cluster.ListOthers(cluster.WaitForLeader())[0]
 		// Without the JSON client, the listener would close for the client of the name.
-		set := startClients(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.JSON, benchclients.DNSName}}, slices.Insert(cluster.ListOthers(victim), 0, victim))
+		set := startClients(t, benchclients.Config{Kinds: []benchclients.Kind{benchclients.JSON, benchclients.DNSName}}, slices.Insert(cluster.ListOthers(faultTarget), 0, faultTarget))
 		var dialCount atomic.Int64
 		logCore, warnings := observer.New(zap.WarnLevel)
-		sole, err := clientv3.New(clientv3.Config{Endpoints: []string{victim.ClientURL}, Logger: zap.New(logCore), DialOptions: []grpc.DialOption{
+		single, err := clientv3.New(clientv3.Config{Endpoints: []string{faultTarget.ClientURL}, Logger: zap.New(logCore), DialOptions: []grpc.DialOption{
 			grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 				dialCount.Add(1)
 				return new(net.Dialer).DialContext(ctx, "tcp", address)
 			}),
 		}})
 		harness.RequireNoError(t, err)
-		defer sole.Close()
+		defer single.Close()
 		loadCtx, stopLoad := context.WithCancel(ctx)
 		defer stopLoad()
 		var callers errgroup.Group
@@ -60,14 +60,14 @@ func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 				return err
 			})
 		}
-		for _, client := range []*clientv3.Client{sole, cluster.NewClient(), cluster.NewClient(), cluster.NewClient()} {
+		for _, client := range []*clientv3.Client{single, cluster.NewClient(), cluster.NewClient(), cluster.NewClient()} {
 			repeatCall(func() error {
 				_, err := client.Get(ctx, time.Now().String())
 				return err
 			})
 		}
 		repeatCall(func() error {
-			conn, err := net.Dial("tcp", getAddress(victim))
+			conn, err := net.Dial("tcp", getAddress(faultTarget))
 			if err != nil {
 				return err
 			}
@@ -77,18 +77,18 @@ func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 		for _, member := range cluster.Members {
 			watches = append(watches, cluster.NewClient(member).Watch(ctx, "key"))
 		}
-		health := grpc_health_v1.NewHealthClient(dialRoundRobin(t, []*harness.Member{victim}))
-		waitForReadiness(t, victim, health, true)
-		time.Sleep(censusDelay)
-		if refusals := warnings.Filter(isRefusalWarning).All(); len(refusals) > 0 {
-			t.Errorf("the endpoint checks caused the warnings %v", refusals)
+		health := grpc_health_v1.NewHealthClient(dialRoundRobin(t, []*harness.Member{faultTarget}))
+		waitForReadiness(t, faultTarget, health, true)
+		time.Sleep(connectionCountsDelay)
+		if rejections := warnings.Filter(isRejectionWarning).All(); len(rejections) > 0 {
+			t.Errorf("the endpoint checks caused the warnings %v", rejections)
 		}
 
-		cluster.SetFault(victim, newDelayFault())
-		waitForDrain(t, cluster, victim, func() {})
-		waitForReadiness(t, victim, health, false)
+		cluster.SetFault(faultTarget, newDelayFault())
+		waitForDrain(t, cluster, faultTarget, func() {})
+		waitForReadiness(t, faultTarget, health, false)
 		waitForCalls(t, set, 100)
-		_, err = sole.Put(ctx, "key", "")
+		_, err = single.Put(ctx, "key", "")
 		harness.RequireNoError(t, err)
 		for index, watch := range watches {
 			response := <-watch
@@ -99,24 +99,24 @@ func TestDrainFailsReadinessButKeepsClientsWithOneEndpoint(t *testing.T) {
 				t.Errorf("the watch on member %d got %+v, expected one event", index, response)
 			}
 		}
-		waitForReadiness(t, victim, health, false)
+		waitForReadiness(t, faultTarget, health, false)
 		stopLoad()
 		harness.RequireNoError(t, callers.Wait())
 		requireNoFailure(t, set)
 		if dialCount.Load() != 1 {
 			t.Errorf("the client with one endpoint connected %d times, expected 1", dialCount.Load())
 		}
-		cluster.SetFault(victim, harness.Fault{})
+		cluster.SetFault(faultTarget, harness.Fault{})
 		harness.WaitUntil(t, "the drain ends", func() bool {
-			endHoldDown(cluster, victim)
+			endHoldDown(cluster, faultTarget)
 			time.Sleep(time.Second)
-			_, err := localcluster.SendRequest(ctx, http.DefaultClient, http.MethodGet, victim.ClientURL+"/readyz", nil)
+			_, err := localcluster.SendRequest(ctx, http.DefaultClient, http.MethodGet, faultTarget.ClientURL+"/readyz", nil)
 			return err == nil
 		})
-		waitForReadiness(t, victim, health, true)
+		waitForReadiness(t, faultTarget, health, true)
 	})
 }
 
-func isRefusalWarning(entry observer.LoggedEntry) bool {
+func isRejectionWarning(entry observer.LoggedEntry) bool {
 	return strings.Contains(fmt.Sprint(entry.ContextMap()), "REFUSED_STREAM")
 }

@@ -14,7 +14,7 @@ import (
 func TestDrainMovesWatchesOfClientsWithTwoEndpoints(t *testing.T) {
 	runInNamespaces(t, func(cluster *harness.Cluster) {
 		followers := cluster.ListOthers(cluster.WaitForLeader())
-		victim, victimID, writer := followers[0], cluster.GetMemberID(followers[0]), cluster.NewClient(followers[1])
+		faultTarget, faultTargetID, writer := followers[0], cluster.GetMemberID(followers[0]), cluster.NewClient(followers[1])
 		openWatch := func(members ...*harness.Member) (watch clientv3.WatchChan, memberID uint64) {
 			watch = cluster.NewClient(members...).Watch(t.Context(), "key", clientv3.WithCreatedNotify())
 			created := <-watch
@@ -23,10 +23,10 @@ func TestDrainMovesWatchesOfClientsWithTwoEndpoints(t *testing.T) {
 			}
 			return watch, created.Header.MemberId
 		}
-		soleWatch, _ := openWatch(victim)
-		watches := []clientv3.WatchChan{soleWatch}
+		singleWatch, _ := openWatch(faultTarget)
+		watches := []clientv3.WatchChan{singleWatch}
 		harness.WaitUntil(t, "three watches of clients with two endpoints are on the member", func() bool {
-			if watch, memberID := openWatch(followers...); memberID == victimID {
+			if watch, memberID := openWatch(followers...); memberID == faultTargetID {
 				watches = append(watches, watch)
 			}
 			return len(watches) == 4
@@ -54,10 +54,10 @@ func TestDrainMovesWatchesOfClientsWithTwoEndpoints(t *testing.T) {
 			}
 			return memberIDs
 		}
-		time.Sleep(censusDelay)
+		time.Sleep(connectionCountsDelay)
 		// With delay on the peer links, the streams would move without a drain.
-		cluster.SetFault(victim, harness.Fault{Process: harness.ProcessFault{PauseDuration: 150 * time.Millisecond, PausePeriod: 250 * time.Millisecond}})
-		waitForDrain(t, cluster, victim, func() { listSenders() })
-		harness.WaitUntil(t, "the watches of clients with two endpoints have moved", func() bool { return !slices.Contains(listSenders()[1:], victimID) })
+		cluster.SetFault(faultTarget, harness.Fault{Process: harness.ProcessFault{PauseDuration: 150 * time.Millisecond, PausePeriod: 250 * time.Millisecond}})
+		waitForDrain(t, cluster, faultTarget, func() { listSenders() })
+		harness.WaitUntil(t, "the watches of clients with two endpoints have moved", func() bool { return !slices.Contains(listSenders()[1:], faultTargetID) })
 	})
 }

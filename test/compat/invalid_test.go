@@ -94,7 +94,7 @@ func compareMalformedMessages(t *testing.T, release harness.EtcdRelease) {
 		for _, suffix := range []string{"\xf8\x07\x01", "\x00\x00", "\x7b\x7c", "\x18\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01", string(valid)} {
 			encodings = append(encodings, slices.Concat(valid, []byte(suffix)))
 		}
-		if release == harness.Etcd37 { // Older releases refuse a wrong wire type; see docs/differences.md.
+		if release == harness.Etcd37 { // Older releases reject a wrong wire type; see docs/differences.md.
 			encodings = append(encodings, slices.Concat(valid, []byte("\x0d\x00\x00\x00\x00")))
 		}
 		for _, encoding := range encodings {

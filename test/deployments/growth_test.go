@@ -10,7 +10,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-func TestSoleVoterWithoutDiskCopiesAddsTheListedPeers(t *testing.T) {
+func TestSingleVoterWithoutDiskCopiesAddsTheListedPeers(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	first := cluster.Members[0]
@@ -32,8 +32,8 @@ func TestSoleVoterWithoutDiskCopiesAddsTheListedPeers(t *testing.T) {
 	}
 }
 
-// The first member has the files, flags and calls of a sole voter whose cluster is about to grow.
-func TestOldCopyOfSoleVoterKeepsWaitingAfterAnAddition(t *testing.T) {
+// The first member has the files, flags and calls of a single voter whose cluster is about to grow.
+func TestOldCopyOfSingleVoterKeepsWaitingAfterAnAddition(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
 	first := cluster.Members[0]

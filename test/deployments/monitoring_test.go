@@ -31,12 +31,12 @@ func TestLogHasTheFieldsAndMessagesThatWrappersRead(t *testing.T) {
 		t.Errorf("the first line is %s, expected etcd's ts, level and caller", firstLine)
 	}
 
-	var answers []struct{ Status harness.Status }
+	var responses []struct{ Status harness.Status }
 	output := harness.RunCommand(t, exec.Command(harness.BuildSteadykv(t), "status", "--json", "--endpoints="+member.ClientURL))
-	harness.RequireNoError(t, json.Unmarshal([]byte(output), &answers))
+	harness.RequireNoError(t, json.Unmarshal([]byte(output), &responses))
 	harness.RequireNoError(t, member.Terminate(harness.Timeout))
 	harness.WaitUntil(t, "etcdctl removes the member by the ID in status", func() bool {
-		return cluster.NewEtcdctl("member", "remove", answers[0].Status.IDHex).Run() == nil
+		return cluster.NewEtcdctl("member", "remove", responses[0].Status.IDHex).Run() == nil
 	})
 	harness.RequireNoError(t, member.Start())
 	harness.RequireNoError(t, member.Wait())
@@ -121,7 +121,7 @@ func TestCertificateExpiryIsReportedUntilTheFileIsReplaced(t *testing.T) {
 	})
 }
 
-func TestDegradedFollowerLogsItsVerdictAndRefusesLeadership(t *testing.T) {
+func TestDegradedFollowerLogsItsHealthStatusAndRejectsLeadership(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	leader := cluster.WaitForLeader()

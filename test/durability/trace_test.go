@@ -25,7 +25,7 @@ type trace struct {
 }
 
 // newTrace returns a trace that records each successful call before it returns. It
-// delays syncs, so that an answer that does not wait for one arrives before it.
+// delays syncs, so that a response that does not wait for one arrives before it.
 func newTrace(t *testing.T) trace {
 	path := filepath.Join(t.TempDir(), "trace")
 	return trace{path, []string{

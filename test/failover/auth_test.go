@@ -33,14 +33,14 @@ func TestStreamsMoveAfterTheirTokenHasExpired(t *testing.T) {
 			responses, created := startWatch(ctx, client, "agent/")
 			lease := require.Value(client.Grant(ctx, 12))
 			renewals := require.Value(client.KeepAlive(ctx, lease.ID))
-			var victim *harness.Member
+			var faultTarget *harness.Member
 			for _, member := range cluster.Members {
 				if cluster.ReadStatus(member).ID == created.MemberId {
-					victim = member
+					faultTarget = member
 				}
 			}
 			time.Sleep(3500 * time.Millisecond)
-			victim.Kill()
+			faultTarget.Kill()
 			last := require.Value(writer.Put(ctx, "agent/key", ""))
 			requireRevisions(t, responses, created.Revision+1, last.Header.Revision)
 			for renewal := range renewals {

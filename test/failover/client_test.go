@@ -150,7 +150,7 @@ func TestDialOptionsApply(t *testing.T) {
 	}
 }
 
-func TestNewRefusesInvalidEndpoints(t *testing.T) {
+func TestNewRejectsInvalidEndpoints(t *testing.T) {
 	for expected, endpoints := range map[string][]string{"no available endpoints": nil, "needs a host and a port": {"host"}, "scheme": {"ftp://host:21"}} {
 		if _, err := failover.New(clientv3.Config{Endpoints: endpoints}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("New with %q returned %v, expected %q", endpoints, err, expected)

@@ -170,11 +170,11 @@ func TestReadsAndWatchesOutlastAFrozenEtcdMember(t *testing.T) {
 	cluster := startCluster(t, harness.Options{UseEtcd: true, MemberCount: 3})
 	ctx, client := harness.NewContext(t), newClient(t, cluster, clientv3.Config{})
 	responses, created := startWatch(ctx, client, "key")
-	victim := findMember(t, cluster, created)
-	selectRole(t, cluster, victim, false)
-	harness.RequireNoError(t, victim.Pause())
+	faultTarget := findMember(t, cluster, created)
+	selectRole(t, cluster, faultTarget, false)
+	harness.RequireNoError(t, faultTarget.Pause())
 	require.Value(client.Get(ctx, "key"))
-	last := require.Value(cluster.NewClient(cluster.ListOthers(victim)...).Put(ctx, "key", ""))
+	last := require.Value(cluster.NewClient(cluster.ListOthers(faultTarget)...).Put(ctx, "key", ""))
 	requireRevisions(t, responses, created.Revision+1, last.Header.Revision)
 }
 

@@ -77,8 +77,8 @@ func TestFaultOfTheUsedMemberCostsNoCallEventOrLock(t *testing.T) {
 			lock := concurrency.NewMutex(session, "lock")
 			harness.RequireNoError(t, lock.Lock(ctx))
 			responses, created := startWatch(ctx, client, "data/")
-			victim := findMember(t, cluster, created)
-			selectRole(t, cluster, victim, test.isLeader)
+			faultTarget := findMember(t, cluster, created)
+			selectRole(t, cluster, faultTarget, test.isLeader)
 
 			var writers errgroup.Group
 			var writeCount int64
@@ -87,7 +87,7 @@ func TestFaultOfTheUsedMemberCostsNoCallEventOrLock(t *testing.T) {
 				return err
 			})
 			require.Value(client.Get(ctx, "data/"))
-			harness.RequireNoError(t, test.inject(cluster, victim))
+			harness.RequireNoError(t, test.inject(cluster, faultTarget))
 			harness.RequireNoError(t, writers.Wait())
 
 			last := require.Value(client.Txn(ctx).If(lock.IsOwner()).Commit())
@@ -114,9 +114,9 @@ func selectRole(t *testing.T, cluster *harness.Cluster, member *harness.Member, 
 func TestPeerCutFailsNoWrite(t *testing.T) {
 	cluster := startCluster(t, harness.NewFaultOptions(3))
 	ctx, client := harness.NewContext(t), newClient(t, cluster, clientv3.Config{})
-	victim := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
-	selectRole(t, cluster, victim, false)
-	cluster.SetFault(victim, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{0}}})
+	faultTarget := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
+	selectRole(t, cluster, faultTarget, false)
+	cluster.SetFault(faultTarget, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{0}}})
 	var writers errgroup.Group
 	for range 40 {
 		writers.Go(func() error {

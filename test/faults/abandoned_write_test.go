@@ -170,7 +170,7 @@ type cutWorkload struct {
 }
 
 // run cuts the peer links of a member, checks the locks and keys, and returns the number of first calls that failed.
-func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, selectVictim func() *harness.Member) (failureCount int64) {
+func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, selectFaultTarget func() *harness.Member) (failureCount int64) {
 	ctx := harness.NewContext(t)
 	session, err := concurrency.NewSession(w.first)
 	harness.RequireNoError(t, err)
@@ -190,11 +190,11 @@ func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, selectVictim fu
 		workers.Go(func() { _ = newPutCall(w.first, "warm-up", "")(ctx) })
 	}
 	workers.Wait()
-	victim := selectVictim()
-	observer := cluster.NewClient(cluster.ListOthers(victim)...)
+	faultTarget := selectFaultTarget()
+	observer := cluster.NewClient(cluster.ListOthers(faultTarget)...)
 
 	var failures atomic.Int64
-	// Concurrent later writes would reuse the request slots of all abandoned ones, which refuses those too.
+	// Concurrent later writes would reuse the request slots of all abandoned ones, which rejects those too.
 	var laterMutex sync.Mutex
 	startWorker := func(firstCall, laterCall func(context.Context) error) {
 		workers.Go(func() {
@@ -208,14 +208,14 @@ func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, selectVictim fu
 			}
 		})
 	}
-	cluster.SetFault(victim, w.cut)
+	cluster.SetFault(faultTarget, w.cut)
 	for index, mutex := range mutexes {
 		key := fmt.Sprint("key", index)
 		startWorker(mutex.Unlock, concurrency.NewMutex(laterSession, fmt.Sprint("lock", index)).Lock)
 		startWorker(newPutCall(w.first, key, "abandoned"), newPutCall(w.second, key, "acknowledged"))
 	}
 	time.Sleep(peerCutDuration)
-	healAndFlush(t, cluster, victim)
+	healAndFlush(t, cluster, faultTarget)
 	workers.Wait()
 
 	rivalSession, err := concurrency.NewSession(observer)
@@ -233,9 +233,9 @@ func (w cutWorkload) run(t *testing.T, cluster *harness.Cluster, selectVictim fu
 func TestPeerCutGivesNoLockTwoHoldersAndOverwritesNoPut(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
-	victim := cluster.ListOthers(cluster.WaitForLeader())[0]
-	workload := cutWorkload{cluster.NewClient(victim), cluster.NewClient(cluster.ListOthers(victim)...), callWithTimeout, callTimeout, harness.NewIsolation()}
-	if workload.run(t, cluster, func() *harness.Member { return victim }) == 0 {
+	faultTarget := cluster.ListOthers(cluster.WaitForLeader())[0]
+	workload := cutWorkload{cluster.NewClient(faultTarget), cluster.NewClient(cluster.ListOthers(faultTarget)...), callWithTimeout, callTimeout, harness.NewIsolation()}
+	if workload.run(t, cluster, func() *harness.Member { return faultTarget }) == 0 {
 		t.Error("no call was abandoned")
 	}
 }
@@ -244,8 +244,8 @@ func TestProxyMasksAPeerCutOfItsMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
 	client := cluster.NewClient(cluster.StartProxy())
-	selectVictim := func() *harness.Member { return demoteProxiedMember(t, cluster, client) }
-	if failureCount := (cutWorkload{client, client, callWithTimeout, callTimeout, harness.NewIsolation()}).run(t, cluster, selectVictim); failureCount > 0 {
+	selectFaultTarget := func() *harness.Member { return demoteProxiedMember(t, cluster, client) }
+	if failureCount := (cutWorkload{client, client, callWithTimeout, callTimeout, harness.NewIsolation()}).run(t, cluster, selectFaultTarget); failureCount > 0 {
 		t.Errorf("%d of %d writes failed", failureCount, 2*cutWorkerCount)
 	}
 }
@@ -256,8 +256,8 @@ func TestCanceledWriteDoesNotOvertakeALaterOneThroughTheProxy(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
 	client := cluster.NewClient(cluster.StartProxy())
-	selectVictim := func() *harness.Member { return demoteProxiedMember(t, cluster, client) }
-	if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond, outboundCut}).run(t, cluster, selectVictim) == 0 {
+	selectFaultTarget := func() *harness.Member { return demoteProxiedMember(t, cluster, client) }
+	if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond, outboundCut}).run(t, cluster, selectFaultTarget) == 0 {
 		t.Error("no call was abandoned")
 	}
 }
@@ -267,8 +267,8 @@ func TestCanceledAuthChangeDoesNotOvertakeALaterWriteThroughTheProxy(t *testing.
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	client := cluster.NewClient(cluster.StartProxy())
-	ctx, victim := harness.NewContext(t), demoteProxiedMember(t, cluster, client)
-	cluster.SetFault(victim, outboundCut)
+	ctx, faultTarget := harness.NewContext(t), demoteProxiedMember(t, cluster, client)
+	cluster.SetFault(faultTarget, outboundCut)
 	err := callWithCancellation(ctx, 300*time.Millisecond, func(ctx context.Context) error {
 		_, err := client.RoleAdd(ctx, "role")
 		return err
@@ -277,7 +277,7 @@ func TestCanceledAuthChangeDoesNotOvertakeALaterWriteThroughTheProxy(t *testing.
 		t.Fatal("a role was added through a member that can send to no peer")
 	}
 	harness.RequireNoError(t, newPutCall(client, "key", "")(ctx))
-	healAndFlush(t, cluster, victim)
+	healAndFlush(t, cluster, faultTarget)
 	roles, err := client.RoleList(ctx)
 	harness.RequireNoError(t, err)
 	if len(roles.Roles) > 0 {

@@ -37,13 +37,13 @@ func TestAddedMemberDoesNotTakeIDFromAnotherDirectory(t *testing.T) {
 			added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
 			if name == "peers start later" {
 				cluster.Kill()
-				requireDelayedRefusal(t, cluster, added, peers[0], expectedText)
+				requireDelayedRejection(t, cluster, added, peers[0], expectedText)
 				startWithoutWaiting(t, peers[1])
 			} else {
-				requireRefusedStart(t, cluster, added, expectedText)
+				requireRejectedStart(t, cluster, added, expectedText)
 			}
 
-			harness.RequireNoError(t, added.Wipe())
+			harness.RequireNoError(t, added.Erase())
 			cluster.StartMembers(added, old)
 			if cluster.GetMemberID(added) == oldID {
 				t.Error("the added member serves with the old member's ID")

@@ -14,7 +14,7 @@ func TestCatchUpFinishesUnderHeavyLoss(t *testing.T) {
 	putRandomValues(t, cluster.NewClient(), 256, 256, 256<<10)
 	member := cluster.ListOthers(cluster.WaitForLeader())[0]
 	memberIDs := []uint64{cluster.GetMemberID(member)}
-	harness.RequireNoError(t, member.Wipe())
+	harness.RequireNoError(t, member.Erase())
 	for _, peer := range cluster.ListOthers(member) {
 		cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3, Peers: memberIDs}})
 	}

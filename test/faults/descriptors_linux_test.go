@@ -138,8 +138,8 @@ func TestIdleConnectionsLeaveDescriptorsForWritesAndPeers(t *testing.T) {
 	c := startLimitedCluster(t)
 	c.openIdleConnections()
 	harness.RequireNoError(t, c.putVersions(harness.NewContext(t), c.clients[0]))
-	// A wiped member needs new sessions with its peers, and a state transfer.
-	harness.RequireNoError(t, c.Members[4].Wipe())
+	// An erased member needs new sessions with its peers, and a state transfer.
+	harness.RequireNoError(t, c.Members[4].Erase())
 	c.StartMembers(c.Members[4])
 	c.requireHistory(c.watchHistory())
 	c.requireAbsentFromLogs("quarantine", "restarting", unix.EMFILE.Error())

@@ -81,7 +81,7 @@ func TestEmptyDiskCompletesNoQuorumWithoutCopies(t *testing.T) {
 	cluster.SetDiskCopies("0")
 	majority, minority := killMinority(t, cluster)
 	cluster.Kill()
-	harness.RequireNoError(t, majority[0].Wipe())
+	harness.RequireNoError(t, majority[0].Erase())
 	startAfterReboot(t, cluster, majority[0], minority[0])
 	requireNoLeader(t, cluster, majority[0], minority[0])
 	startAfterReboot(t, cluster, majority[1])
@@ -120,7 +120,7 @@ func TestDiskCopiesAreShownAndSurviveCatchUp(t *testing.T) {
 		_, err := client.Put(harness.NewContext(t), "large", harness.NewRandomValue(64<<10))
 		harness.RequireNoError(t, err)
 	}
-	harness.RequireNoError(t, followers[0].Wipe())
+	harness.RequireNoError(t, followers[0].Erase())
 	cluster.StartMembers(followers[0])
 	requireCount("2")
 	cluster.Kill()
@@ -133,7 +133,7 @@ func TestDiskCopiesAreShownAndSurviveCatchUp(t *testing.T) {
 	}
 }
 
-func TestClusterVersion3RefusesOtherDiskCopies(t *testing.T) {
+func TestClusterVersion3RejectsOtherDiskCopies(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=3"}})
 	if output, err := runDiskCopies(cluster.Members, "0"); err == nil || !strings.Contains(output, "is 1 until the cluster version rises") {

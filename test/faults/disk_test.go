@@ -124,7 +124,7 @@ func TestMemberJoinsOnceItsDiskHasSpace(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
 	joining, peers := cluster.Members[0], cluster.Members[1:]
 	cluster.Kill()
-	harness.RequireNoError(t, joining.Wipe())
+	harness.RequireNoError(t, joining.Erase())
 	// Without a peer to ask, the member cannot finish joining before its disk is full.
 	startWithoutWaiting(t, joining)
 	harness.WaitUntil(t, "the member looks for its cluster", func() bool { return cluster.ReadStatus(joining).Phase == "forming" })

@@ -24,12 +24,12 @@ func TestLeaderIsReplacedOverLongLinks(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 			leader := cluster.WaitForLeader()
-			survivors := cluster.ListOthers(leader)
-			for _, member := range survivors[:farCount] {
+			remainingMembers := cluster.ListOthers(leader)
+			for _, member := range remainingMembers[:farCount] {
 				cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{Delay: 350 * time.Millisecond}})
 			}
 			harness.RequireNoError(t, leader.Pause())
-			waitForWrite(t, cluster, survivors[1])
+			waitForWrite(t, cluster, remainingMembers[1])
 			harness.RequireNoError(t, leader.Resume())
 		})
 	}

@@ -8,8 +8,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// wipeFounderOfRunningCluster grows a cluster of one to three. It then empties the founder's data directory, without a reboot.
-func wipeFounderOfRunningCluster(t *testing.T) (cluster *harness.Cluster, founderID uint64) {
+// eraseInitialMemberOfRunningCluster grows a cluster of one to three. It then empties the initial member's data directory, without a reboot.
+func eraseInitialMemberOfRunningCluster(t *testing.T) (cluster *harness.Cluster, initialMemberID uint64) {
 	t.Parallel()
 	cluster = harness.StartCluster(t, harness.Options{})
 	for range 2 {
@@ -17,51 +17,51 @@ func wipeFounderOfRunningCluster(t *testing.T) (cluster *harness.Cluster, founde
 	}
 	putKey(t, cluster, "old", cluster.Members...)
 	waitForVerifiedDisks(cluster, cluster.Members...)
-	founder := cluster.Members[0]
-	cluster.WaitForHostRecord(founder, cluster.Members[2])
-	founderID = cluster.GetMemberID(founder)
-	harness.RequireNoError(t, founder.Wipe())
-	return cluster, founderID
+	initialMember := cluster.Members[0]
+	cluster.WaitForHostRecord(initialMember, cluster.Members[2])
+	initialMemberID = cluster.GetMemberID(initialMember)
+	harness.RequireNoError(t, initialMember.Erase())
+	return cluster, initialMemberID
 }
 
-func TestWipedSoleFounderRejoinsPeersThatCannotDialIt(t *testing.T) {
-	cluster, founderID := wipeFounderOfRunningCluster(t)
-	founder, peers := cluster.Members[0], cluster.Members[1:]
+func TestErasedSingleInitialMemberRejoinsPeersThatCannotDialIt(t *testing.T) {
+	cluster, initialMemberID := eraseInitialMemberOfRunningCluster(t)
+	initialMember, peers := cluster.Members[0], cluster.Members[1:]
 	for _, peer := range peers {
-		cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{founderID}}})
+		cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{initialMemberID}}})
 	}
-	startWithoutWaiting(t, founder)
-	harness.WaitUntil(t, "the founder has a cluster again", func() bool { return cluster.CountInLog(founder, "became a member") == 2 })
+	startWithoutWaiting(t, initialMember)
+	harness.WaitUntil(t, "the founder has a cluster again", func() bool { return cluster.CountInLog(initialMember, "became a member") == 2 })
 	for _, peer := range peers {
 		cluster.SetFault(peer, harness.Fault{})
 	}
-	requireKey(t, cluster, "old", founder)
+	requireKey(t, cluster, "old", initialMember)
 }
 
-func TestWipedSoleFounderWaitsForPausedPeers(t *testing.T) {
-	cluster, _ := wipeFounderOfRunningCluster(t)
-	founder, peers := cluster.Members[0], cluster.Members[1:]
+func TestErasedSingleInitialMemberWaitsForPausedPeers(t *testing.T) {
+	cluster, _ := eraseInitialMemberOfRunningCluster(t)
+	initialMember, peers := cluster.Members[0], cluster.Members[1:]
 	for _, peer := range peers {
 		harness.RequireNoError(t, peer.Pause())
 	}
-	startWithoutWaiting(t, founder)
+	startWithoutWaiting(t, initialMember)
 	time.Sleep(3 * time.Second)
 	for _, peer := range peers {
 		harness.RequireNoError(t, peer.Resume())
 	}
-	requireKey(t, cluster, "old", founder)
+	requireKey(t, cluster, "old", initialMember)
 }
 
 func TestEmptiedMachineWithAnotherNameFormsNewCluster(t *testing.T) {
-	cluster, founderID := wipeFounderOfRunningCluster(t)
-	founder := cluster.Members[0]
+	cluster, initialMemberID := eraseInitialMemberOfRunningCluster(t)
+	initialMember := cluster.Members[0]
 	for _, peer := range cluster.Members[1:] {
-		cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{founderID}}})
+		cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{initialMemberID}}})
 	}
-	founder.Name, founder.InitialCluster = "other", "other="+founder.PeerURL
-	startWithoutWaiting(t, founder)
-	harness.WaitUntil(t, "the machine has a cluster again", func() bool { return cluster.CountInLog(founder, "became a member") == 2 })
-	if cluster.CountInLog(founder, `"is_founder":true`) != 2 {
+	initialMember.Name, initialMember.InitialCluster = "other", "other="+initialMember.PeerURL
+	startWithoutWaiting(t, initialMember)
+	harness.WaitUntil(t, "the machine has a cluster again", func() bool { return cluster.CountInLog(initialMember, "became a member") == 2 })
+	if cluster.CountInLog(initialMember, `"is_founder":true`) != 2 {
 		t.Fatal("a member with another name has joined the former cluster")
 	}
 }

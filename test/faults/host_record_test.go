@@ -35,45 +35,45 @@ func requireNoExit(t *testing.T, member *harness.Member, message string) {
 	}
 }
 
-// abandonFormerCluster runs the command that the status of a waiting founder names.
-func abandonFormerCluster(t *testing.T, cluster *harness.Cluster, founder *harness.Member) {
+// abandonFormerCluster runs the command that the status of a waiting initial member names.
+func abandonFormerCluster(t *testing.T, cluster *harness.Cluster, initialMember *harness.Member) {
 	t.Helper()
-	command := regexp.MustCompile("run `(rm .*)`").FindStringSubmatch(cluster.WaitForError(founder, "was a member of cluster"))[1]
+	command := regexp.MustCompile("run `(rm .*)`").FindStringSubmatch(cluster.WaitForError(initialMember, "was a member of cluster"))[1]
 	harness.RunCommand(t, exec.Command("rm", strings.Fields(command)[1:]...))
-	cluster.WaitForMembers(founder)
+	cluster.WaitForMembers(initialMember)
 }
 
-func TestWipedSoleFounderDoesNotServeWhileItsPeersAreDown(t *testing.T) {
-	cluster, founder, joiners := startGrownCluster(t)
-	harness.RequireNoError(t, founder.Wipe())
-	cluster.DeleteMarkers(founder)
-	startWithoutWaiting(t, founder)
-	requireUnready(t, founder, 12*time.Second)
-	if reason := cluster.WaitForError(founder, "was a member of cluster"); !strings.Contains(reason, joiners[0].PeerURL) || cluster.CountInLog(founder, "run `rm ") == 0 {
+func TestErasedSingleInitialMemberDoesNotServeWhileItsPeersAreDown(t *testing.T) {
+	cluster, initialMember, joiners := startGrownCluster(t)
+	harness.RequireNoError(t, initialMember.Erase())
+	cluster.DeleteMarkers(initialMember)
+	startWithoutWaiting(t, initialMember)
+	requireUnready(t, initialMember, 12*time.Second)
+	if reason := cluster.WaitForError(initialMember, "was a member of cluster"); !strings.Contains(reason, joiners[0].PeerURL) || cluster.CountInLog(initialMember, "run `rm ") == 0 {
 		t.Fatalf("the status %q lacks a peer, or the log lacks the command", reason)
 	}
 	startWithoutWaiting(t, joiners...)
-	requireKey(t, cluster, "old", founder)
+	requireKey(t, cluster, "old", initialMember)
 }
 
 // The token of a member with data has no effect, so its flag may have changed unnoticed.
-func TestWipedFounderRejoinsWithTheTokenOfItsLastRun(t *testing.T) {
-	cluster, founder, joiners := startGrownCluster(t)
-	founder.InitialClusterToken += "-changed"
+func TestErasedInitialMemberRejoinsWithTheTokenOfItsLastRun(t *testing.T) {
+	cluster, initialMember, joiners := startGrownCluster(t)
+	initialMember.InitialClusterToken += "-changed"
 	cluster.StartMembers(cluster.Members...)
-	putKey(t, cluster, "recorded", founder)
+	putKey(t, cluster, "recorded", initialMember)
 	cluster.Kill()
-	harness.RequireNoError(t, founder.Wipe())
+	harness.RequireNoError(t, initialMember.Erase())
 	startWithoutWaiting(t, joiners...)
 	cluster.WaitForMembers(joiners...)
-	cluster.StartMembers(founder)
-	requireKey(t, cluster, "old", founder)
+	cluster.StartMembers(initialMember)
+	requireKey(t, cluster, "old", initialMember)
 }
 
-func TestOperatorEndsWaitOfWipedFounder(t *testing.T) {
-	for name, removePeer := range map[string]func(*harness.Member) error{"stopped peers": (*harness.Member).Wipe, "unreachable machines": (*harness.Member).Pause} {
+func TestOperatorEndsWaitOfErasedInitialMember(t *testing.T) {
+	for name, removePeer := range map[string]func(*harness.Member) error{"stopped peers": (*harness.Member).Erase, "unreachable machines": (*harness.Member).Pause} {
 		t.Run(name, func(t *testing.T) {
-			cluster, _ := wipeFounderOfRunningCluster(t)
+			cluster, _ := eraseInitialMemberOfRunningCluster(t)
 			for _, peer := range cluster.Members[1:] {
 				harness.RequireNoError(t, removePeer(peer))
 			}
@@ -85,7 +85,7 @@ func TestOperatorEndsWaitOfWipedFounder(t *testing.T) {
 }
 
 func TestOperatorEndsWaitForFormerPeerWithFullDisk(t *testing.T) {
-	cluster, founder := wipeAllMembers(t)
+	cluster, initialMember := eraseAllMembers(t)
 	peer := cluster.Members[2]
 	harness.RequireNoError(t, os.MkdirAll(peer.DataDirectory, 0o700))
 	// The root directory takes the only inode. The mount ends with the process.
@@ -96,22 +96,22 @@ func TestOperatorEndsWaitForFormerPeerWithFullDisk(t *testing.T) {
 	}
 	startWithoutWaiting(t, cluster.Members[1:]...)
 	harness.WaitUntil(t, "the former peer retries opening its directory", func() bool { return cluster.CountInLog(peer, "is being repeated") > 0 })
-	startWithoutWaiting(t, founder)
-	cluster.WaitForError(founder, "may be on "+peer.Name+"="+peer.PeerURL+";")
-	abandonFormerCluster(t, cluster, founder)
+	startWithoutWaiting(t, initialMember)
+	cluster.WaitForError(initialMember, "may be on "+peer.Name+"="+peer.PeerURL+";")
+	abandonFormerCluster(t, cluster, initialMember)
 }
 
 func TestNewClusterFormsOnceEveryFormerPeerIsEmpty(t *testing.T) {
-	cluster, founder := wipeAllMembers(t)
+	cluster, initialMember := eraseAllMembers(t)
 	startWithoutWaiting(t, cluster.Members[1:]...)
-	cluster.StartMembers(founder)
+	cluster.StartMembers(initialMember)
 }
 
-// wipeAllMembers stops and empties a cluster that has grown from one founder, without a reboot.
-func wipeAllMembers(t *testing.T) (cluster *harness.Cluster, founder *harness.Member) {
-	cluster, _ = wipeFounderOfRunningCluster(t)
+// eraseAllMembers stops and empties a cluster that has grown from one initial member, without a reboot.
+func eraseAllMembers(t *testing.T) (cluster *harness.Cluster, initialMember *harness.Member) {
+	cluster, _ = eraseInitialMemberOfRunningCluster(t)
 	for _, member := range cluster.Members[1:] {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 	}
 	return cluster, cluster.Members[0]
 }
@@ -123,150 +123,150 @@ func TestGrownClusterOnOneMachineStartsAfreshWithTheSameFlags(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{ConfigureMember: func(member *harness.Member) {
 		member.HostRecordDirectory, member.Arguments = "", append(member.Arguments, "--marker-dir="+markerDirectory)
 	}})
-	founder, first := cluster.Members[0], joinAsKubeadm(t, cluster, cluster.Members)
+	initialMember, first := cluster.Members[0], joinAsKubeadm(t, cluster, cluster.Members)
 	second := joinAsKubeadm(t, cluster, cluster.Members)
 	addUnstartedMember(t, cluster)
 	harness.WaitUntil(t, "every member has a record", func() bool {
 		return len(harness.ListHostRecords(&harness.Member{HostRecordDirectory: markerDirectory}, "membership")) == 3
 	})
 	cluster.Kill()
-	harness.RequireNoError(t, founder.Wipe())
-	harness.RequireNoError(t, second.Wipe())
-	startWithoutWaiting(t, founder)
-	cluster.WaitForError(founder, "may be on "+first.Name+"="+first.PeerURL+";")
+	harness.RequireNoError(t, initialMember.Erase())
+	harness.RequireNoError(t, second.Erase())
+	startWithoutWaiting(t, initialMember)
+	cluster.WaitForError(initialMember, "may be on "+first.Name+"="+first.PeerURL+";")
 	// etcd's scripts delete only this subdirectory.
 	harness.RequireNoError(t, os.RemoveAll(harness.FindStateDirectory(first)))
-	cluster.WaitForMembers(founder)
+	cluster.WaitForMembers(initialMember)
 }
 
 // `kubeadm reset` and `kubeadm init` keep the name, the token and the peer URL.
-func TestFounderWithNewAuthorityFormsNewCluster(t *testing.T) {
+func TestInitialMemberWithNewAuthorityFormsNewCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Authority: testcert.NewAuthority(t)})
-	founder := cluster.Members[0]
-	cluster.WaitForHostRecord(founder, joinAsKubeadm(t, cluster, cluster.Members))
+	initialMember := cluster.Members[0]
+	cluster.WaitForHostRecord(initialMember, joinAsKubeadm(t, cluster, cluster.Members))
 	cluster.Kill()
-	harness.RequireNoError(t, founder.Wipe())
-	startWithoutWaiting(t, founder)
-	cluster.WaitForError(founder, "was a member of cluster")
+	harness.RequireNoError(t, initialMember.Erase())
+	startWithoutWaiting(t, initialMember)
+	cluster.WaitForError(initialMember, "was a member of cluster")
 
-	harness.RequireNoError(t, founder.Wipe())
+	harness.RequireNoError(t, initialMember.Erase())
 	authority := testcert.NewAuthority(t)
-	certificate := authority.Issue(t, founder.Name, "127.0.0.1")
-	founder.Arguments = append(founder.Arguments, "--peer-trusted-ca-file="+authority.CertFile, "--peer-cert-file="+certificate.CertFile, "--peer-key-file="+certificate.KeyFile)
-	cluster.StartMembers(founder)
+	certificate := authority.Issue(t, initialMember.Name, "127.0.0.1")
+	initialMember.Arguments = append(initialMember.Arguments, "--peer-trusted-ca-file="+authority.CertFile, "--peer-cert-file="+certificate.CertFile, "--peer-key-file="+certificate.KeyFile)
+	cluster.StartMembers(initialMember)
 }
 
 func TestMarkerDirectoryReplacesUnusableHostRecordDirectory(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{ConfigureMember: func(member *harness.Member) { member.HostRecordDirectory = os.DevNull + "/records" }})
-	founder := cluster.Members[0]
+	initialMember := cluster.Members[0]
 	for range 2 {
 		joinAsKubeadm(t, cluster, cluster.Members)
 	}
 	cluster.Kill()
-	if cluster.CountInLog(founder, "cannot record the membership") != 1 {
+	if cluster.CountInLog(initialMember, "cannot record the membership") != 1 {
 		t.Error("the log does not report the unusable directory once")
 	}
-	harness.RequireNoError(t, founder.Wipe())
-	startWithoutWaiting(t, founder)
-	abandonFormerCluster(t, cluster, founder)
+	harness.RequireNoError(t, initialMember.Erase())
+	startWithoutWaiting(t, initialMember)
+	abandonFormerCluster(t, cluster, initialMember)
 }
 
-// growAfterCopyOfFounder copies the directory of a sole voter that has the key "old", and then adds two voters.
-func growAfterCopyOfFounder(t *testing.T) (*harness.Cluster, *harness.Member) {
+// growAfterCopyOfInitialMember copies the directory of a single voter that has the key "old", and then adds two voters.
+func growAfterCopyOfInitialMember(t *testing.T) (*harness.Cluster, *harness.Member) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	putKey(t, cluster, "old", founder)
-	founder.Kill()
-	cluster.CopyData(founder)
-	cluster.StartMembers(founder)
+	initialMember := cluster.Members[0]
+	putKey(t, cluster, "old", initialMember)
+	initialMember.Kill()
+	cluster.CopyData(initialMember)
+	cluster.StartMembers(initialMember)
 	for range 2 {
 		joinAsKubeadm(t, cluster, cluster.Members)
 	}
-	return cluster, founder
+	return cluster, initialMember
 }
 
-// requireCopyWaitsForItsPeers reboots founder alone on its copy, twice, and requires that it serves only with the later key.
-func requireCopyWaitsForItsPeers(t *testing.T, cluster *harness.Cluster, founder *harness.Member) {
+// requireCopyWaitsForItsPeers reboots initial member alone on its copy, twice, and requires that it serves only with the later key.
+func requireCopyWaitsForItsPeers(t *testing.T, cluster *harness.Cluster, initialMember *harness.Member) {
 	t.Helper()
 	putKey(t, cluster, "new", cluster.Members...)
-	cluster.WaitForHostRecord(founder, cluster.Members[2])
+	cluster.WaitForHostRecord(initialMember, cluster.Members[2])
 	cluster.Kill()
 	for range 2 {
-		founder.Kill()
-		cluster.RollBackData(founder)
-		cluster.DeleteMarkers(founder)
-		startWithoutWaiting(t, founder)
-		requireUnready(t, founder, 3*time.Second)
+		initialMember.Kill()
+		cluster.RollBackData(initialMember)
+		cluster.DeleteMarkers(initialMember)
+		startWithoutWaiting(t, initialMember)
+		requireUnready(t, initialMember, 3*time.Second)
 	}
-	cluster.WaitForError(founder, cluster.Members[2].PeerURL)
-	startWithoutWaiting(t, cluster.ListOthers(founder)...)
-	requireKey(t, cluster, "new", founder)
+	cluster.WaitForError(initialMember, cluster.Members[2].PeerURL)
+	startWithoutWaiting(t, cluster.ListOthers(initialMember)...)
+	requireKey(t, cluster, "new", initialMember)
 }
 
-// The founder's --initial-cluster lists only itself.
-func TestCopyOfSoleVoterDoesNotServeWhileItsPeersAreDown(t *testing.T) {
-	cluster, founder := growAfterCopyOfFounder(t)
-	requireCopyWaitsForItsPeers(t, cluster, founder)
+// The initial member's --initial-cluster lists only itself.
+func TestCopyOfSingleVoterDoesNotServeWhileItsPeersAreDown(t *testing.T) {
+	cluster, initialMember := growAfterCopyOfInitialMember(t)
+	requireCopyWaitsForItsPeers(t, cluster, initialMember)
 }
 
-func TestOperatorAcceptsCopyOfSoleVoterWhosePeersAreLost(t *testing.T) {
-	cluster, founder := growAfterCopyOfFounder(t)
+func TestOperatorAcceptsCopyOfSingleVoterWhosePeersAreLost(t *testing.T) {
+	cluster, initialMember := growAfterCopyOfInitialMember(t)
 	cluster.Kill()
-	cluster.RollBackData(founder)
-	cluster.DeleteMarkers(founder)
-	startWithoutWaiting(t, founder)
-	cluster.WaitForError(founder, "a copy from before its cluster grew")
-	cluster.WaitForStatus(founder, "names the command", harness.NeedsOperator)
-	harness.RunCommand(t, exec.Command(founder.Binary, "member", "accept-unverified-disks", "--endpoints="+founder.ClientURL))
-	requireKey(t, cluster, "old", founder)
-	harness.WaitUntil(t, "the record is deleted", func() bool { return len(harness.ListHostRecords(founder, "membership")) == 0 })
+	cluster.RollBackData(initialMember)
+	cluster.DeleteMarkers(initialMember)
+	startWithoutWaiting(t, initialMember)
+	cluster.WaitForError(initialMember, "a copy from before its cluster grew")
+	cluster.WaitForStatus(initialMember, "names the command", harness.NeedsOperator)
+	harness.RunCommand(t, exec.Command(initialMember.Binary, "member", "accept-unverified-disks", "--endpoints="+initialMember.ClientURL))
+	requireKey(t, cluster, "old", initialMember)
+	harness.WaitUntil(t, "the record is deleted", func() bool { return len(harness.ListHostRecords(initialMember, "membership")) == 0 })
 }
 
-// The copy has both learners, but the founder's --initial-cluster lists neither.
-func TestCopyOfSoleVoterDoesNotServeWhileItsPromotedLearnersAreDown(t *testing.T) {
+// The copy has both learners, but the initial member's --initial-cluster lists neither.
+func TestCopyOfSingleVoterDoesNotServeWhileItsPromotedLearnersAreDown(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
+	initialMember := cluster.Members[0]
 	for range 2 {
 		addUnstartedMember(t, cluster)
 	}
-	founder.Kill()
-	cluster.CopyData(founder)
+	initialMember.Kill()
+	cluster.CopyData(initialMember)
 	cluster.StartMembers(cluster.Members...)
-	client := cluster.NewClient(founder)
+	client := cluster.NewClient(initialMember)
 	harness.WaitUntil(t, "all members are voters", func() bool {
 		response, err := client.MemberList(harness.NewContext(t))
 		return err == nil && !slices.ContainsFunc(response.Members, (*pb.Member).GetIsLearner)
 	})
-	requireCopyWaitsForItsPeers(t, cluster, founder)
+	requireCopyWaitsForItsPeers(t, cluster, initialMember)
 }
 
-func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedFounder(t *testing.T) {
-	for name, isFounderDown := range map[string]bool{"founder saw its removal": false, "founder missed it too": true} {
+func TestMemberThatMissedRemovalDoesNotStopNewClusterOfRemovedInitialMember(t *testing.T) {
+	for name, isInitialMemberDown := range map[string]bool{"founder saw its removal": false, "founder missed it too": true} {
 		t.Run(name, func(t *testing.T) {
-			cluster, founder, joiners := startGrownCluster(t)
+			cluster, initialMember, joiners := startGrownCluster(t)
 			cluster.StartMembers(cluster.Members...)
 			joiners = append(joiners, joinAsKubeadm(t, cluster, cluster.Members))
 			lagging := joinAsKubeadm(t, cluster, cluster.Members)
 			lagging.Kill()
-			if isFounderDown {
-				removeStoppedMember(t, cluster, founder, joiners)
+			if isInitialMemberDown {
+				removeStoppedMember(t, cluster, initialMember, joiners)
 			} else {
-				removeMember(t, cluster, cluster.NewClient(joiners...), founder)
-				// Only the founder's own record can tell.
+				removeMember(t, cluster, cluster.NewClient(joiners...), initialMember)
+				// Only the initial member's own record can tell.
 				killMembers(joiners...)
 			}
-			harness.RequireNoError(t, founder.Wipe())
-			cluster.DeleteMarkers(founder)
-			cluster.StartMembers(founder)
-			putKey(t, cluster, "new", founder)
+			harness.RequireNoError(t, initialMember.Erase())
+			cluster.DeleteMarkers(initialMember)
+			cluster.StartMembers(initialMember)
+			putKey(t, cluster, "new", initialMember)
 			killMembers(joiners...)
 			startWithoutWaiting(t, lagging)
-			requireNoExit(t, founder, "a member that lacks the removal stopped the founder's new cluster")
-			requireKey(t, cluster, "new", founder)
+			requireNoExit(t, initialMember, "a member that lacks the removal stopped the founder's new cluster")
+			requireKey(t, cluster, "new", initialMember)
 		})
 	}
 }

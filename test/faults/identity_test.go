@@ -10,8 +10,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// requireRefusedStart starts member, and requires that it exits with expectedText before it is ready or leads.
-func requireRefusedStart(t *testing.T, cluster *harness.Cluster, member *harness.Member, expectedText string) {
+// requireRejectedStart starts member, and requires that it exits with expectedText before it is ready or leads.
+func requireRejectedStart(t *testing.T, cluster *harness.Cluster, member *harness.Member, expectedText string) {
 	t.Helper()
 	textCount, electionCount := cluster.CountInLog(member, expectedText), cluster.CountInLog(member, "became leader")
 	startWithoutWaiting(t, member)
@@ -26,8 +26,8 @@ func waitForExitMessage(t *testing.T, cluster *harness.Cluster, member *harness.
 	harness.WaitUntil(t, member.Name+" exits with "+expectedText, func() bool { return !member.IsRunning() && cluster.CountInLog(member, expectedText) > 0 })
 }
 
-// requireDelayedRefusal starts member while peer is down, and requires that it waits for peer and then exits with expectedText.
-func requireDelayedRefusal(t *testing.T, cluster *harness.Cluster, member, peer *harness.Member, expectedText string) {
+// requireDelayedRejection starts member while peer is down, and requires that it waits for peer and then exits with expectedText.
+func requireDelayedRejection(t *testing.T, cluster *harness.Cluster, member, peer *harness.Member, expectedText string) {
 	t.Helper()
 	readyCount := cluster.CountInLog(member, "ready to serve")
 	startWithoutWaiting(t, member)
@@ -52,9 +52,9 @@ func TestAddedMachineDoesNotServeItsFormerStore(t *testing.T) {
 	_, err = cluster.NewClient(cluster.Members[0]).MemberAdd(harness.NewContext(t), []string{added.PeerURL})
 	harness.RequireNoError(t, err)
 	added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
-	requireRefusedStart(t, cluster, added, "belongs to cluster")
+	requireRejectedStart(t, cluster, added, "belongs to cluster")
 	cluster.Kill()
-	requireDelayedRefusal(t, cluster, added, cluster.Members[0], "belongs to cluster")
+	requireDelayedRejection(t, cluster, added, cluster.Members[0], "belongs to cluster")
 }
 
 func TestMemberDoesNotServeVolumeOfRunningCluster(t *testing.T) {
@@ -65,9 +65,9 @@ func TestMemberDoesNotServeVolumeOfRunningCluster(t *testing.T) {
 		stopped.Kill()
 	}
 	member.DataDirectory = other.Members[0].DataDirectory
-	requireRefusedStart(t, cluster, member, "belongs to cluster")
+	requireRejectedStart(t, cluster, member, "belongs to cluster")
 	peer.Kill()
-	requireDelayedRefusal(t, cluster, member, peer, "belongs to cluster")
+	requireDelayedRejection(t, cluster, member, peer, "belongs to cluster")
 }
 
 func TestAddedMemberStartsWithVariablesOfEtcdctl(t *testing.T) {
@@ -93,87 +93,87 @@ func TestAddedMemberStartsWithVariablesOfEtcdctl(t *testing.T) {
 	}
 }
 
-func TestDiskOfFormerSoleVoterDoesNotElectItself(t *testing.T) {
+func TestDiskOfFormerSingleVoterDoesNotElectItself(t *testing.T) {
 	const expectedText = "was the only voter"
-	cluster, founder := growAfterCopyOfFounder(t)
+	cluster, initialMember := growAfterCopyOfInitialMember(t)
 	restoreCopy := func() {
-		founder.Kill()
-		cluster.RollBackData(founder)
-		cluster.ReinstallMachine(founder)
+		initialMember.Kill()
+		cluster.RollBackData(initialMember)
+		cluster.ReinstallMachine(initialMember)
 	}
 	restoreCopy()
-	startWithoutWaiting(t, founder)
-	waitForExitMessage(t, cluster, founder, expectedText)
+	startWithoutWaiting(t, initialMember)
+	waitForExitMessage(t, cluster, initialMember, expectedText)
 
 	restoreCopy()
-	founder.InitialCluster = localcluster.FormatInitialCluster(cluster.Members)
-	requireRefusedStart(t, cluster, founder, expectedText)
+	initialMember.InitialCluster = localcluster.FormatInitialCluster(cluster.Members)
+	requireRejectedStart(t, cluster, initialMember, expectedText)
 
 	restoreCopy()
 	cluster.Kill()
-	requireDelayedRefusal(t, cluster, founder, cluster.Members[1], expectedText)
+	requireDelayedRejection(t, cluster, initialMember, cluster.Members[1], expectedText)
 }
 
 func TestLastMemberRebootsWithFlagsThatListRemovedMembers(t *testing.T) {
-	cluster, founder, joiners := startGrownCluster(t)
+	cluster, initialMember, joiners := startGrownCluster(t)
 	cluster.StartMembers(cluster.Members...)
 	for _, joiner := range joiners {
-		removeMember(t, cluster, cluster.NewClient(founder), joiner)
+		removeMember(t, cluster, cluster.NewClient(initialMember), joiner)
 	}
-	founder.Kill()
-	cluster.DeleteMarkers(founder)
-	founder.InitialCluster, founder.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
-	cluster.StartMembers(founder)
-	requireKey(t, cluster, "old", founder)
+	initialMember.Kill()
+	cluster.DeleteMarkers(initialMember)
+	initialMember.InitialCluster, initialMember.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+	cluster.StartMembers(initialMember)
+	requireKey(t, cluster, "old", initialMember)
 }
 
-func TestWipedFoundersDoNotKeepSecondCluster(t *testing.T) {
+func TestErasedInitialMembersDoNotKeepSecondCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 2})
-	founders := slices.Clone(cluster.Members)
+	initialMembers := slices.Clone(cluster.Members)
 	for range 3 {
 		joinAsKubeadm(t, cluster, cluster.Members)
 	}
 	putKey(t, cluster, "old", cluster.Members...)
 	waitForVerifiedDisks(cluster, cluster.Members...)
-	harness.RequireNoError(t, errors.Join(founders[0].Wipe(), founders[1].Wipe()))
-	for _, founder := range founders {
-		cluster.StartMembers(founder)
-		requireKey(t, cluster, "old", founder)
+	harness.RequireNoError(t, errors.Join(initialMembers[0].Erase(), initialMembers[1].Erase()))
+	for _, initialMember := range initialMembers {
+		cluster.StartMembers(initialMember)
+		requireKey(t, cluster, "old", initialMember)
 	}
 
 	cluster.Kill()
-	harness.RequireNoError(t, errors.Join(founders[0].Wipe(), founders[1].Wipe()))
-	for _, founder := range founders {
-		cluster.ReinstallMachine(founder)
+	harness.RequireNoError(t, errors.Join(initialMembers[0].Erase(), initialMembers[1].Erase()))
+	for _, initialMember := range initialMembers {
+		cluster.ReinstallMachine(initialMember)
 	}
-	cluster.StartMembers(founders...)
-	startWithoutWaiting(t, cluster.ListOthers(founders...)...)
-	for _, founder := range founders {
-		waitForExitMessage(t, cluster, founder, "previous-cluster")
+	cluster.StartMembers(initialMembers...)
+	startWithoutWaiting(t, cluster.ListOthers(initialMembers...)...)
+	for _, initialMember := range initialMembers {
+		waitForExitMessage(t, cluster, initialMember, "previous-cluster")
 	}
 }
 
-func TestWipedFounderStopsAlthoughItsClusterExpectsAnotherID(t *testing.T) {
-	cluster, founder, joiners := startGrownCluster(t)
+func TestErasedInitialMemberStopsAlthoughItsClusterExpectsAnotherID(t *testing.T) {
+	cluster, initialMember, joiners := startGrownCluster(t)
 	cluster.StartMembers(cluster.Members...)
 	spare, err := cluster.NewMember()
 	harness.RequireNoError(t, err)
-	_, err = cluster.NewClient(joiners...).MemberUpdate(harness.NewContext(t), cluster.GetMemberID(founder), []string{spare.PeerURL})
+	_, err = cluster.NewClient(joiners...).MemberUpdate(harness.NewContext(t), cluster.GetMemberID(initialMember), []string{spare.PeerURL})
 	harness.RequireNoError(t, err)
 	cluster.Kill()
-	founder.PeerURL, founder.InitialCluster = spare.PeerURL, founder.Name+"="+spare.PeerURL
-	harness.RequireNoError(t, founder.Wipe())
-	cluster.StartMembers(founder)
+	initialMember.PeerURL, initialMember.InitialCluster = spare.PeerURL, initialMember.Name+"="+spare.PeerURL
+	harness.RequireNoError(t, initialMember.Erase())
+	cluster.StartMembers(initialMember)
 	startWithoutWaiting(t, joiners...)
-	waitForExitMessage(t, cluster, founder, "previous-cluster")
+	waitForExitMessage(t, cluster, initialMember, "previous-cluster")
 }
 
 func TestMembersWithNewTokenDoNotJoinOldCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		member.InitialClusterToken += "-new"
 		startWithoutWaiting(t, member)
 		harness.WaitUntil(t, "the first member reports the other token", func() bool {
@@ -190,7 +190,7 @@ func TestMemberWithDataNeedsNoEntryInInitialCluster(t *testing.T) {
 	member.Kill()
 	member.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[1:])
 	cluster.StartMembers(member)
-	harness.RequireNoError(t, member.Wipe())
+	harness.RequireNoError(t, member.Erase())
 	member.DataDirectory = t.TempDir()
-	requireRefusedStart(t, cluster, member, "has no member with --name")
+	requireRejectedStart(t, cluster, member, "has no member with --name")
 }

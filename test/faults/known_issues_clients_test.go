@@ -31,5 +31,5 @@ func TestUnreadRangeStreamsBlockNoOtherClient(t *testing.T) {
 		}
 	}()
 	time.Sleep(time.Second)
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 15*time.Second)
+	requireResponseWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 15*time.Second)
 }

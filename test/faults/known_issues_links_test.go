@@ -23,7 +23,7 @@ func putRandomValues(t *testing.T, client *clientv3.Client, putCount, keyCount, 
 	}
 }
 
-func requireAnswerWithin(t *testing.T, client *clientv3.Client, operation clientv3.Op, timeout time.Duration) {
+func requireResponseWithin(t *testing.T, client *clientv3.Client, operation clientv3.Op, timeout time.Duration) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
@@ -54,7 +54,7 @@ func TestDisjointGapsLoseNoHistory(t *testing.T) {
 			return status.Mode == "serve" && cluster.CountInLog(member, importLogText) > 0
 		})
 	}
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("key0", clientv3.WithRev(2)), harness.Timeout)
+	requireResponseWithin(t, cluster.NewClient(), clientv3.OpGet("key0", clientv3.WithRev(2)), harness.Timeout)
 }
 
 func TestCatchUpFinishesUnderLoss(t *testing.T) {
@@ -68,7 +68,7 @@ func TestCatchUpFinishesUnderLoss(t *testing.T) {
 		for _, peer := range cluster.ListOthers(member) {
 			cluster.SetFault(peer, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 8 << 20}})
 		}
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		startWithoutWaiting(t, member)
 		cluster.WaitForStatus(member, "receives data", func(status harness.Status) bool { return getTransferredBytes(status) > 0 })
 		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3}})

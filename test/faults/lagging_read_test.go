@@ -61,7 +61,7 @@ func TestEveryReadOfALaggingMemberSeesAcknowledgedWrites(t *testing.T) {
 	for name, read := range listReads(ctx, cluster.NewClient(lagging).ActiveConnection()) {
 		written, err := writer.Put(ctx, "key", name)
 		harness.RequireNoError(t, err)
-		// The member may refuse a read.
+		// The member may reject a read.
 		harness.WaitUntil(t, name+" is answered", func() bool {
 			revision, err := read()
 			if err == nil && revision < written.Header.Revision {

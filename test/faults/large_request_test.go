@@ -67,7 +67,7 @@ func TestLargestValueIsReplicatedStoredTransferredAndRestored(t *testing.T) {
 	cluster.Kill()
 	cluster.StartMembers(cluster.Members...)
 	requireValue("restart")
-	harness.RequireNoError(t, follower.Wipe())
+	harness.RequireNoError(t, follower.Erase())
 	cluster.StartMembers(follower)
 	cluster.WaitForStatus(follower, "is promoted", func(status harness.Status) bool { return !status.IsLearner })
 	requireValue("transfer")
@@ -75,44 +75,44 @@ func TestLargestValueIsReplicatedStoredTransferredAndRestored(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup")
 	harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+follower.ClientURL, "snapshot", "save", path))
 	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir="+member.DataDirectory))
 	}
 	cluster.StartMembers(cluster.Members...)
 	requireValue("restore")
 }
 
-func TestWipedMemberCatchesUpWithLongKeys(t *testing.T) {
+func TestErasedMemberCatchesUpWithLongKeys(t *testing.T) {
 	const keyCount = 150
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304"}})
-	wiped := cluster.ListOthers(cluster.WaitForLeader())[0]
-	harness.RequireNoError(t, wiped.Wipe())
-	client := cluster.NewClient(cluster.ListOthers(wiped)...)
+	erased := cluster.ListOthers(cluster.WaitForLeader())[0]
+	harness.RequireNoError(t, erased.Erase())
+	client := cluster.NewClient(cluster.ListOthers(erased)...)
 	for number := range keyCount {
 		_, err := client.Put(harness.NewContext(t), fmt.Sprintf("long/%03d", number)+strings.Repeat("k", 1<<20), "")
 		harness.RequireNoError(t, err)
 	}
-	startWithoutWaiting(t, wiped)
+	startWithoutWaiting(t, erased)
 	harness.WaitUntil(t, "the import ends", func() bool {
 		_, err := client.Put(harness.NewContext(t), "short", "")
-		return err == nil && cluster.CountInLog(wiped, importLogText) > 0
+		return err == nil && cluster.CountInLog(erased, importLogText) > 0
 	})
-	cluster.WaitForMembers(wiped)
-	response, err := cluster.NewClient(wiped).Get(harness.NewContext(t), "long/", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	cluster.WaitForMembers(erased)
+	response, err := cluster.NewClient(erased).Get(harness.NewContext(t), "long/", clientv3.WithPrefix(), clientv3.WithCountOnly())
 	harness.RequireNoError(t, err)
 	if response.Count != keyCount {
 		t.Fatalf("the wiped member has %d keys, expected %d", response.Count, keyCount)
 	}
 }
 
-func TestSoleMemberServesUntilAnAddedVoterHasTheData(t *testing.T) {
+func TestSingleMemberServesUntilAnAddedVoterHasTheData(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
+	initialMember := cluster.Members[0]
 	added, err := cluster.NewMember()
 	harness.RequireNoError(t, err)
-	output := harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+founder.ClientURL, "member", "add", added.Name, "--peer-urls="+added.PeerURL))
+	output := harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+initialMember.ClientURL, "member", "add", added.Name, "--peer-urls="+added.PeerURL))
 	added.InitialCluster = regexp.MustCompile(`ETCD_INITIAL_CLUSTER="(\S+)"`).FindStringSubmatch(output)[1]
-	_, err = cluster.NewClient(founder).Put(harness.NewContext(t), "key", "")
+	_, err = cluster.NewClient(initialMember).Put(harness.NewContext(t), "key", "")
 	harness.RequireNoError(t, err)
 	cluster.StartMembers(added)
 	cluster.WaitForStatus(added, "becomes a voter", func(status harness.Status) bool { return !status.IsLearner && status.Revision == 2 })

@@ -52,8 +52,8 @@ func TestLeaseOfAFrozenMemberGetsOneMoreTTL(t *testing.T) {
 			harness.RequireNoError(t, carrier.Pause())
 			client := cluster.NewClient(cluster.ListOthers(carrier)...)
 			harness.WaitUntil(t, "the lease has expired", func() bool {
-				answer, err := client.TimeToLive(harness.NewContext(t), id)
-				return err == nil && answer.TTL < 0
+				response, err := client.TimeToLive(harness.NewContext(t), id)
+				return err == nil && response.TTL < 0
 			})
 			if lifetime := time.Since(renewedAt); lifetime < 2*ttl {
 				t.Errorf("the lease expired %v after its renewal, expected at least %v", lifetime, 2*ttl)

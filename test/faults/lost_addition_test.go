@@ -10,7 +10,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// joinByUnsyncedAddition adds a learner to a sole voter, and then starts binary as a member whose addition a kill of that voter loses.
+// joinByUnsyncedAddition adds a learner to a single voter, and then starts binary as a member whose addition a kill of that voter loses.
 func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster, binary string) *harness.Member {
 	voter := cluster.Members[0]
 	client := cluster.NewClient(voter)
@@ -41,7 +41,7 @@ func joinByUnsyncedAddition(t *testing.T, cluster *harness.Cluster, binary strin
 	return added
 }
 
-func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
+func TestSingleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
 	voter, added := cluster.Members[0], joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
@@ -76,7 +76,7 @@ func TestSoleVoterServesBesideMemberWhoseAdditionWasLost(t *testing.T) {
 	}
 }
 
-func TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition(t *testing.T) {
+func TestPauseDuringStartDoesNotStopSingleVoterBesideLostAddition(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
 	added := joinByUnsyncedAddition(t, cluster, harness.BuildSteadykv(t))
@@ -96,7 +96,7 @@ func TestPauseDuringStartDoesNotStopSoleVoterBesideLostAddition(t *testing.T) {
 	requireKey(t, cluster, "before", voter)
 }
 
-func TestSoleVoterServesBesidePreviousReleaseWhoseAdditionWasLost(t *testing.T) {
+func TestSingleVoterServesBesidePreviousReleaseWhoseAdditionWasLost(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-learners=2", "--max-cluster-version=3"}})
 	voter := cluster.Members[0]

@@ -41,9 +41,9 @@ func removeMember(t *testing.T, cluster *harness.Cluster, client *clientv3.Clien
 	t.Helper()
 	id := cluster.GetMemberID(member)
 	harness.WaitUntil(t, member.Name+" is removed", func() bool {
-		// The leader refuses while it has not heard from a busy member.
+		// The leader rejects while it has not heard from a busy member.
 		_, err := client.MemberRemove(harness.NewContext(t), id)
-		if !isQuorumRefusal(err) {
+		if !isQuorumRejection(err) {
 			harness.RequireNoError(t, err)
 		}
 		return err == nil
@@ -60,7 +60,7 @@ func moveLeader(t *testing.T, cluster *harness.Cluster, successor *harness.Membe
 	})
 }
 
-func isQuorumRefusal(err error) bool {
+func isQuorumRejection(err error) bool {
 	return err != nil && strings.Contains(err.Error(), "would lose the active quorum")
 }
 
@@ -71,22 +71,22 @@ func TestClusterGrowsToFiveAndShrinksToOne(t *testing.T) {
 		load.WaitForWrites(progressWrites)
 	}
 	load.Check()
-	survivor := cluster.Members[4]
-	load.Resume(survivor)
-	// The founder is removed first, and is normally still the leader.
+	remainingMember := cluster.Members[4]
+	load.Resume(remainingMember)
+	// The initial member is removed first, and is normally still the leader.
 	for _, member := range cluster.Members[:4] {
-		removeMember(t, cluster, cluster.NewClient(survivor), member)
+		removeMember(t, cluster, cluster.NewClient(remainingMember), member)
 		load.WaitForWrites(progressWrites)
 	}
-	load.Check(survivor)
-	survivor.Kill()
-	cluster.DeleteMarkers(survivor)
-	cluster.StartMembers(survivor)
-	load.Resume(survivor)
-	load.Finish(survivor)
+	load.Check(remainingMember)
+	remainingMember.Kill()
+	cluster.DeleteMarkers(remainingMember)
+	cluster.StartMembers(remainingMember)
+	load.Resume(remainingMember)
+	load.Finish(remainingMember)
 }
 
-func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
+func TestUnsafeMembershipChangesAreRejected(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
 	running, stopped := cluster.Members[:2], cluster.Members[2]
 	client, ctx := cluster.NewClient(running...), harness.NewContext(t)
@@ -127,11 +127,11 @@ func TestUnsafeMembershipChangesAreRefused(t *testing.T) {
 	cluster.Kill()
 	cluster.StartMembers(running...)
 	_, err = client.MemberAdd(ctx, []string{unstarted[0].PeerURL})
-	if !isQuorumRefusal(err) {
+	if !isQuorumRejection(err) {
 		t.Fatalf("adding a fourth voter to two active ones returned %v", err)
 	}
 	_, err = client.MemberRemove(ctx, runningID)
-	if !isQuorumRefusal(err) {
+	if !isQuorumRejection(err) {
 		t.Fatalf("removing one of two active voters returned %v", err)
 	}
 	load.WaitForWrites(progressWrites)
@@ -186,28 +186,28 @@ func TestMemberCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 }
 
 // kubeadm's first member keeps an --initial-cluster that names only itself.
-func TestWipedSoleFounderDoesNotFormSecondCluster(t *testing.T) {
+func TestErasedSingleInitialMemberDoesNotFormSecondCluster(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 1, workload.Options{})
-	founder := cluster.Members[0]
+	initialMember := cluster.Members[0]
 	for range 2 {
 		joinAsKubeadm(t, cluster, cluster.Members)
 	}
 	load.Check()
-	harness.RequireNoError(t, founder.Wipe())
+	harness.RequireNoError(t, initialMember.Erase())
 	load.Resume(cluster.Members...)
 	load.WaitForWrites(progressWrites)
 	// Its host record has the peers.
-	cluster.StartMembers(founder)
+	cluster.StartMembers(initialMember)
 	load.WaitForWrites(progressWrites)
-	harness.RequireNoError(t, founder.Wipe())
-	cluster.ReinstallMachine(founder)
+	harness.RequireNoError(t, initialMember.Erase())
+	cluster.ReinstallMachine(initialMember)
 	load.WaitForWrites(progressWrites)
-	startWithoutWaiting(t, founder)
-	if err := founder.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || cluster.CountInLog(founder, "--initial-cluster-state=existing") == 0 {
+	startWithoutWaiting(t, initialMember)
+	if err := initialMember.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || cluster.CountInLog(initialMember, "--initial-cluster-state=existing") == 0 {
 		t.Fatalf("the wiped founder did not refuse to start: %v", err)
 	}
-	founder.InitialCluster, founder.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
-	cluster.StartMembers(founder)
+	initialMember.InitialCluster, initialMember.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+	cluster.StartMembers(initialMember)
 	load.Finish()
 }
 

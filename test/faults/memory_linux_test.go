@@ -10,8 +10,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// damageMemory inverts one bit of each copy of pattern in the member's private memory.
-func damageMemory(t *testing.T, member *harness.Member, pattern []byte) {
+// corruptMemory inverts one bit of each copy of pattern in the member's private memory.
+func corruptMemory(t *testing.T, member *harness.Member, pattern []byte) {
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", member.PID()), os.O_RDWR, 0)
 	if err != nil {
 		t.Skipf("cannot open the memory of a child process: %v", err)
@@ -37,14 +37,14 @@ func damageMemory(t *testing.T, member *harness.Member, pattern []byte) {
 	}
 }
 
-func TestValueDamagedInMemoryIsRepaired(t *testing.T) {
+func TestValueCorruptedInMemoryIsRepaired(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
 	leader, value := cluster.WaitForLeader(), generateIncompressibleValue(512)
 	follower := cluster.ListOthers(leader)[0]
 	putThroughMember(t, cluster, leader, "key", value)
 	expectValueOnEachMember(t, cluster, "key", value)
-	damageMemory(t, follower, value[:32])
+	corruptMemory(t, follower, value[:32])
 	expectValueOnEachMember(t, cluster, "key", value)
 	harness.WaitUntil(t, "the follower reports and repairs the damage", func() bool {
 		expectValueOnEachMember(t, cluster, "key", value) // A follower may forward some reads.
@@ -52,7 +52,7 @@ func TestValueDamagedInMemoryIsRepaired(t *testing.T) {
 	})
 }
 
-func TestFollowerCatchesUpPastEntryDamagedInLeaderMemory(t *testing.T) {
+func TestFollowerCatchesUpPastEntryCorruptedInLeaderMemory(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	value, lagging := generateIncompressibleValue(512), cluster.ListOthers(cluster.WaitForLeader())[0]
@@ -64,7 +64,7 @@ func TestFollowerCatchesUpPastEntryDamagedInLeaderMemory(t *testing.T) {
 		putThroughMember(t, cluster, member, "other", nil)
 		cluster.WaitForStatus(member, "has synced the value", func(status harness.Status) bool { return status.DurableIndex > index })
 	}
-	damageMemory(t, cluster.WaitForLeader(running...), value[:32])
+	corruptMemory(t, cluster.WaitForLeader(running...), value[:32])
 	cluster.StartMembers(lagging)
 	cluster.WaitForMembers(cluster.Members...)
 	expectValueOnEachMember(t, cluster, "key", value)

@@ -72,19 +72,19 @@ type overlapRun struct {
 	// watchedRevision is the progress of that watch, which no compaction overtakes.
 	watchedRevision, compactRevision atomic.Int64
 
-	mutex   sync.Mutex
-	answers map[string][]answer
+	mutex     sync.Mutex
+	responses map[string][]response
 }
 
-type answer struct {
+type response struct {
 	actual      []change
 	getExpected func(reference []change) []change
 }
 
-func (r *overlapRun) addAnswer(kind string, actual []change, getExpected func([]change) []change) {
+func (r *overlapRun) recordResponse(kind string, actual []change, getExpected func([]change) []change) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.answers[kind] = append(r.answers[kind], answer{actual, getExpected})
+	r.responses[kind] = append(r.responses[kind], response{actual, getExpected})
 }
 
 func (r *overlapRun) chooseRevision() int64 {
@@ -120,7 +120,7 @@ func (r *overlapRun) readRange(ctx context.Context, client *clientv3.Client) {
 	for _, keyValue := range response.Kvs {
 		actual = append(actual, summarizeChange(keyValue))
 	}
-	r.addAnswer("range", actual, func(reference []change) []change { return listLiveKeys(reference, revision) })
+	r.recordResponse("range", actual, func(reference []change) []change { return listLiveKeys(reference, revision) })
 }
 
 func (r *overlapRun) readWatch(ctx context.Context, client *clientv3.Client) {
@@ -135,7 +135,7 @@ func (r *overlapRun) readWatch(ctx context.Context, client *clientv3.Client) {
 		}
 	}
 	if len(actual) > 0 {
-		r.addAnswer("watch", actual, func(reference []change) []change {
+		r.recordResponse("watch", actual, func(reference []change) []change {
 			return selectChanges(reference, revision, actual[len(actual)-1].modRevision)
 		})
 	}
@@ -175,7 +175,7 @@ func (r *overlapRun) restoreBackup(content []byte) error {
 		actual = append(actual, change{string(version.Key), version.ModRevision, version.CreateRevision, version.Version, xxhash.Sum64(version.Value)})
 		return nil
 	})
-	r.addAnswer("backup", actual, func(reference []change) []change {
+	r.recordResponse("backup", actual, func(reference []change) []change {
 		expected := slices.Concat(listLiveKeys(reference, view.CompactRevision()-1), selectChanges(reference, view.CompactRevision(), view.Revision()))
 		slices.SortFunc(expected, compareChanges)
 		return expected
@@ -184,10 +184,10 @@ func (r *overlapRun) restoreBackup(content []byte) error {
 }
 
 // Backups, compactions, cleaning, value loading, imports and backfills overlap, and each restarted member takes over.
-func TestOverlappingMaintenanceChangesNoAnswer(t *testing.T) {
+func TestOverlappingMaintenanceChangesNoResponse(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
-	r := &overlapRun{t: t, answers: map[string][]answer{}}
+	r := &overlapRun{t: t, responses: map[string][]response{}}
 	r.compactRevision.Store(1)
 	var clients []*clientv3.Client
 	for _, member := range cluster.Members {
@@ -223,7 +223,7 @@ func TestOverlappingMaintenanceChangesNoAnswer(t *testing.T) {
 	harness.WaitUntil(t, "a range, a watch and a backup have succeeded", func() bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		return len(r.answers) == 3
+		return len(r.responses) == 3
 	})
 	stopWorkers()
 	workers.Wait()
@@ -231,16 +231,16 @@ func TestOverlappingMaintenanceChangesNoAnswer(t *testing.T) {
 	harness.WaitUntil(t, "the reference watch is complete", func() bool { return r.watchedRevision.Load() >= lastRevision })
 	stopWatcher()
 	watcher.Wait()
-	for kind, answers := range r.answers {
-		t.Logf("%d answers of kind %s", len(answers), kind)
-		for _, current := range answers {
+	for kind, replies := range r.responses {
+		t.Logf("%d answers of kind %s", len(replies), kind)
+		for _, current := range replies {
 			if expected := current.getExpected(reference); !slices.Equal(current.actual, expected) {
 				t.Fatalf("a %s has %v, expected %v", kind, current.actual, expected)
 			}
 		}
 	}
 	for _, member := range cluster.Members {
-		if cluster.CountInLog(member, damageMessage)+cluster.CountInLog(member, "different state hash")+cluster.CountInLog(member, "skipped a rejected") > 0 {
+		if cluster.CountInLog(member, corruptionMessage)+cluster.CountInLog(member, "different state hash")+cluster.CountInLog(member, "skipped a rejected") > 0 {
 			t.Errorf("%s has an intact disk, but reported damage", member.Name)
 		}
 	}
@@ -259,7 +259,7 @@ func (r *overlapRun) restartMembers(cluster *harness.Cluster) {
 		member := cluster.Members[1+round%2]
 		member.Kill()
 		if round == 2 {
-			harness.RequireNoError(r.t, member.Wipe())
+			harness.RequireNoError(r.t, member.Erase())
 		}
 		// These writes exceed the log in memory.
 		revision := r.watchedRevision.Load() + 300

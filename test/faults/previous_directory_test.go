@@ -17,16 +17,16 @@ func TestMemberDoesNotStartBesideItsPreviousDataDirectory(t *testing.T) {
 	member.Kill()
 	previous, current := member.DataDirectory, t.TempDir()
 	member.DataDirectory, member.Arguments = current, append(member.Arguments, "--previous-data-dir="+previous)
-	requireRefusedStart(t, cluster, member, "mv -T")
+	requireRejectedStart(t, cluster, member, "mv -T")
 
 	// The advice to import etcd's old directory would lose all writes since the migration.
 	harness.RequireNoError(t, os.Mkdir(filepath.Join(current, "member"), 0o700))
-	requireRefusedStart(t, cluster, member, "mv -T")
+	requireRejectedStart(t, cluster, member, "mv -T")
 	harness.RequireNoError(t, os.Remove(filepath.Join(current, "member")))
 
 	nested := filepath.Join(current, filepath.Base(previous))
 	harness.RequireNoError(t, os.Rename(previous, nested))
-	requireRefusedStart(t, cluster, member, "belongs directly in --data-dir")
+	requireRejectedStart(t, cluster, member, "belongs directly in --data-dir")
 	harness.RequireNoError(t, os.Rename(nested, previous))
 
 	harness.RequireNoError(t, os.Remove(current))

@@ -22,7 +22,7 @@ func restoreAsAdvised(t *testing.T, cluster *harness.Cluster, advice string) {
 	exported := filepath.Join(t.TempDir(), "exported.db")
 	harness.RunCommand(t, exec.Command(cluster.Members[0].Binary, append(strings.Fields(match[1]), exported)...))
 	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", exported, "--data-dir="+member.DataDirectory))
 	}
 	cluster.StartMembers(cluster.Members...)

@@ -118,7 +118,7 @@ func TestClusterRecoversByItself(t *testing.T) {
 		{"clean reboots in a bare majority", []int{3, 5}, rebootEachOfBareMajority},
 		{"overlapping clean reboots in a bare majority", []int{5}, rebootAllButOneOfBareMajority},
 		{"clean process restart in a bare majority", []int{3}, restartOneOfBareMajority},
-		{"wipe while there is no leader", []int{3}, wipeOneWithoutLeader},
+		{"wipe while there is no leader", []int{3}, eraseOneWithoutLeader},
 	})
 }
 
@@ -127,15 +127,15 @@ func TestStatusNamesCommandThatRecoversCluster(t *testing.T) {
 		{"unclean reboot in a bare majority", []int{3, 5}, crashOneOfBareMajority},
 		{"unclean reboot in a bare majority with one disk copy", []int{5}, withDiskCopies("1", crashOneOfBareMajority)},
 		{"power loss beside a dead machine", []int{5}, losePower},
-		{"wipe of one of two voters", []int{2}, wipeOneWithoutLeader},
-		{"wipe of one of two voters beside its leader", []int{2}, wipeFollower},
+		{"wipe of one of two voters", []int{2}, eraseOneWithoutLeader},
+		{"wipe of one of two voters beside its leader", []int{2}, eraseFollower},
 		{"bare majority after all stopped and rebooted", []int{3, 5}, rebootAllAndStartBareMajority},
 		{"the others fail during a clean reboot", []int{3, 5}, killMinorityDuringReboot},
 		{"bare majority without the token's holder", []int{3}, killTokenHolder},
 		{"all restored from one cold copy", []int{1, 2, 3, 5}, restoreAllFromColdCopy},
 		{"stale majority beside the only current disk", []int{3, 5}, rollBackAllButOne},
 		{"bare majority with an old copy and no marker", []int{2, 3}, rollBackAndRebootOneOfBareMajority},
-		{"power loss of all, one with a copy from before its last reboot", []int{3}, losePowerWithForeignCopy},
+		{"power loss of all, one with a copy from before its last reboot", []int{3}, losePowerWithMismatchedCopy},
 		{"bare majority with a replaced machine", []int{3, 5}, returnReplacedMachineToBareMajority},
 	})
 }
@@ -210,19 +210,19 @@ func restartOneOfBareMajority(t *testing.T, cluster *harness.Cluster) []*harness
 	return majority
 }
 
-func wipeOneWithoutLeader(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+func eraseOneWithoutLeader(t *testing.T, cluster *harness.Cluster) []*harness.Member {
 	putKey(t, cluster, "second", cluster.Members...)
 	cluster.Kill()
-	harness.RequireNoError(t, cluster.Members[0].Wipe())
+	harness.RequireNoError(t, cluster.Members[0].Erase())
 	startWithoutWaiting(t, cluster.Members...)
 	return cluster.Members
 }
 
-func wipeFollower(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+func eraseFollower(t *testing.T, cluster *harness.Cluster) []*harness.Member {
 	putKey(t, cluster, "second", cluster.Members...)
 	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
 	follower.Kill()
-	harness.RequireNoError(t, follower.Wipe())
+	harness.RequireNoError(t, follower.Erase())
 	startWithoutWaiting(t, follower)
 	return cluster.Members
 }
@@ -301,7 +301,7 @@ func copyDataBeforeReboot(t *testing.T, cluster *harness.Cluster, member *harnes
 	waitForVerifiedDisks(cluster, member)
 }
 
-func losePowerWithForeignCopy(t *testing.T, cluster *harness.Cluster) []*harness.Member {
+func losePowerWithMismatchedCopy(t *testing.T, cluster *harness.Cluster) []*harness.Member {
 	copyDataBeforeReboot(t, cluster, cluster.Members[0])
 	killMinority(t, cluster)
 	cluster.Kill()
@@ -310,7 +310,7 @@ func losePowerWithForeignCopy(t *testing.T, cluster *harness.Cluster) []*harness
 	return cluster.Members
 }
 
-// rollBackAndRebootOneOfBareMajority leaves a disk that only its peers know to be foreign.
+// rollBackAndRebootOneOfBareMajority leaves a disk that only its peers know to be mismatched.
 func rollBackAndRebootOneOfBareMajority(t *testing.T, cluster *harness.Cluster) []*harness.Member {
 	member := cluster.Members[0]
 	copyDataBeforeReboot(t, cluster, member)
@@ -331,7 +331,7 @@ func returnReplacedMachineToBareMajority(t *testing.T, cluster *harness.Cluster)
 	killMembers(cluster.ListOthers(majority...)...)
 	cluster.WaitForLeader(majority...)
 	putKey(t, cluster, "second", majority...)
-	// Without a leader, nothing tells the old machine that it is foreign.
+	// Without a leader, nothing tells the old machine that it is mismatched.
 	cluster.Kill()
 	running := append([]*harness.Member{oldMachine}, peers...)
 	startWithoutWaiting(t, running...)
@@ -341,20 +341,20 @@ func returnReplacedMachineToBareMajority(t *testing.T, cluster *harness.Cluster)
 func TestStatusNamesExportWhenMajorityIsEmpty(t *testing.T) {
 	cluster := startClusterWithGenerations(t, 3)
 	majority, _ := killMinority(t, cluster)
-	survivor, wiped := majority[0], cluster.ListOthers(majority[0])
+	remainingMember, erased := majority[0], cluster.ListOthers(majority[0])
 	// A leader that is still in office would send its data to the empty disks.
 	cluster.Kill()
-	for _, member := range wiped {
-		harness.RequireNoError(t, member.Wipe())
+	for _, member := range erased {
+		harness.RequireNoError(t, member.Erase())
 	}
 	startWithoutWaiting(t, cluster.Members...)
-	cluster.WaitForStatus(survivor, "names snapshot export", func(status harness.Status) bool {
-		return strings.Contains(strings.Join(status.Errors, "\n"), "snapshot export") && !harness.NeedsOperator(status) && reportsNeedsOperator(cluster, survivor)
+	cluster.WaitForStatus(remainingMember, "names snapshot export", func(status harness.Status) bool {
+		return strings.Contains(strings.Join(status.Errors, "\n"), "snapshot export") && !harness.NeedsOperator(status) && reportsNeedsOperator(cluster, remainingMember)
 	})
 	requireNoLeader(t, cluster, cluster.Members...)
 
 	stopCleanly(t, cluster.Members...)
-	restoreClusterFrom(t, cluster, survivor)
+	restoreClusterFrom(t, cluster, remainingMember)
 	requireRecovery(t, cluster, cluster.Members...)
 }
 
@@ -398,13 +398,13 @@ func returnMemberWithLostWrites(t *testing.T, largeWriteCount int) {
 	requireKey(t, cluster, "lost", cluster.Members...)
 }
 
-// restoreClusterFrom starts a stopped cluster from the export of survivor.
-func restoreClusterFrom(t *testing.T, cluster *harness.Cluster, survivor *harness.Member) {
+// restoreClusterFrom starts a stopped cluster from the export of remaining member.
+func restoreClusterFrom(t *testing.T, cluster *harness.Cluster, remainingMember *harness.Member) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "backup")
-	harness.RunCommand(t, exec.Command(survivor.Binary, "snapshot", "export", survivor.DataDirectory, path))
+	harness.RunCommand(t, exec.Command(remainingMember.Binary, "snapshot", "export", remainingMember.DataDirectory, path))
 	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", "--data-dir="+member.DataDirectory, path))
 	}
 	startWithoutWaiting(t, cluster.Members...)

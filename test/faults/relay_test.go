@@ -14,13 +14,13 @@ import (
 
 const relayBufferBytes = 256 << 10
 
-// peerRelay forwards all TCP and UDP traffic between members, and can damage it.
+// peerRelay forwards all TCP and UDP traffic between members, and can corrupt it.
 type peerRelay struct {
 	t *testing.T
 
 	mutex   sync.Mutex
 	pattern []byte
-	// pendingCount is the number of occurrences of pattern that remain to be damaged.
+	// pendingCount is the number of occurrences of pattern that remain to be corrupted.
 	pendingCount int
 }
 
@@ -105,7 +105,7 @@ func (r *peerRelay) relayPackets(socket net.PacketConn, target string) {
 				r.copyData(func(data []byte) (int, error) { return socket.WriteTo(data, source) }, upstream)
 			}()
 		}
-		if _, err := upstream.Write(r.damageData(buffer[:count])); err != nil {
+		if _, err := upstream.Write(r.corruptData(buffer[:count])); err != nil {
 			upstream.Close()
 			delete(upstreams, source.String())
 		}
@@ -116,7 +116,7 @@ func (r *peerRelay) copyData(write func([]byte) (int, error), source net.Conn) {
 	for buffer := make([]byte, relayBufferBytes); ; {
 		count, err := source.Read(buffer)
 		if err == nil {
-			_, err = write(r.damageData(buffer[:count]))
+			_, err = write(r.corruptData(buffer[:count]))
 		}
 		if err != nil {
 			return
@@ -124,7 +124,7 @@ func (r *peerRelay) copyData(write func([]byte) (int, error), source net.Conn) {
 	}
 }
 
-func (r *peerRelay) damageData(data []byte) []byte {
+func (r *peerRelay) corruptData(data []byte) []byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if index := bytes.Index(data, r.pattern); r.pendingCount > 0 && index >= 0 {
@@ -134,9 +134,9 @@ func (r *peerRelay) damageData(data []byte) []byte {
 	return data
 }
 
-// damageDuring inverts the first bit of the next count occurrences of pattern,
+// corruptDuring inverts the first bit of the next count occurrences of pattern,
 // and requires that action causes that many.
-func (r *peerRelay) damageDuring(pattern []byte, count int, action func()) {
+func (r *peerRelay) corruptDuring(pattern []byte, count int, action func()) {
 	r.t.Helper()
 	r.mutex.Lock()
 	r.pattern, r.pendingCount = pattern, count

@@ -7,51 +7,51 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// requireCopyIsRefused copies the directory of founder, the sole voter, and lets grow add a voter.
-// The copy must then wait for that voter after a reboot, and exit on its answer.
-func requireCopyIsRefused(t *testing.T, cluster *harness.Cluster, founder *harness.Member, grow func() *harness.Member) {
+// requireCopyIsRejected copies the directory of initial member, the single voter, and lets grow add a voter.
+// The copy must then wait for that voter after a reboot, and exit on its response.
+func requireCopyIsRejected(t *testing.T, cluster *harness.Cluster, initialMember *harness.Member, grow func() *harness.Member) {
 	t.Helper()
-	founder.Kill()
-	cluster.CopyData(founder)
-	cluster.StartMembers(founder)
+	initialMember.Kill()
+	cluster.CopyData(initialMember)
+	cluster.StartMembers(initialMember)
 	added := grow()
-	putKey(t, cluster, "new", founder, added)
+	putKey(t, cluster, "new", initialMember, added)
 	cluster.Kill()
-	cluster.RollBackData(founder)
-	cluster.ReinstallMachine(founder)
-	founder.InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{founder, added})
-	requireDelayedRefusal(t, cluster, founder, added, "was the only voter")
+	cluster.RollBackData(initialMember)
+	cluster.ReinstallMachine(initialMember)
+	initialMember.InitialCluster = localcluster.FormatInitialCluster([]*harness.Member{initialMember, added})
+	requireDelayedRejection(t, cluster, initialMember, added, "was the only voter")
 }
 
-func TestCopyOfSoleVoterWithRemovedMemberWaitsForLaterMember(t *testing.T) {
+func TestCopyOfSingleVoterWithRemovedMemberWaitsForLaterMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{})
-	founder := cluster.Members[0]
-	voters := []*harness.Member{founder}
-	removeMember(t, cluster, cluster.NewClient(founder), joinAsKubeadm(t, cluster, voters))
-	requireCopyIsRefused(t, cluster, founder, func() *harness.Member { return joinAsKubeadm(t, cluster, voters) })
+	initialMember := cluster.Members[0]
+	voters := []*harness.Member{initialMember}
+	removeMember(t, cluster, cluster.NewClient(initialMember), joinAsKubeadm(t, cluster, voters))
+	requireCopyIsRejected(t, cluster, initialMember, func() *harness.Member { return joinAsKubeadm(t, cluster, voters) })
 }
 
-func TestCopyOfSoleVoterWaitsForLaterMemberAtURLOfRemovedFounder(t *testing.T) {
+func TestCopyOfSingleVoterWaitsForLaterMemberAtURLOfRemovedInitialMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 2})
-	founder, removed := cluster.Members[0], cluster.Members[1]
-	moveLeader(t, cluster, founder)
-	removeMember(t, cluster, cluster.NewClient(founder), removed)
-	founder.Kill()
-	founder.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[:1])
-	cluster.StartMembers(founder)
-	requireCopyIsRefused(t, cluster, founder, func() *harness.Member {
-		_, err := cluster.NewClient(founder).MemberAdd(harness.NewContext(t), []string{removed.PeerURL})
+	initialMember, removed := cluster.Members[0], cluster.Members[1]
+	moveLeader(t, cluster, initialMember)
+	removeMember(t, cluster, cluster.NewClient(initialMember), removed)
+	initialMember.Kill()
+	initialMember.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[:1])
+	cluster.StartMembers(initialMember)
+	requireCopyIsRejected(t, cluster, initialMember, func() *harness.Member {
+		_, err := cluster.NewClient(initialMember).MemberAdd(harness.NewContext(t), []string{removed.PeerURL})
 		harness.RequireNoError(t, err)
-		harness.RequireNoError(t, removed.Wipe())
+		harness.RequireNoError(t, removed.Erase())
 		removed.InitialClusterState = "existing"
 		cluster.StartMembers(removed)
 		return removed
 	})
 }
 
-func TestLastMemberRebootsWithUpdatedURLOfRemovedFounder(t *testing.T) {
+func TestLastMemberRebootsWithUpdatedURLOfRemovedInitialMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	last, moved := cluster.Members[0], cluster.Members[1]

@@ -74,7 +74,7 @@ func TestRollingReplacementKeepsHistory(t *testing.T) {
 	requireFirstVersion := writeLongHistory(t, cluster, 96)
 	harness.BuildEtcdctl(t)
 	for _, replaced := range cluster.Members {
-		harness.RequireNoError(t, replaced.Wipe())
+		harness.RequireNoError(t, replaced.Erase())
 		for _, source := range cluster.ListOthers(replaced) {
 			cluster.SetFault(source, slowBackfillLink)
 		}
@@ -98,7 +98,7 @@ func TestRollingReplacementKeepsHistory(t *testing.T) {
 				return slices.ContainsFunc(status.Members, func(row member.MemberStatus) bool {
 					// A member can lead during its backfill, which the CATCH-UP column then shows.
 					isReadyLeader := row.Role == "leader" && row.Health.Report.CatchUp.Phase == 0
-					return row.ID == status.ID && row.Health.IsHeard && (row.Role == "follower" || isReadyLeader)
+					return row.ID == status.ID && row.Health.IsReachable && (row.Role == "follower" || isReadyLeader)
 				})
 			},
 		}
@@ -156,7 +156,7 @@ func TestMembersAreReadyWithoutSourceOfHistory(t *testing.T) {
 	writeLongHistory(t, cluster, 1024)
 	source, receivers := cluster.Members[0], cluster.Members[1:]
 	for _, receiver := range receivers {
-		harness.RequireNoError(t, receiver.Wipe())
+		harness.RequireNoError(t, receiver.Erase())
 		for _, other := range cluster.ListOthers(receiver) {
 			cluster.SetFault(other, slowBackfillLink)
 		}
@@ -169,7 +169,7 @@ func TestMembersAreReadyWithoutSourceOfHistory(t *testing.T) {
 		t.Fatal("the leader compacted history that a stopped member has")
 	}
 
-	harness.RequireNoError(t, source.Wipe())
+	harness.RequireNoError(t, source.Erase())
 	cluster.StartMembers(source)
 	client := cluster.NewClient()
 	harness.WaitUntil(t, "the lost history is compacted", func() bool {

@@ -55,10 +55,10 @@ func TestReplicasJoinAndServeWithMutualTLS(t *testing.T) {
 		t.Errorf("a put outside the certificate's role returned %v, expected %v", err, rpctypes.ErrPermissionDenied)
 	}
 
-	foreign, err := load.NewClient(endpoints, authority.NewClientConfig(testcert.NewAuthority(t).Issue(t, "root")))
+	mismatched, err := load.NewClient(endpoints, authority.NewClientConfig(testcert.NewAuthority(t).Issue(t, "root")))
 	harness.RequireNoError(t, err)
-	defer foreign.Close()
-	if callWithTimeout(ctx, callTimeout, newPutCall(foreign, "agent/key", "foreign")) == nil {
+	defer mismatched.Close()
+	if callWithTimeout(ctx, callTimeout, newPutCall(mismatched, "agent/key", "foreign")) == nil {
 		t.Error("a replica accepted the certificate of another authority")
 	}
 }
@@ -71,17 +71,17 @@ func TestCanceledWriteDoesNotOvertakeALaterOneThroughAProxyOfReplicas(t *testing
 			t.Parallel()
 			cluster := startClusterWithReplicas(t, 3)
 			client := startProxyOfReplicas(t, cluster)
-			selectVictim := func() (victim *harness.Member) {
+			selectFaultTarget := func() (faultTarget *harness.Member) {
 				harness.WaitUntil(t, "the proxy uses a replica", func() bool {
-					victim = findProxiedMember(t, cluster, client)
-					return slices.Contains(cluster.Replicas, victim)
+					faultTarget = findProxiedMember(t, cluster, client)
+					return slices.Contains(cluster.Replicas, faultTarget)
 				})
 				if role == "source" {
-					return findSource(cluster, victim)
+					return findSource(cluster, faultTarget)
 				}
-				return victim
+				return faultTarget
 			}
-			if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond, outboundCut}).run(t, cluster, selectVictim) == 0 {
+			if (cutWorkload{client, client, callWithCancellation, 30 * time.Millisecond, outboundCut}).run(t, cluster, selectFaultTarget) == 0 {
 				t.Error("no call was abandoned")
 			}
 		})
@@ -98,9 +98,9 @@ func TestFrequentCancellationsKeepTheOrderThroughReplicas(t *testing.T) {
 func TestPeerCutOfAReplicaGivesNoLockTwoHoldersAndOverwritesNoPut(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithReplicas(t, 2)
-	victim := cluster.Replicas[0]
-	workload := cutWorkload{cluster.NewClient(victim), cluster.NewClient(cluster.Replicas[1]), callWithTimeout, callTimeout, outboundCut}
-	if workload.run(t, cluster, func() *harness.Member { return victim }) == 0 {
+	faultTarget := cluster.Replicas[0]
+	workload := cutWorkload{cluster.NewClient(faultTarget), cluster.NewClient(cluster.Replicas[1]), callWithTimeout, callTimeout, outboundCut}
+	if workload.run(t, cluster, func() *harness.Member { return faultTarget }) == 0 {
 		t.Error("no call was abandoned")
 	}
 }
@@ -130,8 +130,8 @@ func TestLeaseOfAFailedReplicaGetsOneMoreTTL(t *testing.T) {
 			inject(t, cluster, cluster.Replicas[0])
 			client := cluster.NewClient()
 			harness.WaitUntil(t, "the lease has expired", func() bool {
-				answer, err := client.TimeToLive(harness.NewContext(t), id)
-				return err == nil && answer.TTL < 0
+				response, err := client.TimeToLive(harness.NewContext(t), id)
+				return err == nil && response.TTL < 0
 			})
 			if lifetime := time.Since(renewedAt); lifetime < 2*ttl {
 				t.Errorf("the lease expired %v after its renewal, expected at least %v", lifetime, 2*ttl)

@@ -89,7 +89,7 @@ func TestReplicaKeepsItsIdentityAndCanBePromoted(t *testing.T) {
 	requireKey(t, cluster, "before", replica)
 
 	replica.Kill()
-	harness.RequireNoError(t, replica.Wipe())
+	harness.RequireNoError(t, replica.Erase())
 	cluster.StartMembers(replica)
 	requireKey(t, cluster, "before", replica)
 

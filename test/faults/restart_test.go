@@ -29,7 +29,7 @@ func requireNoLeader(t *testing.T, cluster *harness.Cluster, members ...*harness
 	}
 }
 
-// corruptText damages each occurrence of text in the member's files whose path contains pathPart.
+// corruptText corrupts each occurrence of text in the member's files whose path contains pathPart.
 func corruptText(t *testing.T, cluster *harness.Cluster, member *harness.Member, pathPart, text string) {
 	t.Helper()
 	count := 0
@@ -54,8 +54,8 @@ func corruptText(t *testing.T, cluster *harness.Cluster, member *harness.Member,
 // returns with the members that never had them, which is a majority again.
 func TestOldDiskCannotLoseAcknowledgedWrites(t *testing.T) {
 	rollBack := func(_ *testing.T, cluster *harness.Cluster, member *harness.Member) { cluster.RollBackData(member) }
-	wipe := func(t *testing.T, _ *harness.Cluster, member *harness.Member) {
-		harness.RequireNoError(t, member.Wipe())
+	erase := func(t *testing.T, _ *harness.Cluster, member *harness.Member) {
+		harness.RequireNoError(t, member.Erase())
 	}
 	corrupt := func(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
 		corruptText(t, cluster, member, "segments", "fill/00000")
@@ -63,38 +63,38 @@ func TestOldDiskCannotLoseAcknowledgedWrites(t *testing.T) {
 	for _, test := range []struct {
 		name           string
 		memberCount    int
-		damage         func(*testing.T, *harness.Cluster, *harness.Member)
+		corruption     func(*testing.T, *harness.Cluster, *harness.Member)
 		deletesMarkers bool
 		expectedStatus string
 	}{
 		{"rollback", 3, rollBack, false, "stale"},
 		{"rollback and reboot", 3, rollBack, true, "unverified"},
 		{"rollback and reboot", 5, rollBack, true, "unverified"},
-		{"wipe and reboot", 3, wipe, true, "stale"},
-		{"wipe", 5, wipe, false, "stale"},
+		{"wipe and reboot", 3, erase, true, "stale"},
+		{"wipe", 5, erase, false, "stale"},
 		// Without a marker, only the log itself shows that this is not a torn tail.
 		{"corrupt log and reboot", 3, corrupt, true, "stale"},
 	} {
 		t.Run(fmt.Sprintf("%s of 1 in %d", test.name, test.memberCount), func(t *testing.T) {
 			// No checkpoint covers the corrupt entry, because the segments are large.
 			cluster, load := startLoadedCluster(t, test.memberCount, workload.Options{}, "--segment-bytes=16777216")
-			damaged, absent := cluster.Members[0], cluster.Members[1:1+test.memberCount/2]
-			damaged.Kill()
-			cluster.CopyData(damaged)
-			cluster.StartMembers(damaged)
+			corrupted, absent := cluster.Members[0], cluster.Members[1:1+test.memberCount/2]
+			corrupted.Kill()
+			cluster.CopyData(corrupted)
+			cluster.StartMembers(corrupted)
 			killMembers(absent...)
 			load.Fill(progressWrites, 100)
 			cluster.Kill()
-			test.damage(t, cluster, damaged)
+			test.corruption(t, cluster, corrupted)
 			if test.deletesMarkers {
-				cluster.DeleteMarkers(damaged)
+				cluster.DeleteMarkers(corrupted)
 			}
 			startWithoutWaiting(t, absent...)
 			// The second start has a marker, which must not make the disk verified.
 			for range 2 {
-				harness.RequireNoError(t, damaged.Restart())
-				requireNoLeader(t, cluster, append([]*harness.Member{damaged}, absent...)...)
-				if actual := cluster.ReadStatus(damaged).DiskStatus; actual != test.expectedStatus && actual != "" {
+				harness.RequireNoError(t, corrupted.Restart())
+				requireNoLeader(t, cluster, append([]*harness.Member{corrupted}, absent...)...)
+				if actual := cluster.ReadStatus(corrupted).DiskStatus; actual != test.expectedStatus && actual != "" {
 					t.Fatalf("disk status is %q, expected %q", actual, test.expectedStatus)
 				}
 			}
@@ -149,7 +149,7 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 }
 
 // Recovery does not read the values below the checkpoint, so the member finds
-// this damage only while it runs.
+// this corruption only while it runs.
 func TestCorruptValueIsNeverServed(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
 	member := cluster.Members[0]
@@ -165,7 +165,7 @@ func TestCorruptValueIsNeverServed(t *testing.T) {
 	corruptText(t, cluster, member, "segments", string(response.Kvs[0].Value[1000:1032]))
 	startWithoutWaiting(t, member)
 	load.Resume(cluster.Members...)
-	harness.WaitUntil(t, "the member detects the damage", func() bool { return cluster.CountInLog(member, damageMessage) > 0 })
+	harness.WaitUntil(t, "the member detects the damage", func() bool { return cluster.CountInLog(member, corruptionMessage) > 0 })
 	harness.WaitUntil(t, "the member repairs the value", func() bool { return cluster.ReadMetric(member, repairedValuesName) > 0 })
 	load.Finish()
 }

@@ -117,7 +117,7 @@ func TestRecoveryWithoutLossKeepsHistoryAndWatches(t *testing.T) {
 			last := cluster.Members[len(cluster.Members)-1]
 			if test.memberCount > 1 {
 				last.Kill()
-				harness.RequireNoError(t, last.Wipe())
+				harness.RequireNoError(t, last.Erase())
 				cluster.StartMembers(last)
 			}
 			client := cluster.NewClient(last)

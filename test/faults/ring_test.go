@@ -34,7 +34,7 @@ func startRing(t *testing.T) *harness.Cluster {
 func TestRingOfOneWayCutsStopsNoWrites(t *testing.T) {
 	t.Parallel()
 	cluster := startRing(t)
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpPut("key", ""), 10*time.Second)
+	requireResponseWithin(t, cluster.NewClient(), clientv3.OpPut("key", ""), 10*time.Second)
 	for _, member := range cluster.Members {
 		putRandomValues(t, cluster.NewClient(member), 3, 1, 100<<10)
 	}
@@ -51,5 +51,5 @@ func TestRestartInARingOfOneWayCutsStopsNoWrites(t *testing.T) {
 		BlockedIn: []uint64{cluster.GetMemberID(cluster.Members[2])}, BlockedOut: []uint64{restartedID},
 	}})
 	startWithoutWaiting(t, restarted)
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpPut("key", ""), 10*time.Second)
+	requireResponseWithin(t, cluster.NewClient(), clientv3.OpPut("key", ""), 10*time.Second)
 }

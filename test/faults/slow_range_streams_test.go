@@ -20,17 +20,17 @@ import (
 // Each stream opens its window within admission.UnreadTimeout, so none counts as unread.
 func TestSlowlyReadRangeStreamsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	requireAnswerBesideSlowRangeStreams(t, 3*time.Second, 1)
+	requireResponseBesideSlowRangeStreams(t, 3*time.Second, 1)
 }
 
 func TestRangeStreamsWithShorterPausesBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	requireAnswerBesideSlowRangeStreams(t, 2*time.Second, 1)
+	requireResponseBesideSlowRangeStreams(t, 2*time.Second, 1)
 }
 
 func TestSlowRangeStreamsOnManyConnectionsBlockNoOtherClient(t *testing.T) {
 	t.Parallel()
-	requireAnswerBesideSlowRangeStreams(t, 3*time.Second, 10)
+	requireResponseBesideSlowRangeStreams(t, 3*time.Second, 10)
 }
 
 func TestSlowRangeStreamsBlockNoOtherClientOfTheirProxy(t *testing.T) {
@@ -39,7 +39,7 @@ func TestSlowRangeStreamsBlockNoOtherClientOfTheirProxy(t *testing.T) {
 	proxy := cluster.StartProxy()
 	startSlowRangeStreams(t, proxy, 3*time.Second, 30)
 	time.Sleep(time.Second)
-	requireAnswerWithin(t, cluster.NewClient(proxy), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
+	requireResponseWithin(t, cluster.NewClient(proxy), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
 }
 
 func TestSlowRangeStreamsThatYieldTheirMemoryAreComplete(t *testing.T) {
@@ -75,13 +75,13 @@ func startClusterWithLargeRange(t *testing.T) *harness.Cluster {
 	return cluster
 }
 
-func requireAnswerBesideSlowRangeStreams(t *testing.T, readInterval time.Duration, connectionCount int) {
+func requireResponseBesideSlowRangeStreams(t *testing.T, readInterval time.Duration, connectionCount int) {
 	cluster := startClusterWithLargeRange(t)
 	for range connectionCount {
 		startSlowRangeStreams(t, cluster.Members[0], readInterval, 30/connectionCount)
 	}
 	time.Sleep(time.Second)
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
+	requireResponseWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
 }
 
 func dialWithSmallWindow(t *testing.T, server *harness.Member) *grpc.ClientConn {

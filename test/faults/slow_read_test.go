@@ -30,7 +30,7 @@ func TestHungDiskStopsNoReadOrWatch(t *testing.T) {
 	swapped, err := c.swapValue(client, c.current[0])
 	harness.RequireNoError(t, err)
 	c.requireEvents(live, swapped)
-	if c.CountInLog(member, damageMessage) > 0 {
+	if c.CountInLog(member, corruptionMessage) > 0 {
 		t.Error("the member took the hang for damage")
 	}
 }
@@ -48,7 +48,7 @@ func TestHungReadDoesNotPreventShutdown(t *testing.T) {
 	harness.RequireNoError(t, member.Terminate(time.Minute))
 }
 
-func TestDamagedValueIsRepairedOverSlowLink(t *testing.T) {
+func TestCorruptedValueIsRepairedOverSlowLink(t *testing.T) {
 	c := startValueCluster(t, 3)
 	large := c.putValue(c.NewClient(), "large", harness.NewRandomValue(1<<20))
 	c.writeCheckpoints()

@@ -24,7 +24,7 @@ func TestSlowlyReadBackupsBlockNoOtherClient(t *testing.T) {
 		}()
 	}
 	waitForStreamsToFillTheirShare(t, cluster, cluster.Members[0])
-	requireAnswerWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
+	requireResponseWithin(t, cluster.NewClient(), clientv3.OpGet("k", clientv3.WithPrefix()), 10*time.Second)
 }
 
 func TestSlowForwardedRangeStreamsBlockNoOtherClient(t *testing.T) {
@@ -40,7 +40,7 @@ func TestSlowForwardedRangeStreamsBlockNoOtherClient(t *testing.T) {
 		startSlowRangeStreams(t, forwarder, 2*time.Second, 3)
 	}
 	waitForStreamsToFillTheirShare(t, cluster, forwarder)
-	requireAnswerWithin(t, client, list, 10*time.Second)
+	requireResponseWithin(t, client, list, 10*time.Second)
 }
 
 // waitForStreamsToFillTheirShare waits until the streams hold all the memory that they can get.

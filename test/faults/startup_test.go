@@ -10,12 +10,12 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-func TestWrongDataDirectoryIsRefused(t *testing.T) {
+func TestWrongDataDirectoryIsRejected(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	member, ownDirectory := cluster.Members[0], cluster.Members[0].DataDirectory
 	member.Kill()
-	expectRefusal := func(directory, expectedText string) {
+	expectRejection := func(directory, expectedText string) {
 		t.Helper()
 		previousCount := cluster.CountInLog(member, expectedText)
 		member.DataDirectory = directory
@@ -30,15 +30,15 @@ func TestWrongDataDirectoryIsRefused(t *testing.T) {
 		other := harness.StartCluster(t, harness.Options{MemberCount: memberCount})
 		other.Kill()
 		electionCount := cluster.CountInLog(member, "became leader")
-		expectRefusal(other.Members[0].DataDirectory, "belongs to cluster")
+		expectRejection(other.Members[0].DataDirectory, "belongs to cluster")
 		if cluster.CountInLog(member, "became leader") != electionCount {
 			t.Fatalf("the member led another cluster of %d members before it refused the directory", memberCount)
 		}
 	}
 	peer := cluster.Members[1]
-	expectRefusal(peer.DataDirectory, "locked")
+	expectRejection(peer.DataDirectory, "locked")
 	peer.Kill()
-	expectRefusal(peer.DataDirectory, "belongs to member")
+	expectRejection(peer.DataDirectory, "belongs to member")
 	member.DataDirectory = ownDirectory
 	cluster.StartMembers(member, peer)
 }

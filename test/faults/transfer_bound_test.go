@@ -22,7 +22,7 @@ func TestTransferOfQueueFasterThanLinkUsesBoundedDisk(t *testing.T) {
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304", "--segment-bytes=2097152"}})
 	receiver, sources := cluster.Members[0], cluster.Members[1:]
 	slowLink := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 12 << 20, Peers: []uint64{cluster.GetMemberID(receiver)}}}
-	harness.RequireNoError(t, receiver.Wipe())
+	harness.RequireNoError(t, receiver.Erase())
 	cluster.WaitForLeader()
 	client, value, keyCount := cluster.NewClient(sources...), make([]byte, valueBytes), 0
 	formatKey := func(number int) string { return fmt.Sprintf("queue/%09d", number) }

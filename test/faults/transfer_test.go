@@ -50,7 +50,7 @@ func TestInterruptedTransferResumesInBoundedDisk(t *testing.T) {
 	load.Fill(keyCount, valueBytes)
 	receiver, sources := cluster.Members[0], cluster.Members[1:]
 	slowLink := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 8 << 20, Peers: []uint64{cluster.GetMemberID(receiver)}}}
-	harness.RequireNoError(t, receiver.Wipe())
+	harness.RequireNoError(t, receiver.Erase())
 	for _, source := range sources {
 		cluster.SetFault(source, slowLink)
 	}
@@ -93,7 +93,7 @@ func TestTransferThatOutlastsTheLogConverges(t *testing.T) {
 	load.Fill(128, 64<<10)
 	receiver := cluster.Members[0]
 	slowLink := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 3 << 20, Peers: []uint64{cluster.GetMemberID(receiver)}}}
-	harness.RequireNoError(t, receiver.Wipe())
+	harness.RequireNoError(t, receiver.Erase())
 	for _, source := range cluster.ListOthers(receiver) {
 		cluster.SetFault(source, slowLink)
 	}

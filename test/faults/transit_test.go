@@ -43,7 +43,7 @@ func TestBitInvertedInTransitChangesNoValue(t *testing.T) {
 	raw, compressible := generateIncompressibleValue(512), []byte(strings.Repeat(rand.Text(), 100))
 	for _, test := range []struct {
 		name string
-		// The relay damages the first byte of pattern. In a compressed value, that is its length.
+		// The relay corrupts the first byte of pattern. In a compressed value, that is its length.
 		value, pattern   []byte
 		isLeaderProposer bool
 	}{
@@ -59,20 +59,20 @@ func TestBitInvertedInTransitChangesNoValue(t *testing.T) {
 			if !test.isLeaderProposer {
 				proposer = followers[0]
 			}
-			relay.damageDuring(test.pattern, 1, func() { putThroughMember(t, cluster, proposer, "key", test.value) })
+			relay.corruptDuring(test.pattern, 1, func() { putThroughMember(t, cluster, proposer, "key", test.value) })
 			expectValueOnEachMember(t, cluster, "key", test.value)
 
 			for index := range 4 {
 				putThroughMember(t, cluster, proposer, fmt.Sprint("filler", index), generateIncompressibleValue(256<<10))
 			}
-			harness.RequireNoError(t, followers[1].Wipe())
+			harness.RequireNoError(t, followers[1].Erase())
 			cluster.StartMembers(followers[1])
 			expectValueOnEachMember(t, cluster, "key", test.value)
 		})
 	}
 }
 
-func TestCatchUpRepeatsDamagedData(t *testing.T) {
+func TestCatchUpRepeatsCorruptedData(t *testing.T) {
 	t.Parallel()
 	cluster, relay := startRelayedCluster(t, harness.NewFaultOptions(3))
 	leader := cluster.WaitForLeader()
@@ -84,9 +84,9 @@ func TestCatchUpRepeatsDamagedData(t *testing.T) {
 	for index := range 4 {
 		putThroughMember(t, cluster, leader, fmt.Sprint("filler", index), generateIncompressibleValue(256<<10))
 	}
-	for _, damaged := range values {
-		harness.RequireNoError(t, receiver.Wipe())
-		relay.damageDuring(damaged[:32], 2, func() {
+	for _, corrupted := range values {
+		harness.RequireNoError(t, receiver.Erase())
+		relay.corruptDuring(corrupted[:32], 2, func() {
 			cluster.StartMembers(receiver)
 			client := cluster.NewClient(receiver)
 			harness.WaitUntil(t, "the receiver has the complete history", func() bool {
@@ -100,9 +100,9 @@ func TestCatchUpRepeatsDamagedData(t *testing.T) {
 	}
 }
 
-func TestDamagedPacketsChangeNoAnswer(t *testing.T) {
+func TestCorruptedPacketsChangeNoResponse(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{})
-	for _, fault := range []transport.LinkFault{{DamageIn: 0.01, DamageOut: 0.01}, {DamageIn: 0.3, DamageOut: 0.3}} {
+	for _, fault := range []transport.LinkFault{{CorruptionIn: 0.01, CorruptionOut: 0.01}, {CorruptionIn: 0.3, CorruptionOut: 0.3}} {
 		leader := cluster.WaitForLeader()
 		for _, member := range []*harness.Member{leader, cluster.ListOthers(leader)[0]} {
 			cluster.SetFault(member, harness.Fault{Link: fault})

@@ -8,7 +8,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-func TestWipedMembersRejoinAfterAllPeerURLsHaveChanged(t *testing.T) {
+func TestErasedMembersRejoinAfterAllPeerURLsHaveChanged(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	members := slices.Clone(cluster.Members)
@@ -28,7 +28,7 @@ func TestWipedMembersRejoinAfterAllPeerURLsHaveChanged(t *testing.T) {
 	}
 	for _, member := range members {
 		member.InitialCluster = localcluster.FormatInitialCluster(members)
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		cluster.StartMembers(member)
 		// What it learned from its peers must survive a restart.
 		harness.RequireNoError(t, member.Terminate(harness.Timeout))

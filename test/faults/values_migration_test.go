@@ -11,8 +11,8 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// Release 0.2.0 stores a proposal that was damaged in transit on every member.
-func TestValueThatFirstReleaseStoredDamagedFailsOnlyItsOwnReads(t *testing.T) {
+// Release 0.2.0 stores a proposal that was corrupted in transit on every member.
+func TestValueThatFirstReleaseStoredCorruptedFailsOnlyItsOwnReads(t *testing.T) {
 	raw, compressible := harness.NewRandomValue(500), strings.Repeat(rand.Text(), 100)
 	for _, test := range []struct {
 		name, value, pattern string
@@ -32,7 +32,7 @@ func TestValueThatFirstReleaseStoredDamagedFailsOnlyItsOwnReads(t *testing.T) {
 			})
 			c := fillValueCluster(t, cluster)
 			var lost storedVersion
-			relay.damageDuring([]byte(test.pattern), 1, func() { lost = c.putValue(c.NewClient(c.ListOthers(c.WaitForLeader())[0]), "lost", test.value) })
+			relay.corruptDuring([]byte(test.pattern), 1, func() { lost = c.putValue(c.NewClient(c.ListOthers(c.WaitForLeader())[0]), "lost", test.value) })
 			test.migrate(c)
 			c.requireLostValue(lost)
 		})
@@ -47,7 +47,7 @@ func (c *valueCluster) migrateMembers() {
 	c.StartMembers(c.Members...)
 }
 
-// compareAndMigrate requires that a write that depended on the damaged bytes survives the migration.
+// compareAndMigrate requires that a write that depended on the corrupted bytes survives the migration.
 func (c *valueCluster) compareAndMigrate() {
 	client := c.NewClient()
 	served, err := client.Get(c.ctx, "lost")

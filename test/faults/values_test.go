@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	damageMessage       = "a stored value is damaged"
+	corruptionMessage   = "a stored value is damaged"
 	importMessage       = "imported the current state"
-	damagedValuesName   = "steadykv_damaged_values"
+	corruptedValuesName = "steadykv_damaged_values"
 	repairedValuesName  = "steadykv_repaired_values_total"
 	storedKeyPrefix     = "stored/"
 	storedVersionsCount = 6
@@ -98,7 +98,7 @@ func (c *valueCluster) waitForLogs(members ...*harness.Member) {
 }
 
 func (c *valueCluster) flipByte(member *harness.Member, version storedVersion) {
-	if !c.DamageValue(member, version.value) {
+	if !c.CorruptValue(member, version.value) {
 		c.t.Fatalf("%s does not store revision %d", member.Name, version.revision)
 	}
 }
@@ -169,7 +169,7 @@ func (c *valueCluster) requireAllValues(member *harness.Member) {
 func (c *valueCluster) waitForRepair(member *harness.Member, minCount float64) {
 	c.t.Helper()
 	harness.WaitUntil(c.t, member.Name+" has repaired its values", func() bool {
-		return c.ReadMetric(member, repairedValuesName) >= minCount && c.ReadMetric(member, damagedValuesName) == 0
+		return c.ReadMetric(member, repairedValuesName) >= minCount && c.ReadMetric(member, corruptedValuesName) == 0
 	})
 }
 
@@ -178,7 +178,7 @@ func (c *valueCluster) waitForStatusError(member *harness.Member, text string) {
 	c.WaitForStatus(member, "reports "+text, func(status harness.Status) bool { return strings.Contains(strings.Join(status.Errors, "\n"), text) })
 }
 
-func TestDifferentDamageOnEveryMemberIsRepaired(t *testing.T) {
+func TestDifferentCorruptionOnEveryMemberIsRepaired(t *testing.T) {
 	changeFile := func(change func(path string, offset int64) error) func(*valueCluster, *harness.Member, storedVersion) {
 		return func(c *valueCluster, member *harness.Member, version storedVersion) {
 			for path, offsets := range harness.FindValue(member, version.value) {
@@ -186,7 +186,7 @@ func TestDifferentDamageOnEveryMemberIsRepaired(t *testing.T) {
 			}
 		}
 	}
-	for name, damage := range map[string]func(*valueCluster, *harness.Member, storedVersion){
+	for name, corruption := range map[string]func(*valueCluster, *harness.Member, storedVersion){
 		"inverted byte":   (*valueCluster).flipByte,
 		"short segment":   changeFile(os.Truncate),
 		"missing segment": changeFile(func(path string, _ int64) error { return os.Remove(path) }),
@@ -196,8 +196,8 @@ func TestDifferentDamageOnEveryMemberIsRepaired(t *testing.T) {
 			c.Kill()
 			var importCounts []int
 			for i, member := range c.Members {
-				damage(c, member, c.old[i])
-				damage(c, member, c.current[i])
+				corruption(c, member, c.old[i])
+				corruption(c, member, c.current[i])
 				importCounts = append(importCounts, c.CountInLog(member, importMessage))
 			}
 			c.StartMembers(c.Members...)
@@ -207,10 +207,10 @@ func TestDifferentDamageOnEveryMemberIsRepaired(t *testing.T) {
 			}
 			for i, member := range c.Members {
 				member.Kill()
-				damageCount := c.CountInLog(member, damageMessage)
+				corruptionCount := c.CountInLog(member, corruptionMessage)
 				c.StartMembers(member)
 				c.requireAllValues(member)
-				if damageCount == 0 || c.CountInLog(member, damageMessage) != damageCount {
+				if corruptionCount == 0 || c.CountInLog(member, corruptionMessage) != corruptionCount {
 					t.Errorf("%s reported no damage, or found it again after its repair", member.Name)
 				}
 				if c.CountInLog(member, importMessage) != importCounts[i] {
@@ -235,7 +235,7 @@ func TestValuesThatFailWithEIOAreRewritten(t *testing.T) {
 	c.waitForRepair(member, float64(len(c.old)))
 }
 
-func TestTransientReadErrorOnEveryMemberIsNotDamage(t *testing.T) {
+func TestTransientReadErrorOnEveryMemberIsNotCorruption(t *testing.T) {
 	c := startValueCluster(t, 3)
 	c.Kill()
 	c.StartMembers(c.Members...)
@@ -258,13 +258,13 @@ func TestTransientReadErrorOnEveryMemberIsNotDamage(t *testing.T) {
 		c.SetFault(member, harness.Fault{})
 		c.requireEvents(watches[i], slices.Concat(c.old, c.current)...)
 		c.requireAllValues(member)
-		if c.CountInLog(member, damageMessage) > 0 || c.ReadMetric(member, damagedValuesName) > 0 {
+		if c.CountInLog(member, corruptionMessage) > 0 || c.ReadMetric(member, corruptedValuesName) > 0 {
 			t.Errorf("%s took the error for damage", member.Name)
 		}
 	}
 }
 
-func TestCompareOfDamagedValueIsApplied(t *testing.T) {
+func TestCompareOfCorruptedValueIsApplied(t *testing.T) {
 	t.Run("in the replay, with a peer's copy", func(t *testing.T) { testReplayOfCompare(startValueCluster(t, 3), 2) })
 	t.Run("in the replay, without any copy", func(t *testing.T) { testReplayOfCompare(startValueCluster(t, 3), 3) })
 	t.Run("in the replay of a sole voter", func(t *testing.T) { testReplayOfCompare(startValueCluster(t, 1), 1) })
@@ -290,9 +290,9 @@ func TestCompareOfDamagedValueIsApplied(t *testing.T) {
 	})
 }
 
-// testReplayOfCompare damages a value on the disks of damagedCount members, which compare its copy in memory and restart.
-func testReplayOfCompare(c *valueCluster, damagedCount int) {
-	for _, member := range c.Members[:damagedCount] {
+// testReplayOfCompare corrupts a value on the disks of corruptedCount members, which compare its copy in memory and restart.
+func testReplayOfCompare(c *valueCluster, corruptedCount int) {
+	for _, member := range c.Members[:corruptedCount] {
 		c.flipByte(member, c.current[0])
 	}
 	swapped, err := c.swapValue(c.NewClient(), c.current[0])
@@ -302,15 +302,15 @@ func testReplayOfCompare(c *valueCluster, damagedCount int) {
 	c.StartMembers(c.Members...)
 	for i, member := range c.Members {
 		c.requireValue(c.NewClient(member), swapped)
-		if i < damagedCount {
-			// The replay uses the logged result, so only a read shows that the compared value is damaged.
+		if i < corruptedCount {
+			// The replay uses the logged result, so only a read shows that the compared value is corrupted.
 			_, _ = c.NewClient(member).Get(c.ctx, c.current[0].key, clientv3.WithRev(c.current[0].revision))
-			harness.WaitUntil(c.t, member.Name+" reports the damage", func() bool { return c.CountInLog(member, damageMessage) > 0 })
+			harness.WaitUntil(c.t, member.Name+" reports the damage", func() bool { return c.CountInLog(member, corruptionMessage) > 0 })
 		}
 	}
 }
 
-func TestValueDamagedOnEveryMemberFailsOnlyItsOwnReads(t *testing.T) {
+func TestValueCorruptedOnEveryMemberFailsOnlyItsOwnReads(t *testing.T) {
 	for _, memberCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			c := startValueCluster(t, memberCount)
@@ -326,11 +326,11 @@ func TestValueDamagedOnEveryMemberFailsOnlyItsOwnReads(t *testing.T) {
 
 // requireLostValue checks a cluster in which no member has the current value lost, and then repairs it as status says.
 func (c *valueCluster) requireLostValue(lost storedVersion) {
-	if wiped := c.Members[0]; len(c.Members) > 1 {
-		wiped.Kill()
-		harness.RequireNoError(c.t, wiped.Wipe())
-		c.StartMembers(wiped)
-		c.WaitForStatus(wiped, "has its history", func(status harness.Status) bool { return status.CatchUp == "" })
+	if erased := c.Members[0]; len(c.Members) > 1 {
+		erased.Kill()
+		harness.RequireNoError(c.t, erased.Erase())
+		c.StartMembers(erased)
+		c.WaitForStatus(erased, "has its history", func(status harness.Status) bool { return status.CatchUp == "" })
 	}
 	for _, member := range c.Members {
 		c.waitForStatusError(member, fmt.Sprintf("is damaged on every member; replace it with `etcdctl put %q", lost.key))

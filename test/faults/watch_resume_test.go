@@ -7,15 +7,15 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// expectOnlyTheLaterWrite kills and restarts victims between the creation of a watch on endpoint and its first event.
-func expectOnlyTheLaterWrite(t *testing.T, cluster *harness.Cluster, endpoint *harness.Member, victims ...*harness.Member) {
+// expectOnlyTheLaterWrite kills and restarts fault targets between the creation of a watch on endpoint and its first event.
+func expectOnlyTheLaterWrite(t *testing.T, cluster *harness.Cluster, endpoint *harness.Member, faultTargets ...*harness.Member) {
 	ctx, client := harness.NewContext(t), cluster.NewClient(endpoint)
 	_, err := client.Put(ctx, "key", "before")
 	harness.RequireNoError(t, err)
 	responses := client.Watch(ctx, "key")
-	for _, victim := range victims {
-		victim.Kill()
-		cluster.StartMembers(victim)
+	for _, faultTarget := range faultTargets {
+		faultTarget.Kill()
+		cluster.StartMembers(faultTarget)
 	}
 	_, err = cluster.NewClient(cluster.Members[0]).Put(ctx, "key", "after")
 	harness.RequireNoError(t, err)

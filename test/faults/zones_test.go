@@ -149,7 +149,7 @@ func TestMaintenanceOfAZone(t *testing.T) {
 	cluster.WaitForMembers(zoneMembers...)
 }
 
-func TestDegradedMemberLogsItsVerdictAndIsRefusedAsLeader(t *testing.T) {
+func TestDegradedMemberLogsItsHealthStatusAndIsRejectedAsLeader(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	slow := cluster.ListOthers(cluster.WaitForLeader())[0]

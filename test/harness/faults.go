@@ -16,7 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// Status is the answer to GET /steadykv/status.
+// Status is the response to GET /steadykv/status.
 type Status = member.Status
 
 // NewFaultOptions describes a cluster for fault tests. SIGKILL drops its unsynced

@@ -46,8 +46,8 @@ func FindValue(member *Member, value string) map[string][]int64 {
 	return offsets
 }
 
-// DamageValue inverts one byte of each copy that FindValue finds, and reports whether there was one.
-func (c *Cluster) DamageValue(member *Member, value string) bool {
+// CorruptValue inverts one byte of each copy that FindValue finds, and reports whether there was one.
+func (c *Cluster) CorruptValue(member *Member, value string) bool {
 	c.t.Helper()
 	found := FindValue(member, value)
 	for path, offsets := range found {

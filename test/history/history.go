@@ -171,7 +171,7 @@ type Lease struct {
 // Outage is a period in which no member ran.
 type Outage struct{ Start, End time.Duration }
 
-// Hash is one member's answer to HashKV.
+// Hash is one member's response to HashKV.
 type Hash struct {
 	Endpoint                  string
 	Revision, CompactRevision int64

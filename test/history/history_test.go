@@ -65,8 +65,8 @@ func TestEachCheckerRejectsABadHistory(t *testing.T) {
 		h.Changes = append(h.Changes, Change{[]Event{{again, h.Changes[1].Events[0].KeyValue}}, 17 * second})
 	}
 	for name, test := range map[string]struct {
-		expected error
-		damage   func(h *History)
+		expected   error
+		corruption func(h *History)
 	}{
 		"old value for porcupine": {ErrNotLinearizable, readOldValue},
 		"old value for the model": {ErrWrongResponse, readOldValue},
@@ -113,7 +113,7 @@ func TestEachCheckerRejectsABadHistory(t *testing.T) {
 		"outage counted":       {ErrLease, func(h *History) { h.Outages = []Outage{{12 * second, 13 * second}} }},
 	} {
 		h := newValidHistory()
-		test.damage(h)
+		test.corruption(h)
 		if _, err := h.Check(); !errors.Is(err, test.expected) {
 			t.Errorf("%s: Check returned %v, expected %v", name, err, test.expected)
 		}

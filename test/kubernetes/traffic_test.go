@@ -18,7 +18,7 @@ import (
 // cycleInterval keeps the load light enough for two CPUs.
 const cycleInterval = 20 * time.Millisecond
 
-// traffic creates, updates, lists and deletes objects, and stops at the first failed request or wrong answer.
+// traffic creates, updates, lists and deletes objects, and stops at the first failed request or wrong response.
 type traffic struct {
 	t           *testing.T
 	ctx         context.Context

@@ -157,8 +157,8 @@ func serveNames(server net.PacketConn, delay time.Duration) {
 				Body:   &dnsmessage.AResource{A: [4]byte{10, 1, suffix[0] - '0', 2}},
 			}}
 		}
-		if answer, err := message.Pack(); err == nil {
-			time.AfterFunc(delay, func() { _, _ = server.WriteTo(answer, source) })
+		if response, err := message.Pack(); err == nil {
+			time.AfterFunc(delay, func() { _, _ = server.WriteTo(response, source) })
 		}
 	}
 }

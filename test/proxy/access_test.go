@@ -102,7 +102,7 @@ func TestEachCallerHasOnlyItsOwnToken(t *testing.T) {
 	}
 }
 
-func TestWebPagesAreRefused(t *testing.T) {
+func TestWebPagesAreRejected(t *testing.T) {
 	_, proxy := startProxiedCluster(t, 1, "--cors=*")
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusForbidden, "Origin", "https://page.example")
 	assertJSONCodes(t, http.DefaultClient, proxy.ClientURL, secretRequests, http.StatusMisdirectedRequest, "Host", "page.example")
@@ -117,8 +117,8 @@ func TestCertificateServesOnlyItsHoldersAndNamedClients(t *testing.T) {
 	proxy, agent := cluster.StartProxy(), authority.Issue(t, "agent")
 	assertSecretAccess(t, proxy, cluster.ClientTLS, codes.OK, http.StatusOK)
 	// The members may have revoked the other certificate with root's name.
-	for _, refused := range []*testcert.Certificate{nil, agent, authority.Issue(t, "root"), testcert.NewAuthority(t).Issue(t, "root")} {
-		assertSecretAccess(t, proxy, authority.NewClientConfig(refused), codes.Unavailable, 0)
+	for _, rejected := range []*testcert.Certificate{nil, agent, authority.Issue(t, "root"), testcert.NewAuthority(t).Issue(t, "root")} {
+		assertSecretAccess(t, proxy, authority.NewClientConfig(rejected), codes.Unavailable, 0)
 	}
 	harness.WaitUntil(t, "the log names the flag", func() bool { return cluster.CountInLog(proxy, "--client-cert-allowed-cn") > 0 })
 

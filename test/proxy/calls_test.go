@@ -18,7 +18,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-func TestWriteWithAnInvalidTokenIsRefusedWhileAMemberHangs(t *testing.T) {
+func TestWriteWithAnInvalidTokenIsRejectedWhileAMemberHangs(t *testing.T) {
 	cluster, proxy := startProxiedCluster(t, 3, "--auth-token-ttl=4")
 	ctx, conn := harness.NewContext(t), dialWithoutRetries(t, proxy)
 	harness.EnableAuth(ctx, cluster.NewClient())

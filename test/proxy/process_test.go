@@ -98,7 +98,7 @@ func TestAdvertisedURLKeepsDiscoveringClientsOnTheProxy(t *testing.T) {
 	}
 }
 
-// lockResult is the answer to a JSON request for a lock.
+// lockResult is the response to a JSON request for a lock.
 type lockResult struct {
 	statusCode int
 	Header     struct {
@@ -106,15 +106,15 @@ type lockResult struct {
 	} `json:"header"`
 }
 
-// startLock requests the lock "lock", and returns once it has contenderCount contenders. The channel receives the answer.
+// startLock requests the lock "lock", and returns once it has contenderCount contenders. The channel receives the response.
 func startLock(t *testing.T, client *clientv3.Client, proxy *harness.Member, contenderCount int64) (clientv3.LeaseID, <-chan lockResult) {
 	ctx, result := harness.NewContext(t), make(chan lockResult, 1)
 	lease := require.Value(client.Grant(ctx, 600)).ID
 	go func() {
 		code, body := sendHTTP(t, http.DefaultClient, proxy.ClientURL+"/v3/lock/lock", fmt.Sprintf(`{"name":"bG9jaw==","lease":"%d"}`, lease))
-		answer := lockResult{statusCode: code}
-		_ = json.Unmarshal([]byte(body), &answer) // An error leaves revision 0.
-		result <- answer
+		response := lockResult{statusCode: code}
+		_ = json.Unmarshal([]byte(body), &response) // An error leaves revision 0.
+		result <- response
 	}()
 	harness.WaitUntil(t, "the contender has its key", func() bool { return countContenders(ctx, client) == contenderCount })
 	return lease, result
@@ -136,8 +136,8 @@ func TestLockHasOneHolderWhileEachMemberHangs(t *testing.T) {
 			t.Fatalf("the lock has %d contenders and %d more holders, expected 2 and 0", count, len(result))
 		}
 		releaseRevision := require.Value(client.Revoke(ctx, holder)).Header.Revision
-		if answer := <-result; answer.statusCode != http.StatusOK || answer.Header.Revision < releaseRevision {
-			t.Fatalf("the waiter got %+v, expected the lock from revision %d", answer, releaseRevision)
+		if response := <-result; response.statusCode != http.StatusOK || response.Header.Revision < releaseRevision {
+			t.Fatalf("the waiter got %+v, expected the lock from revision %d", response, releaseRevision)
 		}
 		harness.RequireNoError(t, member.Resume())
 		cluster.WaitForMembers(member)

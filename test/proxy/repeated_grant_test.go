@@ -14,7 +14,7 @@ func TestMemberCrashRepeatsNoGrantOrRevoke(t *testing.T) {
 	const workerCount, roundCount = 32, 100
 	cluster, proxy := startProxiedCluster(t, 3)
 	client, ctx := cluster.NewClient(proxy), harness.NewContext(t)
-	victim := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
+	faultTarget := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
 	var grantCount atomic.Int64
 	var workers sync.WaitGroup
 	for range workerCount {
@@ -22,7 +22,7 @@ func TestMemberCrashRepeatsNoGrantOrRevoke(t *testing.T) {
 			for range roundCount {
 				granted, err := client.Grant(ctx, 600)
 				if grantCount.Add(1) == workerCount*roundCount/2 {
-					victim.Kill()
+					faultTarget.Kill()
 				}
 				if err == nil {
 					_, err = client.Revoke(ctx, granted.ID)

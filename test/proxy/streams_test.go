@@ -142,7 +142,7 @@ func TestIdleWatchMovesAfterCompaction(t *testing.T) {
 	t.Error("no stream stayed on its member until the kill")
 }
 
-// killMemberOfIdleWatch returns false if the proxy has moved the stream earlier, as it does when a member is briefly silent.
+// killMemberOfIdleWatch returns false if the proxy has moved the stream earlier, as it does when a member is briefly unresponsive.
 func killMemberOfIdleWatch(t *testing.T) (hasKilled bool) {
 	cluster, proxy := startClusterAndProxy(t, 3)
 	ctx, client := harness.NewContext(t), cluster.NewClient(proxy)

@@ -39,9 +39,9 @@ func TestFullDisksRaiseAlarmAndRecover(t *testing.T) {
 			harness.RequireNoError(t, grantLease(harness.NewContext(t), f.client, 1))
 			writeCount := f.fillStore(test.write, *diskBytes/test.minBytes)
 			t.Logf("the data directory has %d bytes", f.ReadStatus(f.Members[0]).DiskBytes)
-			refusedWrite := newPuts(1, 0, 0, 1<<20)
+			rejectedWrite := newPuts(1, 0, 0, 1<<20)
 			_, err := f.runWrites(func(ctx context.Context, client *clientv3.Client, index int64) error {
-				if err := refusedWrite(ctx, client, index); !errors.Is(err, rpctypes.ErrNoSpace) {
+				if err := rejectedWrite(ctx, client, index); !errors.Is(err, rpctypes.ErrNoSpace) {
 					return errors.Join(errors.New("expected NOSPACE"), err)
 				}
 				return nil
@@ -143,7 +143,7 @@ func TestTxnsWithoutPutsFillNoDiskUnderTheAlarm(t *testing.T) {
 	f.requireNoFullDisk()
 }
 
-func TestAlarmEndsIfForeignFileIsDeletedWhileMembersAreStopped(t *testing.T) {
+func TestAlarmEndsIfMismatchedFileIsDeletedWhileMembersAreStopped(t *testing.T) {
 	const valueBytes = 64 << 10
 	f, write := startOnSmallDisks(t), newPuts(1, 0, 0, valueBytes)
 	f.requireWrites(write, *diskBytes/4/valueBytes)

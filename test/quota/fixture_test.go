@@ -1,4 +1,4 @@
-// Package quota fills clusters on small machines until they refuse writes.
+// Package quota fills clusters on small machines until they reject writes.
 package quota
 
 import (

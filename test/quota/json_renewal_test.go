@@ -9,7 +9,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-func TestJSONWatchesCauseNoRefusedRenewal(t *testing.T) {
+func TestJSONWatchesCauseNoRejectedRenewal(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, []machine{{memoryBytes: 256 << 20}})
 	// The request has no Content-Length.

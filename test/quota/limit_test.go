@@ -160,7 +160,7 @@ func TestUserLimitsNeedRoot(t *testing.T) {
 	})
 }
 
-func TestInvalidLimitsAreRefused(t *testing.T) {
+func TestInvalidLimitsAreRejected(t *testing.T) {
 	f := startFixture(t, make([]machine, 1), "--max-cluster-version=3")
 	for arguments, expected := range map[string]string{
 		"set --prefix=a --max-keys=1":        "limits need cluster version 4",

@@ -118,7 +118,7 @@ func TestMemberWithDataBeyondItsMemoryServesAllValues(t *testing.T) {
 	f.StartMembers(small)
 	compareValues()
 	small.Kill()
-	harness.RequireNoError(t, small.Wipe())
+	harness.RequireNoError(t, small.Erase())
 	f.Kill() // The peers' logs are then too short, so the member imports.
 	f.StartMembers(f.Members...)
 	compareValues()

@@ -13,7 +13,7 @@ import (
 )
 
 // A restart loads no superseded value.
-func TestWriteWithOversizedResponseIsRefusedAfterARestart(t *testing.T) {
+func TestWriteWithOversizedResponseIsRejectedAfterARestart(t *testing.T) {
 	f := startFixture(t, []machine{{memoryBytes: 1 << 30}})
 	putValue := func(key, value string) (revision int64) {
 		response, err := f.client.Put(harness.NewContext(t), key, value)

@@ -70,8 +70,8 @@ func TestFullMembersOfEqualSizeRestartWithALargeResidentSet(t *testing.T) {
 }
 
 func TestMemberThatIsOutOfMemoryCountsAsFull(t *testing.T) {
-	// maxAnswerAge exceeds the time for which a member uses a peer's last quota level.
-	const keyBytes, smallBytes, mediumBytes, maxAnswerAge = 4000, 64 << 20, 256 << 20, 4 * time.Second
+	// maxResponseAge exceeds the time for which a member uses a peer's last quota level.
+	const keyBytes, smallBytes, mediumBytes, maxResponseAge = 4000, 64 << 20, 256 << 20, 4 * time.Second
 	f := startFixture(t, []machine{{memoryBytes: smallBytes}, {memoryBytes: mediumBytes}, {}})
 	f.client = f.NewClient(f.Members[2])
 	if leader := f.WaitForLeader(); leader != f.Members[2] {
@@ -80,7 +80,7 @@ func TestMemberThatIsOutOfMemoryCountsAsFull(t *testing.T) {
 	}
 	f.requireWrites(newPuts(8, 0, keyBytes, 0), smallBytes*5/8/keyBytes/8)
 	harness.WaitUntil(t, "the small member is out of memory", func() bool { return f.ReadStatus(f.Members[0]).Phase == "out of memory" })
-	time.Sleep(maxAnswerAge)
+	time.Sleep(maxResponseAge)
 	if _, err := f.runWrites(newPuts(8, 0, keyBytes, 0), mediumBytes/4/keyBytes/8); !errors.Is(err, rpctypes.ErrNoSpace) {
 		t.Errorf("no NOSPACE alarm although only one voter is within its quota: err=%v, errors=%q", err, f.ReadStatus(f.Members[1]).Errors)
 	}

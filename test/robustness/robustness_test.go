@@ -178,7 +178,7 @@ func listFaults(t *testing.T, cluster *harness.Cluster) []func(leader *harness.M
 			time.Sleep(pauseDuration)
 			harness.RequireNoError(t, leader.Resume())
 		},
-		func(leader *harness.Member) { harness.RequireNoError(t, leader.Wipe()) },
+		func(leader *harness.Member) { harness.RequireNoError(t, leader.Erase()) },
 		func(*harness.Member) {
 			cluster.Kill()
 			for _, member := range cluster.Members {

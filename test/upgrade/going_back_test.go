@@ -26,19 +26,19 @@ func TestOverwrittenRiseLetsEveryMemberGoBack(t *testing.T) {
 	u := &upgrade{Cluster: cluster, t: t, previous: harness.PreviousRelease.Build(t), current: harness.BuildSteadykv(t)}
 	load := workload.Start(t, u.Cluster, workload.Options{})
 	load.WaitForWrites(progressWrites)
-	// A silent member delays the rise until the disks of a majority hang.
-	silent := u.ListOthers(u.Members[0], u.WaitForLeader())[0]
-	harness.RequireNoError(t, silent.Pause())
-	u.waitForStatusOutput(silent.Name + " does not answer")
+	// An unresponsive member delays the rise until the disks of a majority hang.
+	unresponsive := u.ListOthers(u.Members[0], u.WaitForLeader())[0]
+	harness.RequireNoError(t, unresponsive.Pause())
+	u.waitForStatusOutput(unresponsive.Name + " does not answer")
 	u.restartWithBinary(u.Members[0], u.current)
 	load.WaitForWrites(progressWrites)
-	leader := u.WaitForLeader(u.ListOthers(silent)...)
-	majority := u.ListOthers(leader, silent)
+	leader := u.WaitForLeader(u.ListOthers(unresponsive)...)
+	majority := u.ListOthers(leader, unresponsive)
 	for _, member := range majority {
 		u.WaitForStatus(member, "is promoted", func(status harness.Status) bool { return status.DiskStatus == "verified" })
 		u.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
 	}
-	harness.RequireNoError(t, silent.Resume())
+	harness.RequireNoError(t, unresponsive.Resume())
 	harness.WaitUntil(t, "the leader proposes the rise", func() bool { return u.CountInLog(leader, "raising the cluster version") > 0 })
 	u.WaitForStatus(leader, "has stored the rise", func(status harness.Status) bool { return status.UnsyncedBytes == 0 })
 	u.Kill()
@@ -52,7 +52,7 @@ func TestOverwrittenRiseLetsEveryMemberGoBack(t *testing.T) {
 		u.stopForBinary(member, u.current, holdsVersion)
 	}
 	u.StartMembers(majority...)
-	u.StartMembers(leader, silent)
+	u.StartMembers(leader, unresponsive)
 	for _, member := range u.Members {
 		u.restartWithBinary(member, u.previous)
 	}
@@ -83,7 +83,7 @@ func TestRollbackFromBackupEndsWatchesAsCompacted(t *testing.T) {
 
 	u.Kill()
 	member.Binary = u.previous
-	harness.RequireNoError(t, member.Wipe())
+	harness.RequireNoError(t, member.Erase())
 	harness.RunCommand(t, exec.Command(u.previous, "snapshot", "restore", path, "--data-dir", member.DataDirectory,
 		"--bump-revision", fmt.Sprint(lastRevision+1e12), "--mark-compacted"))
 	u.StartMembers(member)

@@ -230,7 +230,7 @@ func TestReleasedBackupsAndDirectoriesRestore(t *testing.T) {
 		member, exported := cluster.Members[0], filepath.Join(root, "exported")
 		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "export", filepath.Join(root, directoryName), exported))
 		for _, path := range []string{filepath.Join(root, backupName), exported} {
-			harness.RequireNoError(t, member.Wipe())
+			harness.RequireNoError(t, member.Erase())
 			harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--bump-revision=0"))
 			cluster.StartMembers(member)
 			requireGolden(t, filepath.Join(root, contentName), describeContent(t, cluster))
@@ -295,7 +295,7 @@ func TestRecordPreviousRelease(t *testing.T) {
 		harness.RequireNoError(t, err)
 	}
 	compactRevision := writeSampleKeys(t, u.Cluster, "imported/") - 20
-	harness.RequireNoError(t, member.Wipe())
+	harness.RequireNoError(t, member.Erase())
 	member.DataDirectory, member.Arguments = filepath.Join(root, directoryName), append(member.Arguments, "--marker-dir="+filepath.Join(root, markersName))
 	u.StartMembers(member)
 	harness.WaitUntil(t, "the backfill ends", func() bool { return u.CountInLog(member, "the backfill of history is complete") > 0 })

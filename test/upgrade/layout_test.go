@@ -72,7 +72,7 @@ func TestNewAndRestoredClustersAtVersion3OpenInPreviousRelease(t *testing.T) {
 	u.putValue("discarded")
 
 	for _, member := range u.Members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		harness.RunCommand(t, exec.Command(u.current, "snapshot", "restore", path,
 			"--data-dir", member.DataDirectory, "--name", member.Name, "--initial-cluster", member.InitialCluster))
 	}
@@ -87,7 +87,7 @@ func TestMemberThatJoinsVersion3OpensInPreviousRelease(t *testing.T) {
 	u := startPreviousRelease(t, harness.Options{MemberCount: 3})
 	u.putValue("value")
 	joiner := u.Members[0]
-	harness.RequireNoError(t, joiner.Wipe())
+	harness.RequireNoError(t, joiner.Erase())
 	u.restartWithBinary(joiner, u.current)
 	joiner.Kill()
 	u.restartWithBinary(joiner, u.previous)

@@ -374,7 +374,7 @@ func TestMigrationContinuesWithoutLostVoter(t *testing.T) {
 	})
 }
 
-func TestRollingUpgradeBelowMinVersionIsRefusedAndCanBeUndone(t *testing.T) {
+func TestRollingUpgradeBelowMinVersionIsRejectedAndCanBeUndone(t *testing.T) {
 	runWithMigrationSources(t, func(t *testing.T, m *migration) {
 		expected, member := m.describeCluster(), m.Members[0]
 		m.stopForBinary(member, m.current)
@@ -405,15 +405,15 @@ func TestBackupBelowMinVersionRestoresWhole(t *testing.T) {
 	})
 }
 
-func TestFounderRefusesPeerThatIsHeldBelowMinVersion(t *testing.T) {
+func TestInitialMemberRejectsPeerThatIsHeldBelowMinVersion(t *testing.T) {
 	t.Parallel()
 	cluster := harness.NewCluster(t, harness.Options{MemberCount: 2})
 	setBinary(cluster.Members[1:], harness.PreviousRelease.Build(t), holdFlag+"2")
-	founder := cluster.Members[0]
+	initialMember := cluster.Members[0]
 	harness.RequireNoError(t, cluster.Members[1].Start())
-	harness.RequireNoError(t, founder.Start())
-	harness.WaitUntil(t, "the founder exits", func() bool { return !founder.IsRunning() })
-	if cluster.CountInLog(founder, "runs release 0.4.0 with --max-cluster-version=2") == 0 {
-		t.Errorf("the founder did not name the flag:\n%s", founder.ReadLogTail(2048))
+	harness.RequireNoError(t, initialMember.Start())
+	harness.WaitUntil(t, "the founder exits", func() bool { return !initialMember.IsRunning() })
+	if cluster.CountInLog(initialMember, "runs release 0.4.0 with --max-cluster-version=2") == 0 {
+		t.Errorf("the founder did not name the flag:\n%s", initialMember.ReadLogTail(2048))
 	}
 }

@@ -9,38 +9,38 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// Only the wiped directory has the founder's peer URL, because the other two members joined after the founder's removal.
-func TestWipedMemberRejoinsAfterPreviousReleaseReplacedFounder(t *testing.T) {
-	u, members := replaceFounderUnderPreviousRelease(t, 3)
+// Only the erased directory has the initial member's peer URL, because the other two members joined after the initial member's removal.
+func TestErasedMemberRejoinsAfterPreviousReleaseReplacedInitialMember(t *testing.T) {
+	u, members := replaceInitialMemberUnderPreviousRelease(t, 3)
 	for _, member := range members {
 		u.restartWithBinary(member, u.current)
 	}
-	wiped := members[0]
-	harness.RequireNoError(t, wiped.Wipe())
-	u.ReinstallMachine(wiped)
-	u.StartMembers(wiped)
+	erased := members[0]
+	harness.RequireNoError(t, erased.Erase())
+	u.ReinstallMachine(erased)
+	u.StartMembers(erased)
 }
 
 // The other voter is no serving quorum, so only the host record or the flag shows that the token is the cluster's.
-func TestWipedOneOfTwoVotersRejoinsAfterPreviousReleaseReplacedFounder(t *testing.T) {
-	t.Run("with its host record", func(t *testing.T) { checkWipedOneOfTwoVotersRejoins(t, false, "new") })
-	t.Run("reinstalled with state existing", func(t *testing.T) { checkWipedOneOfTwoVotersRejoins(t, true, "existing") })
+func TestErasedOneOfTwoVotersRejoinsAfterPreviousReleaseReplacedInitialMember(t *testing.T) {
+	t.Run("with its host record", func(t *testing.T) { checkErasedOneOfTwoVotersRejoins(t, false, "new") })
+	t.Run("reinstalled with state existing", func(t *testing.T) { checkErasedOneOfTwoVotersRejoins(t, true, "existing") })
 }
 
-func checkWipedOneOfTwoVotersRejoins(t *testing.T, isReinstalled bool, initialClusterState string) {
-	u, members := replaceFounderUnderPreviousRelease(t, 2)
+func checkErasedOneOfTwoVotersRejoins(t *testing.T, isReinstalled bool, initialClusterState string) {
+	u, members := replaceInitialMemberUnderPreviousRelease(t, 2)
 	for _, member := range members {
 		u.restartWithBinary(member, u.current)
 	}
 	u.waitForRise(members...)
-	wiped := members[0]
-	u.WaitForHostRecord(wiped, members[1])
-	harness.RequireNoError(t, wiped.Wipe())
+	erased := members[0]
+	u.WaitForHostRecord(erased, members[1])
+	harness.RequireNoError(t, erased.Erase())
 	if isReinstalled {
-		u.ReinstallMachine(wiped)
+		u.ReinstallMachine(erased)
 	}
-	wiped.InitialClusterState = initialClusterState
-	harness.RequireNoError(t, wiped.Start())
+	erased.InitialClusterState = initialClusterState
+	harness.RequireNoError(t, erased.Start())
 	for _, member := range members {
 		u.WaitForStatus(member, "names the operator's command", harness.NeedsOperator)
 	}
@@ -48,20 +48,20 @@ func checkWipedOneOfTwoVotersRejoins(t *testing.T, isReinstalled bool, initialCl
 	u.WaitForMembers(members...)
 }
 
-func TestReinstalledMemberRejoinsPeersOfPreviousReleaseThatReplacedFounder(t *testing.T) {
-	u, members := replaceFounderUnderPreviousRelease(t, 3)
-	wiped := members[0]
-	u.restartWithBinary(wiped, u.current)
-	harness.RequireNoError(t, wiped.Wipe())
-	u.ReinstallMachine(wiped)
-	u.StartMembers(wiped)
+func TestReinstalledMemberRejoinsPeersOfPreviousReleaseThatReplacedInitialMember(t *testing.T) {
+	u, members := replaceInitialMemberUnderPreviousRelease(t, 3)
+	erased := members[0]
+	u.restartWithBinary(erased, u.current)
+	harness.RequireNoError(t, erased.Erase())
+	u.ReinstallMachine(erased)
+	u.StartMembers(erased)
 }
 
-// replaceFounderUnderPreviousRelease returns memberCount running voters, whose flags for the next start list them as founders.
-func replaceFounderUnderPreviousRelease(t *testing.T, memberCount int) (*upgrade, []*harness.Member) {
+// replaceInitialMemberUnderPreviousRelease returns memberCount running voters, whose flags for the next start list them as initial members.
+func replaceInitialMemberUnderPreviousRelease(t *testing.T, memberCount int) (*upgrade, []*harness.Member) {
 	u := startPreviousRelease(t, harness.Options{})
-	founder := u.Members[0]
-	members := []*harness.Member{founder}
+	initialMember := u.Members[0]
+	members := []*harness.Member{initialMember}
 	for range memberCount {
 		added, err := u.NewMember()
 		harness.RequireNoError(t, err)
@@ -73,10 +73,10 @@ func replaceFounderUnderPreviousRelease(t *testing.T, memberCount int) (*upgrade
 		members = append(members, added)
 		added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(members), "existing"
 		u.StartMembers(added)
-		if members[0] == founder {
-			client, founderID := u.NewClient(added), u.GetMemberID(founder)
+		if members[0] == initialMember {
+			client, initialMemberID := u.NewClient(added), u.GetMemberID(initialMember)
 			harness.WaitUntil(t, "the removal succeeds", func() bool {
-				_, err := client.MemberRemove(harness.NewContext(t), founderID)
+				_, err := client.MemberRemove(harness.NewContext(t), initialMemberID)
 				return err == nil
 			})
 			members = members[1:]

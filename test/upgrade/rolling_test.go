@@ -152,7 +152,7 @@ func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
 	u.waitForStatusOutput(fmt.Sprintf("stays %d: member0 has a lower --max-cluster-version", release.MaxCluster))
 	// An import, a reboot and a crash each write records that a running member does not.
 	load.Fill(40, 64<<10)
-	harness.RequireNoError(t, u.Members[0].Wipe())
+	harness.RequireNoError(t, u.Members[0].Erase())
 	u.StartMembers(u.Members[0])
 	u.Members[1].Kill()
 	u.DeleteMarkers(u.Members[1])
@@ -168,8 +168,8 @@ func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
 	u.requireNoRepair()
 }
 
-// These are the steps of docs/upgrade.md: a trial, the way back, and the upgrade.
-func TestTrialRollbackAndUpgradeFailNoWrite(t *testing.T) {
+// These are the steps of docs/upgrade.md: a probe, the way back, and the upgrade.
+func TestProbeRollbackAndUpgradeFailNoWrite(t *testing.T) {
 	for name, isSecured := range map[string]bool{"plain": false, "TLS and auth": true} {
 		t.Run(name, func(t *testing.T) {
 			options := harness.Options{MemberCount: 3, Arguments: []string{"--segment-bytes=524288", "--bcrypt-cost=4"}}
@@ -232,7 +232,7 @@ func TestEachReleaseImportsFromTheOther(t *testing.T) {
 	replace := func(member *harness.Member, binary string) {
 		load.Fill(10, 64<<10)
 		u.stopForBinary(member, binary)
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		u.StartMembers(member)
 		harness.WaitUntil(t, member.Name+" has its history", func() bool { return u.CountInLog(member, "the backfill of history is complete") > 0 })
 	}

@@ -8,7 +8,7 @@ import (
 	"steadykv.example/steadykv/test/workload"
 )
 
-// Loss moves each member's channels to UDP, and a wiped disk makes it query its peers and catch up.
+// Loss moves each member's channels to UDP, and an erased disk makes it query its peers and catch up.
 func TestLossyLinksBetweenReleasesUseUDP(t *testing.T) {
 	u := startPreviousRelease(t, harness.NewFaultOptions(3))
 	for _, member := range u.Members[1:] {
@@ -19,7 +19,7 @@ func TestLossyLinksBetweenReleasesUseUDP(t *testing.T) {
 	for _, member := range u.Members[:2] {
 		u.SetFault(member, harness.Fault{Link: transport.LinkFault{LossIn: 0.3, LossOut: 0.3}})
 		load.WaitForWrites(4 * progressWrites)
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		u.StartMembers(member)
 	}
 	u.WaitForStatus(u.Members[2], "uses UDP to both peers", func(status harness.Status) bool {

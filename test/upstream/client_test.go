@@ -25,8 +25,8 @@ const (
 	noFault linkFault = iota
 	// holdResponses delivers requests, and no response until the fault ends.
 	holdResponses
-	// refuseConnections also closes the open ones, without their held responses.
-	refuseConnections
+	// rejectConnections also closes the open ones, without their held responses.
+	rejectConnections
 )
 
 // client is an upstream.Cluster whose connections can have faults.
@@ -40,10 +40,10 @@ type client struct {
 func newClient(t *testing.T, config upstream.Config, unreachable ...*harness.Member) *client {
 	c := &client{t: t}
 	for _, member := range unreachable {
-		c.setFault(member, refuseConnections)
+		c.setFault(member, rejectConnections)
 	}
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if c.getFault(address) == refuseConnections {
+		if c.getFault(address) == rejectConnections {
 			return nil, errors.New("connection refused by the test")
 		}
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
@@ -84,7 +84,7 @@ func (f faultyConn) Read(data []byte) (int, error) {
 	for f.client.getFault(f.address) == holdResponses && f.client.t.Context().Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
-	if f.client.getFault(f.address) == refuseConnections {
+	if f.client.getFault(f.address) == rejectConnections {
 		return 0, net.ErrClosed
 	}
 	return length, err

@@ -50,8 +50,8 @@ func TestLearnedMembersAreUsedOnlyIfReachable(t *testing.T) {
 
 func TestClientKeepsTheClusterOfMostEndpoints(t *testing.T) {
 	t.Parallel()
-	cluster, foreign := harness.StartCluster(t, harness.Options{MemberCount: 2}), harness.StartCluster(t, harness.Options{})
-	config := upstream.Config{Endpoints: append(foreign.Endpoints(), cluster.Endpoints()...)}
+	cluster, mismatched := harness.StartCluster(t, harness.Options{MemberCount: 2}), harness.StartCluster(t, harness.Options{})
+	config := upstream.Config{Endpoints: append(mismatched.Endpoints(), cluster.Endpoints()...)}
 	var c *client
 	for range 20 {
 		c = newClient(t, config)
@@ -62,11 +62,11 @@ func TestClientKeepsTheClusterOfMostEndpoints(t *testing.T) {
 	cluster.Kill()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if response, err := pb.NewKVClient(route).Put(ctx, &pb.PutRequest{Key: []byte("key")}); err == nil || readVersion(t, foreign, "key") != 0 {
+	if response, err := pb.NewKVClient(route).Put(ctx, &pb.PutRequest{Key: []byte("key")}); err == nil || readVersion(t, mismatched, "key") != 0 {
 		t.Fatalf("the foreign cluster got a put; the last response is %v", response)
 	}
 	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Wipe())
+		harness.RequireNoError(t, member.Erase())
 		cluster.DeleteMarkers(member)
 	}
 	cluster.StartMembers(cluster.Members...)
@@ -74,7 +74,7 @@ func TestClientKeepsTheClusterOfMostEndpoints(t *testing.T) {
 	laterContext, cancelLater := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancelLater()
 	_, err := pb.NewKVClient(route).Put(laterContext, &pb.PutRequest{Key: []byte("key")})
-	if err == nil || readVersion(t, cluster, "key") != 0 || readVersion(t, foreign, "key") != 0 {
+	if err == nil || readVersion(t, cluster, "key") != 0 || readVersion(t, mismatched, "key") != 0 {
 		t.Errorf("the put ended with err=%v, expected that it reaches neither the new empty cluster nor the foreign one", err)
 	}
 	restarted := newClient(t, config)

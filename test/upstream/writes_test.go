@@ -62,12 +62,12 @@ func TestFaultOfThePrimaryFailsNoWriteAndRepeatsNone(t *testing.T) {
 			harness.WaitUntil(t, "writes complete", func() bool { return writeCount.Load() > expected })
 		}
 		waitForWrites()
-		victim := c.findPrimary(cluster)
-		fault.begin(victim)
+		faultTarget := c.findPrimary(cluster)
+		fault.begin(faultTarget)
 		waitForWrites()
 		isFinished.Store(true)
 		writers.Wait()
-		fault.end(victim)
+		fault.end(faultTarget)
 		cluster.WaitForMembers(cluster.Members...)
 		if version := readVersion(t, cluster, fault.name); version != writeCount.Load() {
 			t.Errorf("%s: %d puts were applied, expected %d", fault.name, version, writeCount.Load())
@@ -114,7 +114,7 @@ func loseResponses(c *client, cluster *harness.Cluster, token string, isApplied 
 	setFaults(holdResponses)
 	writer.Go(func() { response, err = c.put(harness.NewContext(c.t), token, "key") })
 	harness.WaitUntil(c.t, "the put is applied", isApplied)
-	setFaults(refuseConnections)
+	setFaults(rejectConnections)
 	harness.WaitUntil(c.t, "a connection is closed", func() bool { return len(c.GetStatistics().Endpoints) < 2 })
 	if c.GetStatistics().HasRequestIDs {
 		c.waitForConnections(0)
@@ -124,7 +124,7 @@ func loseResponses(c *client, cluster *harness.Cluster, token string, isApplied 
 	return response, err
 }
 
-func TestRefusedCopyDoesNotHideAnAppliedOne(t *testing.T) {
+func TestRejectedCopyDoesNotHideAnAppliedOne(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--bcrypt-cost=4"}}), harness.NewContext(t)
 	connectClient(t, cluster).waitForRequestIDs()

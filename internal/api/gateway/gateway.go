@@ -124,7 +124,7 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 	request.URL.Path, request.URL.RawPath, request.Body = path, "", counted
 	err := counted.memory.Open(caller.Account, class, grpcserver.HTTPCallBytes)
 	if err == nil && !isStream {
-		// The generated handlers would report a refusal as a malformed request.
+		// The generated handlers would report a rejection as a malformed request.
 		var body []byte
 		if body, err = io.ReadAll(counted); err == nil {
 			err = counted.waitForProcessor(int64(len(body)))

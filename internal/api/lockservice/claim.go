@@ -28,7 +28,7 @@ const (
 	// maxBackgroundDeletions bounds the deletions that outlast their calls, and deletionTimeout their duration.
 	maxBackgroundDeletions = 4096
 	deletionTimeout        = 24 * time.Hour
-	// deletionAttemptTimeout ends an attempt that got no answer.
+	// deletionAttemptTimeout ends an attempt that got no response.
 	deletionAttemptTimeout = 10 * time.Second
 )
 
@@ -75,14 +75,14 @@ func (c lockCall) writeKey(name []byte, self contender, put *pb.RequestOp) (keyS
 // takeOverKey applies both rules to a key that another call has created. It does not write if
 // the key was the oldest at its mod revision already, as for a repeated call that never waited.
 //
-// After a compaction that is unknown. A ticket then permits no write, because each compaction would permit another.
+// After a compaction that is unknown. A lock token then permits no write, because each compaction would permit another.
 func (c lockCall) takeOverKey(name []byte, self contender, state keyState) (keyState, error) {
 	if state.isOldest {
 		query := newPredecessorRange(name, self)
 		query.Revision = state.key.ModRevision
 		response, err := c.runIfPresent(self, newRangeOperation(query))
 		isCompacted := errors.Is(err, rpctypes.ErrGRPCCompacted)
-		if isCompacted && c.isAuthorizedByTicket {
+		if isCompacted && c.isAuthorizedByLockToken {
 			return state, rpctypes.ErrGRPCInvalidAuthToken
 		}
 		if err != nil && !isCompacted {
@@ -131,8 +131,8 @@ func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) bool {
 			defer cancelAttempt()
 			response, err := pb.NewKVClient(c.conn).Txn(attemptCtx, request)
 			isDeleted.Store(err == nil && response.Succeeded)
-			if c.shouldUseTicket(err) {
-				err = c.callTicketMethod(attemptCtx, deleteMethodName, *c.ticket, c.schema.newMessage("Header"))
+			if c.shouldUseLockToken(err) {
+				err = c.callLockTokenMethod(attemptCtx, deleteMethodName, *c.lockToken, c.schema.newMessage("Header"))
 			}
 			return err
 		})

@@ -38,13 +38,13 @@ type lockCall struct {
 	conn   grpc.ClientConnInterface
 	schema lockSchema
 	// deletionSlots has the size maxBackgroundDeletions.
-	deletionSlots   *semaphore.Weighted
-	ticketAuthority TicketAuthority
-	ticketClient    TicketClient
-	// ticket is the result of requestTicket.
-	ticket *lockMessage
-	// isAuthorizedByTicket is set on the member that finishes a proxy's wait.
-	isAuthorizedByTicket bool
+	deletionSlots      *semaphore.Weighted
+	lockTokenAuthority LockTokenAuthority
+	lockTokenClient    LockTokenClient
+	// lockToken is the result of requestLockToken.
+	lockToken *lockMessage
+	// isAuthorizedByLockToken is set on the member that finishes a proxy's wait.
+	isAuthorizedByLockToken bool
 	// hasEffect is set once the call may have changed something.
 	hasEffect bool
 	// send sends a response with values as its fields.
@@ -186,7 +186,7 @@ func (c lockCall) followLeader(query *pb.RangeRequest, sendLeader func(*pb.Respo
 // acquire creates the caller's key, and waits until no older contender is left. It keeps the value of an
 // existing key unless updatesValue. If the wait fails, it deletes the key by the rules in claim.go.
 func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue bool) (_ *pb.ResponseHeader, _ contender, err error) {
-	defer func() { err = c.convertRefusal(err) }()
+	defer func() { err = c.convertRejection(err) }()
 	hasLease := lease != 0
 	if !hasLease {
 		granted, err := pb.NewLeaseClient(c.conn).LeaseGrant(c.ctx, &pb.LeaseGrantRequest{TTL: defaultLockTTL})
@@ -218,10 +218,10 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 			return state.header, self, err
 		}
 		claimRevision := state.key.ModRevision
-		c.ticket = c.requestTicket(name, self, claimRevision)
+		c.lockToken = c.requestLockToken(name, self, claimRevision)
 		header, err := c.waitUntilOldest(name, self, claimRevision)
-		if c.shouldUseTicket(err) {
-			header, err = c.waitWithTicket()
+		if c.shouldUseLockToken(err) {
+			header, err = c.waitWithLockToken()
 		}
 		if err != nil && !errors.Is(err, errSessionExpired) {
 			isDeleted := c.deleteClaimedKey(self, claimRevision)

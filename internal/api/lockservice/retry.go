@@ -24,10 +24,10 @@ func isOverloadError(err error) bool {
 	return err != nil && rpctypes.ErrorDesc(err) == rpctypes.ErrTooManyRequests.Error()
 }
 
-// convertRefusal replaces an error that promises no effect with a timeout, if c has had one.
-func (c lockCall) convertRefusal(err error) error {
-	isRefusal := errors.Is(err, apierror.ErrRedirect) || errors.Is(err, rpctypes.ErrGRPCNoLeader) || isOverloadError(err)
-	if isRefusal && c.hasEffect {
+// convertRejection replaces an error that promises no effect with a timeout, if c has had one.
+func (c lockCall) convertRejection(err error) error {
+	isRejection := errors.Is(err, apierror.ErrRedirect) || errors.Is(err, rpctypes.ErrGRPCNoLeader) || isOverloadError(err)
+	if isRejection && c.hasEffect {
 		return rpctypes.ErrGRPCTimeout
 	}
 	return err

@@ -24,9 +24,9 @@ type Service struct {
 	conn          *grpc.ClientConn
 	schema        lockSchema
 	deletionSlots *semaphore.Weighted
-	// A member sets TicketAuthority, and a proxy TicketClient, before ListMethods.
-	TicketAuthority TicketAuthority
-	TicketClient    TicketClient
+	// A member sets LockTokenAuthority, and a proxy LockTokenClient, before ListMethods.
+	LockTokenAuthority LockTokenAuthority
+	LockTokenClient    LockTokenClient
 }
 
 // New returns a Service that makes its calls on conn.
@@ -47,8 +47,8 @@ type Method struct {
 // call into that of the calls that are made with its credentials.
 func (s *Service) ListMethods(delegate func(context.Context) context.Context) (methods []Method) {
 	served := lockMethods
-	if s.TicketAuthority != nil {
-		served = slices.Concat(lockMethods, ticketMethods)
+	if s.LockTokenAuthority != nil {
+		served = slices.Concat(lockMethods, lockTokenMethods)
 	}
 	for _, m := range served {
 		serve := func(_ any, stream grpc.ServerStream) error {
@@ -58,13 +58,13 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 			}
 			return convertError(m.serve(lockCall{
 				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots,
-				ticketAuthority: s.TicketAuthority, ticketClient: s.TicketClient,
+				lockTokenAuthority: s.LockTokenAuthority, lockTokenClient: s.LockTokenClient,
 				send: func(values ...protoreflect.Value) error {
 					return stream.SendMsg(s.schema.newMessage(m.response, values...))
 				},
 			}, request))
 		}
-		mayWait := m.serviceName != ticketServiceName || m.name == waitMethodName
+		mayWait := m.serviceName != lockTokenServiceName || m.name == waitMethodName
 		methods = append(methods, Method{m.serviceName, grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream}, mayWait})
 	}
 	return methods

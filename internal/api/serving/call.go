@@ -34,7 +34,7 @@ func NewGRPCConfig(settings *config.Config, codec encoding.CodecV2, servesClient
 	if servesClients {
 		result.MaxConcurrentStreams, result.MinPingInterval = uint32(settings.MaxConcurrentStreams), settings.KeepaliveMinTime
 		result.KeepaliveInterval, result.KeepaliveTimeout = settings.KeepaliveInterval, settings.KeepaliveTimeout
-		result.ConvertRefusal = PreserveWatches
+		result.ConvertRejection = PreserveWatches
 		result.IsRepeatable = func(fullMethodName string) bool { return fullMethodName == pb.KV_Range_FullMethodName }
 	}
 	return result

@@ -170,7 +170,7 @@ func WriteVersion(writer http.ResponseWriter, clusterVersion *version.Cluster) {
 }
 
 // restrictAccess applies --host-whitelist and --cors. A browser's request from
-// another origin is refused unless --cors names it, since a simple POST needs no preflight.
+// another origin is rejected unless --cors names it, since a simple POST needs no preflight.
 func restrictAccess(settings *config.Config, next http.Handler) http.HandlerFunc {
 	isListed := func(list []string, item string) bool {
 		return slices.Contains(list, "*") || slices.Contains(list, item)

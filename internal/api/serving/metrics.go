@@ -47,8 +47,8 @@ func (c *MethodCounters) Finish(startTime time.Time, code codes.Code) {
 	}
 }
 
-// CountRefusals counts callCount calls that ended with code before their requests were read. They have no latency.
-func (c *MethodCounters) CountRefusals(code codes.Code, callCount int) {
+// CountRejections counts callCount calls that ended with code before their requests were read. They have no latency.
+func (c *MethodCounters) CountRejections(code codes.Code, callCount int) {
 	c.started.Add(uint64(callCount))
 	c.handled[min(code, codeCount-1)].Add(uint64(callCount))
 }

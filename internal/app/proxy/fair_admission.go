@@ -22,7 +22,7 @@ const (
 	maxExplainedLatency = 200 * time.Millisecond
 	// ownDelayHoldTime is for how long the latency of calls may include a congestion of the proxy's CPU.
 	ownDelayHoldTime = 3 * time.Second
-	// Reads of single keys pass the gate while minGatedReadCount are open. Fewer do not make a member refuse the proxy's connection.
+	// Reads of single keys pass the gate while minGatedReadCount are open. Fewer do not make a member reject the proxy's connection.
 	minGatedReadCount = 512
 )
 
@@ -36,7 +36,7 @@ func (*remoteCluster) CheckStall() error { return nil }
 
 // GetDelays lets the cluster explain a moderate latency, so a small window of calls always reaches the member's own gate.
 // It explains no delay of the proxy. With that as its base, the window would pass a whole flood,
-// and the member would refuse the proxy's connection with the calls of all its clients.
+// and the member would reject the proxy's connection with the calls of all its clients.
 func (c *remoteCluster) GetDelays() fairness.Delays {
 	if until := c.ownDelayUntil.Load(); until != nil && time.Now().Before(*until) {
 		return fairness.Delays{}
@@ -63,10 +63,10 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
 	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCount.Load() >= minGatedReadCount
-	if class == admission.CallWorking && isGated && s.gate.ShouldRefuse(&account.Source, now, pressure) {
+	if class == admission.CallWorking && isGated && s.gate.ShouldReject(&account.Source, now, pressure) {
 		s.shedCount.Add(1)
-		return &grpcserver.FloodRefusal{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
-			account.Source.CountRefusals(callCount)
+		return &grpcserver.FloodRejection{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
+			account.Source.CountRejections(callCount)
 			s.shedCount.Add(uint64(callCount))
 		}}
 	}

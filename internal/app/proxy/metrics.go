@@ -36,7 +36,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"steadykv_proxy_dials_total", "Attempts to connect to a member.", prometheus.CounterValue, statistics.Dials},
 		{"steadykv_proxy_switches_total", "Changes of the member that gets the calls.", prometheus.CounterValue, statistics.Switches},
 		{"steadykv_proxy_stream_moves_total", "Streams that left a member.", prometheus.CounterValue, statistics.StreamMoves},
-		{"steadykv_proxy_shed_total", "Calls refused in an overload or for lack of memory.", prometheus.CounterValue, s.shedCount.Load() + s.clients.GetRefusedCount()},
+		{"steadykv_proxy_shed_total", "Calls refused in an overload or for lack of memory.", prometheus.CounterValue, s.shedCount.Load() + s.clients.GetRejectedCount()},
 		{"steadykv_proxy_connections", "Open gRPC connections of clients.", prometheus.GaugeValue, uint64(s.frontend.CountConnections())},
 		{"steadykv_proxy_request_bytes", "Memory of connections, open calls and their requests.", prometheus.GaugeValue, uint64(s.clients.GetConnectionBytes() + s.clients.Bodies.GetUsedBytes())},
 		{"steadykv_proxy_response_bytes", "Memory of responses that clients have not read.", prometheus.GaugeValue, uint64(s.clients.Responses.GetUsedBytes())},

@@ -110,7 +110,7 @@ func (s *Server) addLocksAndGateway() error {
 	if err != nil {
 		return err
 	}
-	locks.TicketClient = s
+	locks.LockTokenClient = s
 	for _, m := range locks.ListMethods(delegateToken) {
 		s.addMethod(m.ServiceName, m.Stream, admission.CallWaiting, func(c *call) error {
 			if c.callerCtx != c.Call.Context() {

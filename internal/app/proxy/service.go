@@ -35,7 +35,7 @@ type service struct {
 	monitor    *processors.Monitor
 	remote     remoteCluster
 	priorities priorities
-	// shedCount counts the calls that gate has refused.
+	// shedCount counts the calls that gate has rejected.
 	shedCount atomic.Uint64
 	// readCount is the number of open reads of single keys.
 	readCount atomic.Int64

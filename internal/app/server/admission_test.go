@@ -122,7 +122,7 @@ func TestStalledSendersDoNotStarveOthers(t *testing.T) {
 	waitUntil(t, "no request is held", func() bool { return m.getCounter(requestBytesGauge) == 0 })
 }
 
-func TestExcessiveTransactionsAreRefusedUnchanged(t *testing.T) {
+func TestExcessiveTransactionsAreRejectedUnchanged(t *testing.T) {
 	t.Parallel()
 	m := startCluster(t, 1)[0]
 	ctx, client := newContext(t), newClient(m)

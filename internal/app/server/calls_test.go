@@ -48,8 +48,8 @@ func TestCallsAndStreamsWaitOnAnIsolatedMember(t *testing.T) {
 	t.Parallel()
 	leader, followers := findLeader(startCluster(t, 3))
 	ctx, isolated := newContext(t), followers[0]
-	conn, sole := isolated.dial(), newClient(isolated)
-	kv, leaseID := pb.NewKVClient(conn), int64(require.Value(sole.Grant(ctx, 600)).ID)
+	conn, single := isolated.dial(), newClient(isolated)
+	kv, leaseID := pb.NewKVClient(conn), int64(require.Value(single.Grant(ctx, 600)).ID)
 	watch, renewals := require.Value(pb.NewWatchClient(conn).Watch(ctx)), require.Value(pb.NewLeaseClient(conn).LeaseKeepAlive(ctx))
 	createWatch(t, watch, &pb.WatchCreateRequest{Key: []byte("watched")})
 	isolated.waitForHealthStatus(grpc_health_v1.HealthCheckResponse_SERVING)
@@ -62,8 +62,8 @@ func TestCallsAndStreamsWaitOnAnIsolatedMember(t *testing.T) {
 	for name, call := range map[string]func() error{
 		"put":                     func() error { return getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("a")})) },
 		"range":                   func() error { return getError(kv.Range(ctx, &pb.RangeRequest{Key: []byte("a")})) },
-		"put of clientv3":         func() error { return getError(sole.Put(ctx, "a", "1")) },
-		"RangeStream of clientv3": func() error { return getError(readRangeStream(t, pb.NewKVClient(sole.ActiveConnection()))) },
+		"put of clientv3":         func() error { return getError(single.Put(ctx, "a", "1")) },
+		"RangeStream of clientv3": func() error { return getError(readRangeStream(t, pb.NewKVClient(single.ActiveConnection()))) },
 		"watch":                   func() error { return getError(watch.Recv()) },
 		"renewal": func() error {
 			_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: leaseID})
@@ -87,21 +87,21 @@ func TestCallsAndStreamsWaitOnAnIsolatedMember(t *testing.T) {
 func TestIdleWatcherKeepsItsStreamWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 3)
-	ctx, survivor := newContext(t), members[0]
+	ctx, remainingMember := newContext(t), members[0]
 	watch := newClient(members...).Watch(ctx, "a", clientv3.WithCreatedNotify())
 	<-watch
 	for _, m := range members[1:] {
 		assertError(t, "result of Run", m.stop(), nil)
 	}
-	survivor.waitForMode(routing.ModeUnavailable)
+	remainingMember.waitForMode(routing.ModeUnavailable)
 	time.Sleep(3 * time.Second)
-	// The member learns from five refusals that the client has no other endpoint.
+	// The member learns from five rejections that the client has no other endpoint.
 	const series, maxStreamCount = `grpc_server_started_total{grpc_method="Watch",grpc_service="etcdserverpb.Watch",grpc_type="bidi_stream"}`, 6
-	if count := survivor.getCounter(series); count > maxStreamCount {
+	if count := remainingMember.getCounter(series); count > maxStreamCount {
 		t.Errorf("the watcher opened %v streams, expected at most %d", count, maxStreamCount)
 	}
 	startMembers(members[1:])
-	revision := require.Value(newClient(survivor).Put(ctx, "a", "1")).Header.Revision
+	revision := require.Value(newClient(remainingMember).Put(ctx, "a", "1")).Header.Revision
 	receiveRevisions(t, watch, revision, revision)
 }
 
@@ -188,12 +188,12 @@ func TestProbesAnswerOverHTTP2(t *testing.T) {
 }
 
 // Without a quorum, every client appears to have no other endpoint.
-func TestSoleEndpointIsForgottenAfterAnOutage(t *testing.T) {
+func TestSingleEndpointIsForgottenAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	_, followers := findLeader(startCluster(t, 3))
 	isolated := followers[0]
 	ctx, client := markAsClientV3(newContext(t)), pb.NewWatchClient(isolated.dial())
-	isRefused := func(timeout time.Duration) bool {
+	isRejected := func(timeout time.Duration) bool {
 		streamCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		defer cancel()
 		defer time.AfterFunc(timeout, cancel).Stop()
@@ -201,12 +201,12 @@ func TestSoleEndpointIsForgottenAfterAnOutage(t *testing.T) {
 	}
 	isolated.setFaults(blockPeer(0))
 	isolated.waitForMode(routing.ModeUnavailable)
-	waitUntil(t, "the member keeps a stream", func() bool { return !isRefused(time.Second) })
+	waitUntil(t, "the member keeps a stream", func() bool { return !isRejected(time.Second) })
 	isolated.setFaults(api.Faults{})
 	isolated.waitForHealthStatus(grpc_health_v1.HealthCheckResponse_SERVING)
 	isolated.setFaults(blockPeer(0))
 	isolated.waitForMode(routing.ModeUnavailable)
-	if !isRefused(testTimeout / 3) {
+	if !isRejected(testTimeout / 3) {
 		t.Error("the member kept a stream in its second outage")
 	}
 }

@@ -126,8 +126,8 @@ func TestLease(t *testing.T) {
 	assertError(t, "large TTL", getError(client.Grant(ctx, 1<<40)), rpctypes.ErrLeaseTTLTooLarge)
 	id := require.Value(client.Grant(ctx, 600)).ID
 	require.Value(client.Put(ctx, "a", "1", clientv3.WithLease(id)))
-	if answer := require.Value(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())); answer.GrantedTTL != 600 || answer.TTL < 500 || len(answer.Keys) != 1 {
-		t.Errorf("TimeToLive returned %+v", answer)
+	if response := require.Value(client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())); response.GrantedTTL != 600 || response.TTL < 500 || len(response.Keys) != 1 {
+		t.Errorf("TimeToLive returned %+v", response)
 	}
 
 	// Renewals that were sent before the end of the client's stream are all answered.
@@ -138,8 +138,8 @@ func TestLease(t *testing.T) {
 	}
 	assertError(t, "close", stream.CloseSend(), nil)
 	for range renewalCount {
-		if answer := require.Value(stream.Recv()); (answer.ID == int64(id)) != (answer.TTL == 600) {
-			t.Fatalf("renewal returned %v", answer)
+		if response := require.Value(stream.Recv()); (response.ID == int64(id)) != (response.TTL == 600) {
+			t.Fatalf("renewal returned %v", response)
 		}
 	}
 	assertError(t, "end of the stream", getError(stream.Recv()), io.EOF)

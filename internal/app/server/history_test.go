@@ -18,7 +18,7 @@ import (
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
-// startWithoutHistory wipes receiver and returns once it has the current state
+// startWithoutHistory erases receiver and returns once it has the current state
 // and a backfill that cannot finish: first its links are slow, and then its disk hangs.
 func startWithoutHistory(receiver *testMember, sources []*testMember) {
 	t, slowLink := receiver.t, transport.LinkFault{BytesPerSecond: 2 << 20, Peers: []uint64{receiver.getStatus().ID}}

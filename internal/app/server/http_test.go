@@ -45,7 +45,7 @@ func TestEndpointsAnswerWhileTheClusterForms(t *testing.T) {
 		`{"etcdserver":"3.7.4","etcdcluster":"3.7.0","storage":"3.7.0","steadykv":"`+version.Release+`","steadykv_cluster":"4"}`)
 }
 
-// Only a member without auth state refuses Status.
+// Only a member without auth state rejects Status.
 func TestStatusAnswersWithoutALeader(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 2)

@@ -77,12 +77,12 @@ func TestIsolatedMemberRedirects(t *testing.T) {
 	require.Value(newClient(isolated).MemberList(ctx, clientv3.WithSerializable()))
 	isolated.assertResponse(http.MethodGet, "/livez", "", 200, "ok")
 	isolated.assertResponse(http.MethodGet, "/readyz", "", 503, "linearizable_read failed")
-	leaderCtx, sole := clientv3.WithRequireLeader(ctx), newClient(isolated)
+	leaderCtx, single := clientv3.WithRequireLeader(ctx), newClient(isolated)
 	waitUntil(t, "a call that requires a leader fails", func() bool {
 		return rpctypes.Error(getError(kv.Range(leaderCtx, &pb.RangeRequest{Key: []byte("a")}))) == rpctypes.ErrNoLeader //nolint:errorlint // rpctypes.Error returns these values themselves
 	})
-	assertError(t, "put that requires a leader", getError(sole.Put(leaderCtx, "a", "1")), rpctypes.ErrNoLeader)
-	response := <-sole.Watch(leaderCtx, "a")
+	assertError(t, "put that requires a leader", getError(single.Put(leaderCtx, "a", "1")), rpctypes.ErrNoLeader)
+	response := <-single.Watch(leaderCtx, "a")
 	assertError(t, "watch that requires a leader", response.Err(), rpctypes.ErrNoLeader)
 }
 
@@ -129,23 +129,23 @@ func TestHungDiskForwardsEverything(t *testing.T) {
 	members := startCluster(t, 3, smallBufferFlag)
 	leader, followers := findLeader(members)
 	ctx, hung := newContext(t), followers[0]
-	writer, sole := newClient(leader), newClient(hung)
-	watch := sole.Watch(ctx, "a", clientv3.WithCreatedNotify())
+	writer, single := newClient(leader), newClient(hung)
+	watch := single.Watch(ctx, "a", clientv3.WithCreatedNotify())
 	<-watch
 	hangDiskUntilForwarding(hung, writer)
-	id := require.Value(sole.Grant(ctx, 600)).ID
-	require.Value(sole.KeepAliveOnce(ctx, id))
-	revision := require.Value(sole.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
+	id := require.Value(single.Grant(ctx, 600)).ID
+	require.Value(single.KeepAliveOnce(ctx, id))
+	revision := require.Value(single.Put(ctx, "a", "1", clientv3.WithLease(id))).Header.Revision
 	receiveRevisions(t, watch, revision, revision)
-	if header := require.Value(sole.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
+	if header := require.Value(single.Get(ctx, "a")).Header; header.MemberId == hung.getStatus().ID {
 		t.Error("the member with the hung disk answered a read itself")
 	}
-	assertError(t, "forwarded error", getError(sole.Revoke(ctx, 7)), rpctypes.ErrLeaseNotFound)
+	assertError(t, "forwarded error", getError(single.Revoke(ctx, 7)), rpctypes.ErrLeaseNotFound)
 	hung.assertResponse(http.MethodGet, "/readyz", "", 200, "ok")
 
 	hung.setFaults(api.Faults{})
 	waitUntil(t, "the recovered member serves the watch itself", func() bool { return hung.getCounter("etcd_debugging_mvcc_watcher_total") == 1 })
-	revision = require.Value(sole.Put(ctx, "a", "2")).Header.Revision
+	revision = require.Value(single.Put(ctx, "a", "2")).Header.Revision
 	for response := range watch {
 		if len(response.Events) > 0 || response.Err() != nil {
 			if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
@@ -201,12 +201,12 @@ func TestSlowMemberRedirectsOnlyClientsWithAlternatives(t *testing.T) {
 		}
 	}
 	require.Value(pb.NewKVClient(slow.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a")}))
-	sole := newClient(slow)
+	single := newClient(slow)
 	// The first detection expires after 1 s, which a few puts over the slow link can take.
 	const maxRedirectedPuts = 3
 	for i := range maxRedirectedPuts + 1 {
 		before := slow.getCounter("steadykv_client_redirected_total")
-		require.Value(sole.Put(ctx, "a", strconv.Itoa(i)))
+		require.Value(single.Put(ctx, "a", strconv.Itoa(i)))
 		if slow.getCounter("steadykv_client_redirected_total") == before {
 			return
 		}

@@ -38,7 +38,7 @@ func TestProxyIsRedirectedExactlyIfItHasAnAlternative(t *testing.T) {
 	assertError(t, "put without an alternative", put(requestid.ProxyWithoutAlternative), nil)
 }
 
-func TestSlowMemberRefusesOnlyTheCopiesThatItCannotSpeedUp(t *testing.T) {
+func TestSlowMemberRejectsOnlyTheCopiesThatItCannotSpeedUp(t *testing.T) {
 	t.Parallel()
 	members := startCluster(t, 2)
 	proxy := require.Value(upstream.New(upstream.Config{Endpoints: []string{members[0].clientURL, members[1].clientURL}}))
@@ -48,7 +48,7 @@ func TestSlowMemberRefusesOnlyTheCopiesThatItCannotSpeedUp(t *testing.T) {
 		m.setFaults(api.Faults{Link: transport.LinkFault{Delay: 10 * time.Millisecond}})
 	}
 	// An admitted copy is rejected, because it has no ID.
-	isRefused := func(conn *grpc.ClientConn, microseconds string) bool {
+	isRejected := func(conn *grpc.ClientConn, microseconds string) bool {
 		ctx := metadata.AppendToOutgoingContext(newContext(t), requestid.LateAfterKey, microseconds)
 		err := conn.Invoke(ctx, requestid.FormatWriteMethod(pb.KV_Put_FullMethodName), &pb.PutRequest{}, &pb.PutResponse{})
 		return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
@@ -56,10 +56,10 @@ func TestSlowMemberRefusesOnlyTheCopiesThatItCannotSpeedUp(t *testing.T) {
 	first, second := members[0].dial(), members[1].dial()
 	waitUntil(t, "a copy is refused", func() bool {
 		require.Value(kv.Put(newContext(t), &pb.PutRequest{Key: []byte("a")}))
-		if isRefused(first, "60000000") || isRefused(second, "60000000") {
+		if isRejected(first, "60000000") || isRejected(second, "60000000") {
 			t.Error("a member refused a copy that is late after a minute")
 		}
-		return isRefused(first, "5000") || isRefused(second, "5000")
+		return isRejected(first, "5000") || isRejected(second, "5000")
 	})
-	waitUntil(t, "the measurement expires", func() bool { return !isRefused(first, "5000") && !isRefused(second, "5000") })
+	waitUntil(t, "the measurement expires", func() bool { return !isRejected(first, "5000") && !isRejected(second, "5000") })
 }

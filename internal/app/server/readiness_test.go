@@ -2,8 +2,8 @@ package server
 
 import "testing"
 
-// A founder starts in routing.ModeServe, so that calls wait for the first election.
-func TestFounderIsReadyOnlyWithALeader(t *testing.T) {
+// An initial member starts in routing.ModeServe, so that calls wait for the first election.
+func TestInitialMemberIsReadyOnlyWithALeader(t *testing.T) {
 	t.Parallel()
 	members := newMembers(t, 3, nil)
 	for _, m := range members {

@@ -57,31 +57,31 @@ func TestRepairUnderOpenCallsLeavesNoGoroutine(t *testing.T) {
 func testRepairUnderOpenCalls(t *testing.T) {
 	members := startCluster(t, 3, "--segment-bytes=262144")
 	leader, followers := findLeader(members)
-	ctx, writer, damaged := newContext(t), newClient(leader), followers[0]
+	ctx, writer, corrupted := newContext(t), newClient(leader), followers[0]
 	putRandomValue := func(key string) []byte {
 		value := make([]byte, 64<<10)
 		rand.Read(value)
 		require.Value(writer.Put(ctx, key, string(value)))
 		return value
 	}
-	// A restart reads no old version below the checkpoint, so only a client's read finds this one damaged.
+	// A restart reads no old version below the checkpoint, so only a client's read finds this one corrupted.
 	oldValue := putRandomValue("z")
-	for damaged.getCounter("steadykv_checkpoints_total") < 3 {
+	for corrupted.getCounter("steadykv_checkpoints_total") < 3 {
 		putRandomValue("z")
 	}
 	// A backup cannot fit these values into its stream's window, and blocks.
 	for range 64 {
 		putRandomValue("large")
 	}
-	assertError(t, "result of Run", damaged.stop(), nil)
-	corruptValue(damaged, oldValue)
-	startMembers([]*testMember{damaged})
+	assertError(t, "result of Run", corrupted.stop(), nil)
+	corruptValue(corrupted, oldValue)
+	startMembers([]*testMember{corrupted})
 
-	client := newClient(damaged)
+	client := newClient(corrupted)
 	firstRevision := require.Value(client.Put(ctx, "a", "")).Header.Revision
 	watch := client.Watch(ctx, "a", clientv3.WithRev(firstRevision))
 	renewals := require.Value(client.KeepAlive(ctx, require.Value(client.Grant(ctx, 60)).ID))
-	require.Value(require.Value(pb.NewMaintenanceClient(damaged.dial()).Snapshot(ctx, &pb.SnapshotRequest{})).Recv())
+	require.Value(require.Value(pb.NewMaintenanceClient(corrupted.dial()).Snapshot(ctx, &pb.SnapshotRequest{})).Recv())
 	callsCtx, stopCalls := context.WithCancel(ctx)
 	var callers sync.WaitGroup
 	defer callers.Wait()
@@ -96,8 +96,8 @@ func testRepairUnderOpenCalls(t *testing.T) {
 			}
 		},
 		func() { _, _ = client.Get(callsCtx, "large") },
-		func() { damaged.request(http.MethodGet, "/metrics", "") },
-		func() { damaged.request(http.MethodPost, "/v3/kv/range", `{"key":"YQ=="}`) },
+		func() { corrupted.request(http.MethodGet, "/metrics", "") },
+		func() { corrupted.request(http.MethodPost, "/v3/kv/range", `{"key":"YQ=="}`) },
 	} {
 		callers.Go(func() {
 			for callsCtx.Err() == nil {
@@ -110,7 +110,7 @@ func testRepairUnderOpenCalls(t *testing.T) {
 		t.Error("the corrupt value was served")
 	}
 	waitUntil(t, "the member serves after its repair", func() bool {
-		_, metrics := damaged.request(http.MethodGet, "/metrics", "")
+		_, metrics := corrupted.request(http.MethodGet, "/metrics", "")
 		return strings.Contains(metrics, "\nsteadykv_serving_mode 0\n") && strings.Contains(metrics, "\nsteadykv_repaired_values_total 1\n")
 	})
 	stopCalls()

@@ -243,7 +243,7 @@ func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for {
-		// A founder's mode is ModeServe during the first election, so the leader is read before the mode.
+		// An initial member's mode is ModeServe during the first election, so the leader is read before the mode.
 		hasLeader := running.GetView().Leader != 0
 		decision, changed := running.GetDecision()
 		if hasLeader && decision.Mode != routing.ModeUnavailable && running.CheckHistory() == nil {

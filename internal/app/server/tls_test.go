@@ -62,7 +62,7 @@ func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 		require.Value(newClient(startMembers([]*testMember{m})...).Put(newContext(t), "a", "1"))
 		waitUntil(t, m.name+" has a session with every peer", func() bool {
 			for _, peer := range m.getStatus().Members {
-				if peer.Link != nil && !peer.Health.IsHeard {
+				if peer.Link != nil && !peer.Health.IsReachable {
 					return false
 				}
 			}

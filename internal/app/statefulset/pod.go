@@ -1,7 +1,7 @@
 // Package statefulset runs a member in a pod of a Kubernetes StatefulSet, and makes the membership follow its replica count.
 // The invariants are:
 //
-//   - An empty pod lists every pod as a founder, so it forms no cluster while another has data or does not answer.
+//   - An empty pod lists every pod as an initial member, so it forms no cluster while another has data or does not answer.
 //     Nor does it while a claim beyond the replica count is older than the first pod's.
 //   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
 //   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it.
@@ -142,7 +142,7 @@ func (p *pod) runMember(ctx context.Context) error {
 		context.AfterFunc(serverCtx, cancel)
 		err := p.followScale(followCtx, plan)
 		if err == nil {
-			p.leaveIfSurplus(serverCtx)
+			p.leaveIfExcess(serverCtx)
 		}
 		stopServer(err)
 	})
@@ -181,8 +181,8 @@ func (p *pod) followScale(ctx context.Context, initialPlan startPlan) error {
 	return nil
 }
 
-// leaveIfSurplus delays the stop of a pod beyond the replica count, because its removal may need its vote.
-func (p *pod) leaveIfSurplus(ctx context.Context) {
+// leaveIfExcess delays the stop of a pod beyond the replica count, because its removal may need its vote.
+func (p *pod) leaveIfExcess(ctx context.Context) {
 	replicaCount, err := p.scale.readReplicaCount(ctx)
 	if err != nil || replicaCount == 0 || p.ordinal < replicaCount {
 		return

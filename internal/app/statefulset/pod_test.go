@@ -146,12 +146,12 @@ func TestOnlyFirstPodAcceptsForceFlag(t *testing.T) {
 	_, accountDirectory := startKubernetesMock(t, 1, nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for name, expectsRefusal := range map[string]bool{"kv-0": false, "kv-1": true, "kv-10": true} {
+	for name, expectsRejection := range map[string]bool{"kv-0": false, "kv-1": true, "kv-10": true} {
 		options := createOptions(t, name, &clusterMock{})
 		options.Settings.ForcesNewCluster = true
 		err := runPod(ctx, options, accountDirectory)
-		if (err != nil) != expectsRefusal || err != nil && !strings.Contains(err.Error(), "--force-new-cluster") {
-			t.Errorf("pod %s returned %v, expected a refusal of the flag: %t", name, err, expectsRefusal)
+		if (err != nil) != expectsRejection || err != nil && !strings.Contains(err.Error(), "--force-new-cluster") {
+			t.Errorf("pod %s returned %v, expected a refusal of the flag: %t", name, err, expectsRejection)
 		}
 	}
 }

@@ -35,8 +35,8 @@ const (
 // callCosts is the memory of an open call of each class: its stacks, stream and context.
 var callCosts = [callClassCount]int64{CallWorking: 16<<10 + IncludedResponseBytes, CallSession: 2 << 10, CallWaiting: 40 << 10, CallRenewing: 40 << 10}
 
-// errSessionRefused has the code after which clients reopen a stream.
-var errSessionRefused = status.Error(codes.Unavailable, "steadykv: the streams of this connection exceed its share of the member's memory")
+// errSessionRejected has the code after which clients reopen a stream.
+var errSessionRejected = status.Error(codes.Unavailable, "steadykv: the streams of this connection exceed its share of the member's memory")
 
 // Call is the memory of one open call and of the requests that it has received. It is safe
 // for concurrent use after Open. The zero value has no limits.
@@ -53,7 +53,7 @@ type Call struct {
 	bodyChargedBytes int32
 }
 
-// Open charges account for a call and extraBytes, or returns the status error that refuses it.
+// Open charges account for a call and extraBytes, or returns the status error that rejects it.
 func (c *Call) Open(account *Account, class CallClass, extraBytes int) error {
 	c.account, c.class = account, class
 	return c.charge(callCosts[class] + int64(extraBytes))
@@ -74,13 +74,13 @@ func (c *Call) charge(byteCount int64) error {
 		return context.Canceled
 	}
 	if !c.account.canCharge(c.class, byteCount) {
-		return c.countRefusal()
+		return c.countRejection()
 	}
 	c.addCharge(byteCount)
 	return nil
 }
 
-// AdjustCharge adds deltaBytes, which may be negative, and reports whether they fit. A failure refuses nothing.
+// AdjustCharge adds deltaBytes, which may be negative, and reports whether they fit. A failure rejects nothing.
 func (c *Call) AdjustCharge(deltaBytes int) bool {
 	if c.account == nil {
 		return true
@@ -117,10 +117,10 @@ func (c *Call) addCharge(byteCount int64) {
 	}
 }
 
-func (c *Call) countRefusal() error {
-	c.account.clients.refusedCount.Add(1)
+func (c *Call) countRejection() error {
+	c.account.clients.rejectedCount.Add(1)
 	if c.class == CallSession {
-		return errSessionRefused
+		return errSessionRejected
 	}
 	return rpctypes.ErrGRPCRequestTooManyRequests
 }
@@ -139,7 +139,7 @@ func (c *Call) ExpectRequest() {
 }
 
 // ReserveBody reserves all memory of a large request, and expects its bytes until FinishBody.
-// Unless mayWait, it refuses the call instead of waiting. The previous request must be released.
+// Unless mayWait, it rejects the call instead of waiting. The previous request must be released.
 func (c *Call) ReserveBody(ctx context.Context, byteCount int, mayWait bool) (err error) {
 	if c.account == nil {
 		return nil
@@ -152,7 +152,7 @@ func (c *Call) ReserveBody(ctx context.Context, byteCount int, mayWait bool) (er
 	reserved, isReserved := bodies.TryReserve(c.account, int64(byteCount))
 	if !isReserved {
 		if !mayWait {
-			return c.countRefusal()
+			return c.countRejection()
 		}
 		if reserved, err = bodies.Reserve(ctx, c.account, int64(byteCount)); err != nil {
 			return err

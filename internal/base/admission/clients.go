@@ -48,12 +48,12 @@ type Clients struct {
 	// callBytes is the memory of all open calls. It shares connectionLimitBytes with connections.
 	callBytes [callClassCount]atomic.Int64
 	// workingAccountCount is the number of accounts with a CallWorking.
-	workingAccountCount        atomic.Int64
-	connectionLimitBytes       int64
-	connections                *Budget
-	maxResponseBytes           int64
-	accountCount, refusedCount atomic.Uint64
-	progressChecks             progressBatch
+	workingAccountCount         atomic.Int64
+	connectionLimitBytes        int64
+	connections                 *Budget
+	maxResponseBytes            int64
+	accountCount, rejectedCount atomic.Uint64
+	progressChecks              progressBatch
 }
 
 // NewClients returns the budgets of limits. It lowers descriptors.Clients to the connections that fit into memory.
@@ -68,7 +68,7 @@ func NewClients(limits Limits, descriptors *Descriptors, processorCount int) *Cl
 	}
 }
 
-// GetMaxResponseBytes returns the memory above which one response must be refused.
+// GetMaxResponseBytes returns the memory above which one response must be rejected.
 func (c *Clients) GetMaxResponseBytes() int64 { return c.maxResponseBytes }
 
 // GetConnectionBytes returns the memory that is charged for connections and their open calls.
@@ -79,8 +79,8 @@ func (c *Clients) GetConnectionBytes() (byteCount int64) {
 	return byteCount + int64(len(c.connections.used))*connectionBytes
 }
 
-// GetRefusedCount returns the number of calls that were refused for lack of memory.
-func (c *Clients) GetRefusedCount() uint64 { return c.refusedCount.Load() }
+// GetRejectedCount returns the number of calls that were rejected for lack of memory.
+func (c *Clients) GetRejectedCount() uint64 { return c.rejectedCount.Load() }
 
 // ReleaseAfterRest releases a reservation of Clients.Applier after a multiple of the time that the applier needed for it.
 func ReleaseAfterRest(reserved Reservation) {

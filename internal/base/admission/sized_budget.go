@@ -148,8 +148,8 @@ func (b *SizedBudget) isBlockedBy(account *Account) bool {
 // FlowSource is the value of FlowSourceKey in the context of a call whose request is known.
 type FlowSource interface {
 	GetFlow() fairness.Flow
-	// GetRefusalTime returns fairness.Turn.RefusalTime.
-	GetRefusalTime() time.Time
+	// GetRejectionTime returns fairness.Turn.RejectionTime.
+	GetRejectionTime() time.Time
 }
 
 // FlowSourceKey is a context key.
@@ -159,7 +159,7 @@ type FlowSourceKey struct{}
 func (a *Account) runInTurn(ctx context.Context, turns *fairness.Turns, turn fairness.Turn, wait func() error) error {
 	turn.Connection, turn.GetFlow = a.id, func() fairness.Flow { return fairness.NewFlow(fairness.Class{Connection: a.id}) }
 	if source, hasSource := ctx.Value(FlowSourceKey{}).(FlowSource); hasSource {
-		turn.GetFlow, turn.RefusalTime = source.GetFlow, source.GetRefusalTime()
+		turn.GetFlow, turn.RejectionTime = source.GetFlow, source.GetRejectionTime()
 	}
 	return turns.RunInTurn(ctx, turn, wait)
 }

@@ -53,7 +53,7 @@ func TestHandshakesDoNotWaitForAHungDisk(t *testing.T) {
 	})
 }
 
-func TestRevokedSerialOfTheRootRefusesNoOtherCertificate(t *testing.T) {
+func TestRevokedSerialOfTheRootRejectsNoOtherCertificate(t *testing.T) {
 	authority := testcert.NewAuthority(t)
 	peer := authority.Issue(t, "peer", "127.0.0.1")
 	server, client := loadPeerTLS(t, authority, peer, "--peer-crl-file="+authority.WriteRevocationList(t, authority))

@@ -14,8 +14,8 @@ type inertGroup struct {
 	reason string
 	// valueFlags and booleanFlags are separated by white space.
 	valueFlags, booleanFlags string
-	// isRefused is set where ignoring an enabled flag would mislead the operator.
-	isRefused bool
+	// isRejected is set where ignoring an enabled flag would mislead the operator.
+	isRejected bool
 }
 
 const persistedCheckpointReason = "lease checkpoints are always persisted once LeaseCheckpoint is enabled"
@@ -63,10 +63,10 @@ var inertGroups = []inertGroup{
 	{
 		reason:     "list the members in --initial-cluster",
 		valueFlags: `discovery discovery-srv discovery-token discovery-endpoints`,
-		isRefused:  true,
+		isRejected: true,
 	},
-	{reason: "the proxy is a command of its own, `steadykv proxy`", valueFlags: `proxy`, isRefused: true},
-	{reason: "use --trusted-ca-file or --peer-trusted-ca-file", valueFlags: `ca-file peer-ca-file`, isRefused: true},
+	{reason: "the proxy is a command of its own, `steadykv proxy`", valueFlags: `proxy`, isRejected: true},
+	{reason: "use --trusted-ca-file or --peer-trusted-ca-file", valueFlags: `ca-file peer-ca-file`, isRejected: true},
 }
 
 // inertValue is the flag.Value of a flag in an inertGroup.
@@ -109,7 +109,7 @@ func (p *parser) validateInertFlags() error {
 	p.flags.Visit(func(f *flag.Flag) {
 		switch value, isInert := f.Value.(*inertValue); {
 		case !isInert:
-		case !value.group.isRefused:
+		case !value.group.isRejected:
 			p.addNotice("--"+f.Name, value.group.reason)
 		case value.isEnabled:
 			problems = append(problems, fmt.Errorf("--%s is not supported: %s", f.Name, value.group.reason))

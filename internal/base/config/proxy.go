@@ -172,7 +172,7 @@ func parseAddresses(texts []string, usesTLS bool) (urls []url.URL, _ error) {
 	return urls, nil
 }
 
-// rejectLoop refuses an endpoint that is the proxy itself.
+// rejectLoop rejects an endpoint that is the proxy itself.
 func (p *Proxy) rejectLoop() error {
 	getHost := func(u url.URL) string { return strings.Replace(u.Host, "localhost:", "127.0.0.1:", 1) }
 	for _, endpoint := range p.Endpoints {

@@ -29,7 +29,7 @@ func isLoopback(u url.URL) bool {
 	return !isUnix(u) && (u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback())
 }
 
-// validateAccess refuses each listener whose callers would gain access.
+// validateAccess rejects each listener whose callers would gain access.
 func (p *Proxy) validateAccess() error {
 	var privilege string
 	if p.MemberTLS.CertFile != "" {

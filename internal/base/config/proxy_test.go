@@ -33,7 +33,7 @@ func TestProxyAcceptsCommonSpellings(t *testing.T) {
 	}
 }
 
-func TestProxyRefusesUnsafeAndInvalidFlags(t *testing.T) {
+func TestProxyRejectsUnsafeAndInvalidFlags(t *testing.T) {
 	for arguments, expected := range map[string]string{
 		proxyWithCertificate: "could use the certificate of --cert",
 		proxyWithCertificate + "--cert-file c --key-file k":                                                                         "could use the certificate of --cert",

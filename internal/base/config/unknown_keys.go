@@ -14,7 +14,7 @@ const maxMisspellingDistance = 2
 var securityWords = regexp.MustCompile(`tls|ssl|cert|auth|cipher|trusted|allowed|security`)
 
 // acceptUnknownKey ignores a key of the file, as etcd does, because operators generate keys of other
-// releases and forks. It refuses one that would silently lose a setting: a misspelled key, one about security, or one above a known key.
+// releases and forks. It rejects one that would silently lose a setting: a misspelled key, one about security, or one above a known key.
 func (p *parser) acceptUnknownKey(key string, value fileValue) error {
 	if strings.Contains(strings.ToLower(key), "-transport-security.") {
 		return fmt.Errorf("unknown key %q", key)

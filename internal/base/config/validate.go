@@ -66,7 +66,7 @@ func (p *parser) validateClientURLs() error {
 	return nil
 }
 
-// validateReusedPorts refuses what the kernel otherwise does: it would divide the connections among listeners of different kinds.
+// validateReusedPorts rejects what the kernel otherwise does: it would divide the connections among listeners of different kinds.
 func (p *parser) validateReusedPorts() error {
 	urls := slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs, p.ListenMetricsURLs, p.ListenPeerURLs)
 	for i, u := range urls {

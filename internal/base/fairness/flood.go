@@ -17,33 +17,33 @@ const (
 	maxReadDelay = 200 * time.Millisecond
 	// maxEntrants belongs to waitForEntrants.
 	maxEntrants = 128
-	// A series of refusals ends with a gap of maxRefusalGap. That of the backlog after a pause is shorter than minLastingFloodDuration.
-	maxRefusalGap           = maxReadDelay
+	// A series of rejections ends with a gap of maxRejectionGap. That of the backlog after a pause is shorter than minLastingFloodDuration.
+	maxRejectionGap         = maxReadDelay
 	minLastingFloodDuration = 400 * time.Millisecond
 )
 
 // Source is a client connection. The zero value is ready for use. Its times are offsets from Gate.startTime, or 0 for never.
 type Source struct {
 	waitingCount atomic.Int32
-	// unqueuedCount counts the calls that ShouldRefuse has passed, whose goroutines may not have reached the gate.
+	// unqueuedCount counts the calls that ShouldReject has passed, whose goroutines may not have reached the gate.
 	unqueuedCount atomic.Int32
-	// refusedCount counts the refusals since the last call that has reached the gate.
-	refusedCount atomic.Int32
+	// rejectedCount counts the rejections since the last call that has reached the gate.
+	rejectedCount atomic.Int32
 	// mixedAt is when a usual call last overtook a waiting one, and floodedAt the last evidence of a flood.
 	mixedAt, floodedAt atomic.Int64
-	// lastingFloodAt is the last refusal in a series that has lasted for minLastingFloodDuration.
+	// lastingFloodAt is the last rejection in a series that has lasted for minLastingFloodDuration.
 	lastingFloodAt atomic.Int64
 }
 
-// CountRefusals takes the calls that were refused because of an earlier result of ShouldRefuse.
-func (s *Source) CountRefusals(callCount int) { s.refusedCount.Add(int32(callCount)) }
+// CountRejections takes the calls that were rejected because of an earlier result of ShouldReject.
+func (s *Source) CountRejections(callCount int) { s.rejectedCount.Add(int32(callCount)) }
 
 // countOffered returns the number of offered calls for which an arriving call of source stands.
 // The admitted part of a flood alone would be within its usual rate.
 func (g *Gate) countOffered(source *Source) int64 {
 	g.unqueuedCount.Store(0)
 	source.unqueuedCount.Store(0)
-	return 1 + int64(max(source.refusedCount.Swap(0), 0))
+	return 1 + int64(max(source.rejectedCount.Swap(0), 0))
 }
 
 // detectFlood follows the addition of added to the queue. The calls of other
@@ -54,8 +54,8 @@ func (g *Gate) detectFlood(added *waiter, now time.Time) {
 	}
 }
 
-// recordUsualCall follows a call that was usual together with the refusals before it. Without this, the suspicion
-// of a flood would never end: each delayed read has several calls, and the refusal of the second renews it.
+// recordUsualCall follows a call that was usual together with the rejections before it. Without this, the suspicion
+// of a flood would never end: each delayed read has several calls, and the rejection of the second renews it.
 func (g *Gate) recordUsualCall(source *Source, now time.Time) {
 	if source.waitingCount.Load() > 0 {
 		source.mixedAt.Store(int64(now.Sub(g.startTime)))
@@ -65,17 +65,17 @@ func (g *Gate) recordUsualCall(source *Source, now time.Time) {
 	}
 }
 
-func (g *Gate) recordRefusal(source *Source, now time.Time) {
+func (g *Gate) recordRejection(source *Source, now time.Time) {
 	offset := int64(now.Sub(g.startTime))
-	if previous := g.refusedAt.Swap(offset); previous == 0 || offset-previous > int64(maxRefusalGap) {
-		g.firstRefusedAt.Store(offset)
-	} else if offset-g.firstRefusedAt.Load() >= int64(minLastingFloodDuration) {
+	if previous := g.rejectedAt.Swap(offset); previous == 0 || offset-previous > int64(maxRejectionGap) {
+		g.firstRejectedAt.Store(offset)
+	} else if offset-g.firstRejectedAt.Load() >= int64(minLastingFloodDuration) {
 		source.lastingFloodAt.Store(offset)
 	}
 	source.floodedAt.Store(offset)
 }
 
-// IsInLastingFlood reports whether source, which has no usual load, was recently refused in a long series of refusals. It takes no lock.
+// IsInLastingFlood reports whether source, which has no usual load, was recently rejected in a long series of rejections. It takes no lock.
 func (g *Gate) IsInLastingFlood(source *Source, now time.Time) bool {
 	return g.isRecent(source.lastingFloodAt.Load(), now) && !g.isRecent(source.mixedAt.Load(), now)
 }
@@ -90,9 +90,9 @@ const (
 	PressureExcessive
 )
 
-// IsOverloaded reports whether calls wait or were recently refused, so that ShouldRefuse knows their sources. It takes no lock.
+// IsOverloaded reports whether calls wait or were recently rejected, so that ShouldReject knows their sources. It takes no lock.
 func (g *Gate) IsOverloaded(now time.Time) bool {
-	return g.waitingCount.Load() > 0 || g.isRecent(g.refusedAt.Load(), now)
+	return g.waitingCount.Load() > 0 || g.isRecent(g.rejectedAt.Load(), now)
 }
 
 // GetUsualCost returns the cost that arrived in duration before any overload.
@@ -111,7 +111,7 @@ func (g *Gate) ShrinkWindow() {
 	}
 }
 
-// ReportCongestion follows a refusal on a leader whose goroutines wait for a processor. Its own calls skip the
+// ReportCongestion follows a rejection on a leader whose goroutines wait for a processor. Its own calls skip the
 // peer messages that such waits delay, so by latency alone it would keep its window and squeeze its followers'.
 func (g *Gate) ReportCongestion(now time.Time) {
 	g.congestedUntil.Store(int64(now.Sub(g.startTime) + congestionLifetime))
@@ -125,22 +125,22 @@ func (g *Gate) getCongestionDelay(now time.Time) time.Duration {
 	return 0
 }
 
-// ShouldRefuse reports whether to refuse a call of source before its request is read, which costs a fraction of a refusal by Enter.
+// ShouldReject reports whether to reject a call of source before its request is read, which costs a fraction of a rejection by Enter.
 // That applies once a long queue has overflowed or meets a congested CPU, and at PressureExcessive. It waits only for waitForEntrants.
-func (g *Gate) ShouldRefuse(source *Source, now time.Time, pressure Pressure) bool {
+func (g *Gate) ShouldReject(source *Source, now time.Time, pressure Pressure) bool {
 	g.waitForEntrants()
 	if !g.isRecent(source.floodedAt.Load(), now) {
 		return false
 	}
-	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.refusedAt.Load(), now))
+	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
 	if !isOverflowing && pressure != PressureExcessive || !g.hasMuchOfTheQueue(source, now) {
 		g.unqueuedCount.Add(1)
 		source.unqueuedCount.Add(1)
 		return false
 	}
-	g.recordRefusal(source, now)
+	g.recordRejection(source, now)
 	source.unqueuedCount.Store(0)
-	source.CountRefusals(1)
+	source.CountRejections(1)
 	return true
 }
 
@@ -160,8 +160,8 @@ func (g *Gate) hasMuchOfTheQueue(source *Source, now time.Time) bool {
 	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() && !g.isRecent(source.mixedAt.Load(), now)
 }
 
-// GetReadDelay returns the time for which to leave a connection unread after ShouldRefuse, so that
-// many refusals share one read and one write. It is random, or the connections would all be read at once.
+// GetReadDelay returns the time for which to leave a connection unread after ShouldReject, so that
+// many rejections share one read and one write. It is random, or the connections would all be read at once.
 func (g *Gate) GetReadDelay(source *Source, now time.Time) time.Duration {
 	delay := min(time.Duration(g.peakSourceCount.Load())*readDelayPerSource, maxReadDelay)
 	if delay < minReadDelay || !g.isRecent(source.floodedAt.Load(), now) {

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// refuseEarly does what a poller does, and gives call the Source of its connection.
-func (c *testCluster) refuseEarly(gate *Gate, call *Call) (isRefused bool) {
+// rejectEarly does what a poller does, and gives call the Source of its connection.
+func (c *testCluster) rejectEarly(gate *Gate, call *Call) (isRejected bool) {
 	c.update(func() {
 		if c.sources == nil {
 			return
@@ -16,16 +16,16 @@ func (c *testCluster) refuseEarly(gate *Gate, call *Call) (isRefused bool) {
 		connection := testConnection{gate, call.Connection}
 		call.Source = cmp.Or(c.sources[connection], call.Source)
 		c.sources[connection] = call.Source
-		isRefused = gate.CountWaiting() > 0 && gate.ShouldRefuse(call.Source, time.Now(), PressureCongested)
-		if isRefused {
-			c.earlyRefusalCount++
+		isRejected = gate.CountWaiting() > 0 && gate.ShouldReject(call.Source, time.Now(), PressureCongested)
+		if isRejected {
+			c.earlyRejectionCount++
 		}
 	})
-	return isRefused
+	return isRejected
 }
 
 // Few calls of each connection reach the gate, at a rate that it had before.
-func TestFloodOfEstablishedConnectionsIsRefusedEarlyAndNotUsual(t *testing.T) {
+func TestFloodOfEstablishedConnectionsIsRejectedEarlyAndNotUsual(t *testing.T) {
 	const duration = 5 * time.Second
 	for name, cost := range map[string]int64{"small calls": CallCost, "expensive calls": 32 * CallCost} {
 		runCluster(t, name, func(c *testCluster) {
@@ -41,11 +41,11 @@ func TestFloodOfEstablishedConnectionsIsRefusedEarlyAndNotUsual(t *testing.T) {
 			result := c.offer(protected, duration)
 			c.calls.Wait()
 			utilization := (flooded.servedCost + warmup.servedCost + result.servedCost) / (2 * duration).Seconds() / c.capacity
-			if refusedCount := warmup.refusedCount + result.refusedCount; refusedCount > 0 || result.getP99() > 100*time.Millisecond || utilization < 0.9 {
-				c.t.Errorf("%d refused calls, p99=%v and utilization=%.2f, expected none, at most 100ms and at least 0.9", refusedCount, result.getP99(), utilization)
+			if rejectedCount := warmup.rejectedCount + result.rejectedCount; rejectedCount > 0 || result.getP99() > 100*time.Millisecond || utilization < 0.9 {
+				c.t.Errorf("%d refused calls, p99=%v and utilization=%.2f, expected none, at most 100ms and at least 0.9", rejectedCount, result.getP99(), utilization)
 			}
-			if c.earlyRefusalCount < flooded.refusedCount*3/4 {
-				c.t.Errorf("%d of %d refusals preceded the request, expected three quarters", c.earlyRefusalCount, flooded.refusedCount)
+			if c.earlyRejectionCount < flooded.rejectedCount*3/4 {
+				c.t.Errorf("%d of %d refusals preceded the request, expected three quarters", c.earlyRejectionCount, flooded.rejectedCount)
 			}
 		})
 	}
@@ -70,7 +70,7 @@ func TestBacklogInALightFlowIsNoFlood(t *testing.T) {
 	for range 100 {
 		addCall("/registry/key", 0, &protected)
 	}
-	if gate.ShouldRefuse(&protected, now, PressureCongested) || !gate.ShouldRefuse(&flooding[0], now, PressureCongested) {
+	if gate.ShouldReject(&protected, now, PressureCongested) || !gate.ShouldReject(&flooding[0], now, PressureCongested) {
 		t.Error("expected a refusal of the connection with 4 calls of the flood, and none of that with 100 calls of another prefix")
 	}
 }
@@ -103,24 +103,24 @@ func TestSparseConnectionsBeginAFloodWithFewUsualCalls(t *testing.T) {
 	}
 }
 
-func TestOnlyALongSeriesOfRefusalsIsALastingFlood(t *testing.T) {
+func TestOnlyALongSeriesOfRejectionsIsALastingFlood(t *testing.T) {
 	const interval = 10 * time.Millisecond
 	gate, source := NewGate(nil), new(Source)
 	now := time.Now()
-	refuseFor := func(duration time.Duration) {
+	rejectFor := func(duration time.Duration) {
 		for range duration / interval {
 			now = now.Add(interval)
-			gate.recordRefusal(source, now)
+			gate.recordRejection(source, now)
 		}
 	}
 	for range 5 {
-		refuseFor(minLastingFloodDuration / 2)
+		rejectFor(minLastingFloodDuration / 2)
 		if gate.IsInLastingFlood(source, now) {
 			t.Fatal("the backlogs of repeated pauses counted as a lasting flood")
 		}
-		now = now.Add(2 * maxRefusalGap)
+		now = now.Add(2 * maxRejectionGap)
 	}
-	refuseFor(2 * minLastingFloodDuration)
+	rejectFor(2 * minLastingFloodDuration)
 	if !gate.IsInLastingFlood(source, now) || gate.IsInLastingFlood(new(Source), now) || gate.IsInLastingFlood(source, now.Add(2*maxQueueDelay)) {
 		t.Error("expected a lasting flood only of the refused source, and only until its refusals are old")
 	}
@@ -145,7 +145,7 @@ func startFloodBesideUsualLoad(t *testing.T) (gate *Gate, addProtectedCall func(
 	for range 2 * maxOverflowCalls {
 		addCall("/flood/key", flooding)
 	}
-	if !gate.ShouldRefuse(flooding, time.Now(), PressureCongested) {
+	if !gate.ShouldReject(flooding, time.Now(), PressureCongested) {
 		t.Fatal("the flood was not refused")
 	}
 	return gate, func(source *Source) bool { return addCall("/registry/key", source) }
@@ -154,12 +154,12 @@ func startFloodBesideUsualLoad(t *testing.T) (gate *Gate, addProtectedCall func(
 func TestUsualCallEndsTheSuspicionOfAFlood(t *testing.T) {
 	gate, addProtectedCall := startFloodBesideUsualLoad(t)
 	suspected := new(Source)
-	gate.recordRefusal(suspected, time.Now())
+	gate.recordRejection(suspected, time.Now())
 	if addProtectedCall(suspected) {
 		t.Fatal("the call waits, expected it to be usual")
 	}
 	for index := range maxOverflowCalls {
-		if gate.ShouldRefuse(suspected, time.Now(), PressureCongested) {
+		if gate.ShouldReject(suspected, time.Now(), PressureCongested) {
 			t.Fatalf("call %d of the next read was refused", index)
 		}
 	}
@@ -175,7 +175,7 @@ func TestBacklogAfterAStallIsNoFlood(t *testing.T) {
 			for range callCount {
 				addProtectedCall(source)
 			}
-			if actual := gate.ShouldRefuse(source, time.Now(), PressureCongested); actual != expected {
+			if actual := gate.ShouldReject(source, time.Now(), PressureCongested); actual != expected {
 				t.Errorf("ShouldRefuse returned %t after %d calls that followed a stall of 1s, expected %t", actual, callCount, expected)
 			}
 		}

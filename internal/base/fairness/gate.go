@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// maxQueueDelay is the wait after which a call is refused. It grows by windowGrowthRounds latencies,
+	// maxQueueDelay is the wait after which a call is rejected. It grows by windowGrowthRounds latencies,
 	// and does not count a stall, because an election is no overload.
 	maxQueueDelay      = 1500 * time.Millisecond
 	windowGrowthRounds = 4
 	// maxBurstDelay replaces maxQueueDelay until the queue overflows, or is expected to. A burst ends by itself, and
 	// the window needs seconds to follow a restart or a fault of all members. It is etcd's request timeout.
 	maxBurstDelay = 7 * time.Second
-	// maxWaitingCalls bounds the queue. Beyond it the oldest call is refused.
+	// maxWaitingCalls bounds the queue. Beyond it the oldest call is rejected.
 	maxWaitingCalls = 1 << 15
 	// These bound Gate.overflowCount.
 	minOverflowCalls, maxOverflowCalls = 16, 2048
@@ -66,7 +66,7 @@ type Call struct {
 //
 //   - A call within the usual load of its user, prefix or connection always passes. See history.
 //   - The others share a window of cost in flight, which is sized by their delay. See window.
-//   - Those that do not fit wait in a fair queue. A refused call has had no effect.
+//   - Those that do not fit wait in a fair queue. A rejected call has had no effect.
 //
 // See journal/fairness.md.
 type Gate struct {
@@ -78,14 +78,14 @@ type Gate struct {
 	congestedUntil atomic.Int64
 	// peakSourceCount is the highest waitingSourceCount of the last sweeps. It is written under mutex.
 	peakSourceCount atomic.Int64
-	// overflowCount is the length of the queue from which ShouldRefuse applies. It is written under mutex.
+	// overflowCount is the length of the queue from which ShouldReject applies. It is written under mutex.
 	overflowCount atomic.Int64
 	// unqueuedCount is the sum of that of all sources, since the last arrival of a call.
 	unqueuedCount atomic.Int64
-	// refusedAt is the time of the last refusal, or of the last timeout after a long wait, as an offset from startTime, or 0.
-	refusedAt atomic.Int64
-	// firstRefusedAt is the start of the last series of refusals.
-	firstRefusedAt atomic.Int64
+	// rejectedAt is the time of the last rejection, or of the last timeout after a long wait, as an offset from startTime, or 0.
+	rejectedAt atomic.Int64
+	// firstRejectedAt is the start of the last series of rejections.
+	firstRejectedAt atomic.Int64
 
 	// entryMutex precedes mutex in Enter while calls wait, or each Leave would wait behind all arrivals of a flood.
 	entryMutex sync.Mutex
@@ -227,7 +227,7 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 		g.detectFlood(added, now)
 	}
 	if g.arrivals.Len() > maxWaitingCalls {
-		g.refuseOldest(now)
+		g.rejectOldest(now)
 	}
 	g.admitWaiting(now)
 	if !g.isSweeping {
@@ -254,7 +254,7 @@ func (g *Gate) waitForAdmission(ctx context.Context, waiting *waiter) error {
 	if waiting.leaf != nil {
 		// The next calls would be admitted with no time left.
 		if g.activeTime-waiting.activeTime > g.getQueueDelayLimit(maxQueueDelay) {
-			g.refusedAt.Store(int64(time.Since(g.startTime)))
+			g.rejectedAt.Store(int64(time.Since(g.startTime)))
 		}
 		g.queue.remove(waiting)
 		// clientv3 repeats a write that ends as canceled.
@@ -329,7 +329,7 @@ func (g *Gate) sweep() {
 	g.sweptAt = now
 	g.peakSourceCount.Store(max(g.waitingSourceCount.Load(), g.peakSourceCount.Load()*31/32))
 	maxDelay := maxBurstDelay
-	if g.isRecent(g.refusedAt.Load(), now) || g.expectsOverflow() {
+	if g.isRecent(g.rejectedAt.Load(), now) || g.expectsOverflow() {
 		maxDelay = maxQueueDelay
 	}
 	for g.arrivals.Len() > 0 {
@@ -341,9 +341,9 @@ func (g *Gate) sweep() {
 		if waitDuration <= g.getQueueDelayLimit(maxDelay) {
 			break
 		}
-		// Expensive calls overflow a short queue, and a refusal before their requests saves the most.
+		// Expensive calls overflow a short queue, and a rejection before their requests saves the most.
 		g.overflowCount.Store(min(max((g.servedCount-oldest.servedCount)/2, minOverflowCalls), maxOverflowCalls))
-		g.refuseOldest(now)
+		g.rejectOldest(now)
 	}
 	g.admitWaiting(now)
 	g.isSweeping = g.arrivals.Len() > 0
@@ -376,11 +376,11 @@ func (g *Gate) finishAll(now time.Time, err error) {
 	}
 }
 
-func (g *Gate) refuseOldest(now time.Time) {
+func (g *Gate) rejectOldest(now time.Time) {
 	oldest := g.arrivals.Front().Value.(*waiter)
 	g.queue.remove(oldest)
 	g.finishWait(oldest, rpctypes.ErrGRPCRequestTooManyRequests)
-	g.recordRefusal(oldest.call.Source, now)
+	g.recordRejection(oldest.call.Source, now)
 }
 
 // GetFlow returns the Flow of class with its history.

@@ -33,9 +33,9 @@ type testCluster struct {
 	syncWait   time.Duration
 	busyUntil  time.Time
 	stallError error
-	// sources is nil unless calls are refused before their requests are read. earlyRefusalCount counts those.
-	sources           map[testConnection]*Source
-	earlyRefusalCount int
+	// sources is nil unless calls are rejected before their requests are read. earlyRejectionCount counts those.
+	sources             map[testConnection]*Source
+	earlyRejectionCount int
 }
 
 type testConnection struct {
@@ -88,7 +88,7 @@ func runCluster(t *testing.T, name string, run func(*testCluster)) {
 func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 	class.Kind = KindWrite
 	call := &Call{Class: class, Source: new(Source)}
-	if c.refuseEarly(gate, call) {
+	if c.rejectEarly(gate, call) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	if err := gate.Enter(ctx, call, func() string { return class.User }, func() {}); err != nil {
@@ -118,9 +118,9 @@ type testLoad struct {
 
 type loadResult struct {
 	// latencies is sorted, and servedCost counts the calls that ended while the load lasted.
-	latencies    []time.Duration
-	refusedCount int
-	servedCost   float64
+	latencies     []time.Duration
+	rejectedCount int
+	servedCost    float64
 }
 
 func (r *loadResult) getP99() time.Duration { return r.latencies[len(r.latencies)*99/100] }
@@ -143,7 +143,7 @@ func (c *testCluster) offer(load testLoad, duration time.Duration) *loadResult {
 				err := c.call(ctx, c.gates[index%len(c.gates)], class)
 				c.update(func() {
 					if err != nil {
-						result.refusedCount++
+						result.rejectedCount++
 						return
 					}
 					result.latencies = append(result.latencies, time.Since(startTime))
@@ -191,14 +191,14 @@ func TestHeavyClientIsProtectedFromFloods(t *testing.T) {
 			result := c.offer(protected, duration)
 			c.calls.Wait()
 			utilization := (flood.servedCost + warmup.servedCost + result.servedCost) / (time.Second + duration).Seconds() / testCapacity
-			if refusedCount := warmup.refusedCount + result.refusedCount; refusedCount > 0 || result.getP99() > 100*time.Millisecond || utilization < 0.9 {
-				c.t.Errorf("%d refused calls, p99=%v and utilization=%.2f, expected none, at most 100ms and at least 0.9", refusedCount, result.getP99(), utilization)
+			if rejectedCount := warmup.rejectedCount + result.rejectedCount; rejectedCount > 0 || result.getP99() > 100*time.Millisecond || utilization < 0.9 {
+				c.t.Errorf("%d refused calls, p99=%v and utilization=%.2f, expected none, at most 100ms and at least 0.9", rejectedCount, result.getP99(), utilization)
 			}
 		})
 	}
 }
 
-func TestHighBaseLatencyRefusesNothingAndKeepsTheThroughput(t *testing.T) {
+func TestHighBaseLatencyRejectsNothingAndKeepsTheThroughput(t *testing.T) {
 	const duration = 10 * time.Second
 	load := testLoad{prefix: "/a/", cost: 4 * CallCost, costRate: testCapacity}
 	for _, latency := range []time.Duration{60 * time.Millisecond, 200 * time.Millisecond, 600 * time.Millisecond} {
@@ -215,8 +215,8 @@ func TestHighBaseLatencyRefusesNothingAndKeepsTheThroughput(t *testing.T) {
 				second := c.offer(load, duration/2)
 				c.calls.Wait()
 				maxLatency := latency + latency/4
-				if first.refusedCount+second.refusedCount > 0 || second.getP99() > maxLatency || earlierShare == 1 && first.getP99() > maxLatency {
-					c.t.Errorf("%d refused calls, p99=%v at first and %v later, expected none and at most %v", first.refusedCount+second.refusedCount, first.getP99(), second.getP99(), maxLatency)
+				if first.rejectedCount+second.rejectedCount > 0 || second.getP99() > maxLatency || earlierShare == 1 && first.getP99() > maxLatency {
+					c.t.Errorf("%d refused calls, p99=%v at first and %v later, expected none and at most %v", first.rejectedCount+second.rejectedCount, first.getP99(), second.getP99(), maxLatency)
 				}
 			})
 		}
@@ -248,8 +248,8 @@ func TestErraticLatencyDoesNotThrottleNewLoad(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		result := c.offer(load, 30*time.Second)
 		c.calls.Wait()
-		if result.refusedCount > 0 {
-			c.t.Errorf("%d calls were refused, expected none; p99=%v", result.refusedCount, result.getP99())
+		if result.rejectedCount > 0 {
+			c.t.Errorf("%d calls were refused, expected none; p99=%v", result.rejectedCount, result.getP99())
 		}
 	})
 }
@@ -289,8 +289,8 @@ func TestBurstWaitsLongerThanAFlood(t *testing.T) {
 	runCluster(t, "burst", func(c *testCluster) {
 		result := c.offer(load, time.Second)
 		c.calls.Wait()
-		if result.refusedCount > 0 {
-			c.t.Errorf("%d calls of a burst that takes 5 s were refused, expected none", result.refusedCount)
+		if result.rejectedCount > 0 {
+			c.t.Errorf("%d calls of a burst that takes 5 s were refused, expected none", result.rejectedCount)
 		}
 	})
 	for name, test := range map[string]struct {
@@ -327,8 +327,8 @@ func TestBurstOnDisksThatHaveJustSlowedDownIsNotThrottled(t *testing.T) {
 	} {
 		runCluster(t, name, func(c *testCluster) {
 			result := c.offerBurstOnSlowDisks(load, 100*time.Millisecond)
-			if result.refusedCount > 0 || result.getP99() > 3*time.Second {
-				c.t.Errorf("%d refused calls and p99=%v, expected none and at most 3s", result.refusedCount, result.getP99())
+			if result.rejectedCount > 0 || result.getP99() > 3*time.Second {
+				c.t.Errorf("%d refused calls and p99=%v, expected none and at most 3s", result.rejectedCount, result.getP99())
 			}
 		})
 	}
@@ -343,7 +343,7 @@ func TestBurstOnDisksThatHaveJustSlowedDownTakesFewCommits(t *testing.T) {
 	})
 }
 
-func TestStallRefusesNothing(t *testing.T) {
+func TestStallRejectsNothing(t *testing.T) {
 	errRedirect := errors.New("redirect")
 	for _, stallError := range []error{nil, errRedirect} {
 		runCluster(t, fmt.Sprint(stallError), func(c *testCluster) {
@@ -371,7 +371,7 @@ func TestAbandonedCallLeavesTheQueue(t *testing.T) {
 	})
 }
 
-func TestOnlyAFloodingConnectionIsRefusedEarly(t *testing.T) {
+func TestOnlyAFloodingConnectionIsRejectedEarly(t *testing.T) {
 	gate, now := NewGate(nil), time.Now()
 	flooding, mixed, light := new(Source), new(Source), new(Source)
 	for range maxOverflowCalls {
@@ -383,11 +383,11 @@ func TestOnlyAFloodingConnectionIsRefusedEarly(t *testing.T) {
 	for _, source := range []*Source{flooding, mixed, light} {
 		source.floodedAt.Store(1)
 	}
-	if gate.ShouldRefuse(flooding, now, PressureNone) {
+	if gate.ShouldReject(flooding, now, PressureNone) {
 		t.Error("a long queue alone caused a refusal")
 	}
 	for source, expected := range map[*Source]bool{flooding: true, mixed: false, light: false, new(Source): false} {
-		if actual := gate.ShouldRefuse(source, now, PressureCongested); actual != expected {
+		if actual := gate.ShouldReject(source, now, PressureCongested); actual != expected {
 			t.Errorf("ShouldRefuse returned %t for %d waiting calls, expected %t", actual, source.waitingCount.Load(), expected)
 		}
 	}

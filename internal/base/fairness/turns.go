@@ -23,14 +23,14 @@ type Turn struct {
 	EarlierCount int
 	// GetFlow is called only if the turn is taken.
 	GetFlow func() Flow
-	// RefusalTime, unless it is zero, ends the wait with `too many requests`.
-	RefusalTime time.Time
+	// RejectionTime, unless it is zero, ends the wait with `too many requests`.
+	RejectionTime time.Time
 }
 
 // Turns lets one call at a time wait for a resource with a FIFO queue, which thus serves flows fairly. The zero value is ready for use.
 //
-// A flow has overflowed from the moment at which one of its calls waits until its RefusalTime or its deadline, until its
-// backlog ends. It then finishes the calls that it has begun before any other, and its excess is refused on arrival.
+// A flow has overflowed from the moment at which one of its calls waits until its RejectionTime or its deadline, until its
+// backlog ends. It then finishes the calls that it has begun before any other, and its excess is rejected on arrival.
 type Turns struct {
 	mutex   sync.Mutex
 	isTaken bool
@@ -66,7 +66,7 @@ func (t *Turns) countCall(connection uint64, delta int) {
 }
 
 func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
-	flow, isRefusable := turn.GetFlow(), !turn.RefusalTime.IsZero()
+	flow, isRefusable := turn.GetFlow(), !turn.RejectionTime.IsZero()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isTaken {
@@ -83,7 +83,7 @@ func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
 	waiting.isLeading = turn.EarlierCount > 0 && (turn.EarlierCount < maxLeadingTurns || hasOverflowed)
 	t.queue.add(&flow, waiting)
 	t.mutex.Unlock()
-	err := waiting.waitForResult(ctx, turn.RefusalTime)
+	err := waiting.waitForResult(ctx, turn.RejectionTime)
 	t.mutex.Lock()
 	if waiting.leaf == nil {
 		return nil
@@ -96,15 +96,15 @@ func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
 	return err
 }
 
-func (w *waiter) waitForResult(ctx context.Context, refusalTime time.Time) error {
-	var refusal <-chan time.Time
-	if !refusalTime.IsZero() {
-		refusal = time.After(time.Until(refusalTime))
+func (w *waiter) waitForResult(ctx context.Context, rejectionTime time.Time) error {
+	var rejection <-chan time.Time
+	if !rejectionTime.IsZero() {
+		rejection = time.After(time.Until(rejectionTime))
 	}
 	select {
 	case err := <-w.result:
 		return err
-	case <-refusal:
+	case <-rejection:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case <-ctx.Done():
 		return ctx.Err()

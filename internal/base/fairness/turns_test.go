@@ -57,8 +57,8 @@ func runScans(t *testing.T, sliceCount int, duration time.Duration) (countsByErr
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			var err error
-			turn := Turn{Cost: 1, GetFlow: func() Flow { return NewFlow(Class{}) }, RefusalTime: time.Now().Add(timeout * 4 / 5)}
-			for ; turn.EarlierCount < sliceCount && err == nil; turn.EarlierCount, turn.RefusalTime = turn.EarlierCount+1, (time.Time{}) {
+			turn := Turn{Cost: 1, GetFlow: func() Flow { return NewFlow(Class{}) }, RejectionTime: time.Now().Add(timeout * 4 / 5)}
+			for ; turn.EarlierCount < sliceCount && err == nil; turn.EarlierCount, turn.RejectionTime = turn.EarlierCount+1, (time.Time{}) {
 				if err = turns.RunInTurn(ctx, turn, func() error { slot <- struct{}{}; return nil }); err == nil {
 					time.Sleep(sliceDuration)
 					<-slot

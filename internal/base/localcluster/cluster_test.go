@@ -82,7 +82,7 @@ func TestMemberLifecycle(t *testing.T) {
 	if size, err := member.GetDirectorySize(); err != nil || size == 0 {
 		t.Errorf("size=%d, err=%v before Wipe, expected a positive size", size, err)
 	}
-	require.NoError(t, member.Wipe())
+	require.NoError(t, member.Erase())
 	if size, err := member.GetDirectorySize(); err != nil || size != 0 {
 		t.Errorf("size=%d, err=%v after Wipe, expected 0", size, err)
 	}

@@ -227,8 +227,8 @@ func (m *Member) Restart() error {
 	return m.Start()
 }
 
-// Wipe kills the process if it is running and deletes its data directory.
-func (m *Member) Wipe() error {
+// Erase kills the process if it is running and deletes its data directory.
+func (m *Member) Erase() error {
 	m.Kill()
 	return os.RemoveAll(m.DataDirectory)
 }

@@ -31,8 +31,8 @@ const (
 	// exceeds maxUtilization.
 	windowLength   = 20
 	maxUtilization = 0.85
-	// maxSoleUtilization applies to one processor, whose queue no other one takes over.
-	maxSoleUtilization = 0.7
+	// maxSingleUtilization applies to one processor, whose queue no other one takes over.
+	maxSingleUtilization = 0.7
 )
 
 // policy selects the processor count from recent samples.
@@ -46,7 +46,7 @@ type policy struct {
 
 func (p *policy) selectCount(s Sample) int {
 	demand := int(math.Ceil(s.CoreCount / maxUtilization))
-	if s.CoreCount > maxSoleUtilization {
+	if s.CoreCount > maxSingleUtilization {
 		demand = max(demand, 2)
 	}
 	// Congestion covers bursts, and a machine that withholds CPU time so that utilization looks low.

@@ -15,7 +15,7 @@ var (
 	ErrLocked = errors.New("locked by another process")
 	// ErrDirectoryLost is returned once the path of a locked directory names another one, or none.
 	ErrDirectoryLost = errors.New("the data directory is no longer at its path")
-	// ErrCorrupt is wrapped by errors that report damage to synced data.
+	// ErrCorrupt is wrapped by errors that report corruption to synced data.
 	ErrCorrupt = errors.New("data directory is corrupt")
 	// ErrSyncFailed is wrapped by the error of a sync, whatever its errno. The kernel
 	// may have dropped the data, so a second sync that succeeds proves nothing.

@@ -38,7 +38,7 @@ func (OS) Open(path string, flags OpenFlags) (File, error) {
 // Remove implements FS.
 func (OS) Remove(path string) error { return os.Remove(path) }
 
-// Rename implements FS. It refuses to move a relative symbolic link to another directory, where it would have another target.
+// Rename implements FS. It rejects to move a relative symbolic link to another directory, where it would have another target.
 func (OS) Rename(oldPath, newPath string) error {
 	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
 		target, err := os.Readlink(oldPath)

@@ -7,14 +7,14 @@ import (
 )
 
 // ReadOnly is the operating system's file system for offline commands. It needs
-// no write permission, refuses every change, and syncs nothing.
+// no write permission, rejects every change, and syncs nothing.
 type ReadOnly struct {
 	// OnUnreadable is called, concurrently, for each page that the device fails to
 	// read. That page reads as zeros, so that the rest of its file stays usable.
 	OnUnreadable func(path string, cause error)
 }
 
-func refuseChange(path string) error {
+func rejectChange(path string) error {
 	return &fs.PathError{Op: "change", Path: path, Err: syscall.EROFS}
 }
 
@@ -28,13 +28,13 @@ func (r ReadOnly) Open(path string, _ OpenFlags) (File, error) {
 }
 
 // Remove implements FS.
-func (ReadOnly) Remove(path string) error { return refuseChange(path) }
+func (ReadOnly) Remove(path string) error { return rejectChange(path) }
 
 // Rename implements FS.
-func (ReadOnly) Rename(oldPath, _ string) error { return refuseChange(oldPath) }
+func (ReadOnly) Rename(oldPath, _ string) error { return rejectChange(oldPath) }
 
 // MakeDirectory implements FS.
-func (ReadOnly) MakeDirectory(path string) error { return refuseChange(path) }
+func (ReadOnly) MakeDirectory(path string) error { return rejectChange(path) }
 
 // SyncDirectory implements FS.
 func (ReadOnly) SyncDirectory(string) error { return nil }

@@ -36,7 +36,7 @@ func ReadFromMember(member *pb.Member) string {
 	return name
 }
 
-// IsReplica reports whether a listed member is a learner that serves clients. Those of etcd refuse them.
+// IsReplica reports whether a listed member is a learner that serves clients. Those of etcd reject them.
 func IsReplica(member *pb.Member) bool {
 	_, isFound := findZone(member)
 	return member.IsLearner && isFound

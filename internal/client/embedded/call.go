@@ -87,7 +87,7 @@ func (c *call) encodeRequest(message any) (*pool.Buffer, error) {
 	return buffer, nil
 }
 
-// ReserveResponse refuses a response above the limit of the call, before it is buffered.
+// ReserveResponse rejects a response above the limit of the call, before it is buffered.
 func (c *call) ReserveResponse(byteCount int) error {
 	if byteCount > c.maxReceiveBytes {
 		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", byteCount, c.maxReceiveBytes)

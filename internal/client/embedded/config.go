@@ -82,7 +82,7 @@ func splitEndpoint(endpoint string) (scheme, address string) {
 	return "", endpoint
 }
 
-// convertEndpoints returns clientv3's endpoints as URLs. It keeps an unknown scheme, which the Cluster refuses.
+// convertEndpoints returns clientv3's endpoints as URLs. It keeps an unknown scheme, which the Cluster rejects.
 func convertEndpoints(endpoints []string, usesTLS bool) (urls []string) {
 	suffix := ""
 	if usesTLS {

@@ -3,7 +3,7 @@ package hedging
 import "time"
 
 const (
-	// minDelay is the shortest time after which a call is late or a member silent. Scheduling can take that long.
+	// minDelay is the shortest time after which a call is late or a member unresponsive. Scheduling can take that long.
 	minDelay = 5 * time.Millisecond
 	maxDelay = time.Second
 	// initialWriteDelay serves a proxy that has made few writes. A healthy commit is shorter.

@@ -20,11 +20,11 @@ const (
 type Kind uint8
 
 const (
-	// KindOnce has an effect and no request ID. It is sent again only after a refusal.
+	// KindOnce has an effect and no request ID. It is sent again only after a rejection.
 	KindOnce Kind = iota
 	// KindRead has no effect and costs little.
 	KindRead
-	// KindScan has no effect, but may take long on any member. Lateness alone does not copy it.
+	// KindScan has no effect, but may take long on any member. Delay alone does not copy it.
 	KindScan
 	// KindWrite has a request ID.
 	KindWrite
@@ -36,8 +36,8 @@ const (
 type Outcome uint8
 
 const (
-	// OutcomeAnswer is the result of the call, which may be an error that any member would return.
-	OutcomeAnswer Outcome = iota
+	// OutcomeResponse is the result of the call, which may be an error that any member would return.
+	OutcomeResponse Outcome = iota
 	// OutcomeRedirect had no effect, because of that member or its connection.
 	OutcomeRedirect
 	// OutcomeShed had no effect, for a reason that other members may share: overload, or no leader.
@@ -52,18 +52,18 @@ const (
 	OutcomeFenced
 )
 
-// Verdict is the state of a call.
-type Verdict uint8
+// Decision is the state of a call.
+type Decision uint8
 
 const (
-	// VerdictPending needs further calls of Advance.
-	VerdictPending Verdict = iota
-	// VerdictAnswered follows OutcomeAnswer.
-	VerdictAnswered
-	// VerdictRefused means that every copy was refused. The last refusal may be passed on, or the call repeated under a new ID.
-	VerdictRefused
-	// VerdictUnknown means that a copy may have taken effect, or still may.
-	VerdictUnknown
+	// DecisionPending needs further calls of Advance.
+	DecisionPending Decision = iota
+	// DecisionResponded follows OutcomeResponse.
+	DecisionResponded
+	// DecisionRejected means that every copy was rejected. The last rejection may be passed on, or the call repeated under a new ID.
+	DecisionRejected
+	// DecisionUnknown means that a copy may have taken effect, or still may.
+	DecisionUnknown
 )
 
 // sentCopy is an unanswered copy, or the zero value.
@@ -84,7 +84,7 @@ type Call struct {
 
 	kind      Kind
 	startTime time.Time
-	// subject is the member on trial, or nil.
+	// subject is the member being probed, or nil.
 	subject *Member
 	copies  [MaxCopies]sentCopy
 	// sendTime is that of the latest copy.
@@ -97,11 +97,11 @@ type Call struct {
 	lastOutcome Outcome
 	retryTime   time.Time
 	// isUncertain is set once a copy has ended with an unknown effect.
-	isUncertain, isAnswered bool
-	// The copy that answered was sent at answerSendTime, and took answerLatency.
-	answerSendTime time.Time
-	answerLatency  time.Duration
-	isSample       bool
+	isUncertain, hasResponse bool
+	// The copy that answered was sent at responseSendTime, and took responseLatency.
+	responseSendTime time.Time
+	responseLatency  time.Duration
+	isSample         bool
 }
 
 // NewCall starts a call. Advance sends it, and FinishCall must follow.
@@ -115,8 +115,8 @@ func (p *Policy) NewCall(kind Kind, now time.Time) Call {
 	return Call{kind: kind, startTime: now, isSample: isSample}
 }
 
-// NewTrial is NewCall for a read that goes to m first. m passes unless another member answers clearly sooner, or none does.
-func (p *Policy) NewTrial(m *Member, now time.Time) Call {
+// NewProbe is NewCall for a read that goes to m first. m passes unless another member answers clearly sooner, or none does.
+func (p *Policy) NewProbe(m *Member, now time.Time) Call {
 	return Call{kind: KindRead, startTime: now, subject: m}
 }
 
@@ -128,13 +128,13 @@ func (c *Call) MayHaveEffect() bool { return c.isUncertain || c.CountPendingCopi
 
 // Step is what a call needs next.
 type Step struct {
-	Verdict Verdict
+	Decision Decision
 	// Target, unless it is nil, gets a copy now, whose end is reported with CopyIndex.
 	Target    *Member
 	CopyIndex int
 	// AcceptsRedirect tells Target that a healthy member can take the copy instead.
 	AcceptsRedirect bool
-	// LateAfter is 0 unless the only reason for the copy is that the call has taken this long. Target may refuse it if it is as slow.
+	// LateAfter is 0 unless the only reason for the copy is that the call has taken this long. Target may reject it if it is as slow.
 	LateAfter time.Duration
 	// Pings is a result of StartPings.
 	Pings []*Member
@@ -146,8 +146,8 @@ type Step struct {
 func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 	delay, age := p.getEstimator(c.kind).getDelay(), now.Sub(c.startTime)
 	switch {
-	case c.isAnswered:
-		return Step{Verdict: VerdictAnswered}
+	case c.hasResponse:
+		return Step{Decision: DecisionResponded}
 	case c.sentCount == 0:
 		step = p.sendFirstCopy(c, now)
 	case c.CountPendingCopies() == 0:
@@ -173,7 +173,7 @@ func (p *Policy) getEstimator(kind Kind) *delayEstimator {
 	return &p.writeDelay
 }
 
-// getTolerance returns by how much a healthy member may be slower than another. Trials need the writes' view of an overload.
+// getTolerance returns by how much a healthy member may be slower than another. Probes need the writes' view of an overload.
 func (p *Policy) getTolerance(kind Kind) time.Duration {
 	return max(p.getEstimator(kind).getDelay()/3, p.writeDelay.getDelay()/3, minDelay, p.ownDelay.getMargin())
 }
@@ -214,22 +214,24 @@ func (p *Policy) sendFirstCopy(c *Call, now time.Time) Step {
 	return step
 }
 
-// hasAlternative reports whether a member other than m answers, and has failed no trial.
+// hasAlternative reports whether a member other than m answers, and has failed no probe.
 func (p *Policy) hasAlternative(m *Member) bool {
-	return p.selectMemberWhere(func(other *Member) bool { return other != m && !other.isSilent && other.penalty <= suspectPenalty }) != nil
+	return p.selectMemberWhere(func(other *Member) bool {
+		return other != m && !other.isUnresponsive && other.penalty <= suspectPenalty
+	}) != nil
 }
 
-// repeatCall continues a call whose copies have all ended without an answer.
+// repeatCall continues a call whose copies have all ended without a response.
 func (p *Policy) repeatCall(c *Call, now time.Time) Step {
 	isShed := c.lastOutcome == OutcomeShed && !c.isUncertain
-	target := p.selectMemberWhere(func(m *Member) bool { return m != c.lastMember && !m.isSilent })
+	target := p.selectMemberWhere(func(m *Member) bool { return m != c.lastMember && !m.isUnresponsive })
 	mayRepeatShed := c.shedCount == 1 && target != nil && p.budget.hasCopy() && !now.Before(p.budget.speculationTime) ||
 		c.IsLight && c.shedCount < maxLightShedCount
 	switch {
 	case c.isUncertain && (c.kind == KindOnce || c.errorCount >= maxErrorCount):
-		return Step{Verdict: VerdictUnknown}
+		return Step{Decision: DecisionUnknown}
 	case !c.isUncertain && c.lastOutcome == OutcomeRejection, isShed && !mayRepeatShed:
-		return Step{Verdict: VerdictRefused}
+		return Step{Decision: DecisionRejected}
 	case target == nil:
 		target = p.SelectMember()
 	}
@@ -256,13 +258,13 @@ func (p *Policy) countCopy(c *Call, isBudgeted bool) {
 
 // hedgeCall continues a call whose unanswered copies are all late.
 func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
-	silenceTimeout := p.getTolerance(c.kind)
+	inactivityTimeout := p.getTolerance(c.kind)
 	if p.budget.hasDebt() {
-		silenceTimeout = max(2*delay, longSilence)
+		inactivityTimeout = max(2*delay, longInactivity)
 	}
-	target := p.selectMemberWhere(func(m *Member) bool { return !m.isSilent && c.findCopy(m) < 0 })
-	// areAllSilent also counts a member that answers pings, but redirects calls while target does not.
-	areAllSilent, minPenalty := true, failedPenalty
+	target := p.selectMemberWhere(func(m *Member) bool { return !m.isUnresponsive && c.findCopy(m) < 0 })
+	// areAllUnresponsive also counts a member that answers pings, but redirects calls while target does not.
+	areAllUnresponsive, minPenalty := true, failedPenalty
 	for _, sent := range c.copies {
 		if sent.member == nil || sent.member.isRetired {
 			continue
@@ -270,15 +272,15 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 		if c.kind != KindScan && c.kind != KindOnce && now.Sub(sent.sendTime) >= p.GetStallTimeout() {
 			p.SuspectMember(sent.member, now)
 		}
-		isStranded := target != nil && target.redirectTime.IsZero() && sent.member.redirectTime.After(sent.sendTime) && now.Sub(sent.sendTime) >= silenceTimeout
-		areAllSilent = (p.checkSilence(sent.member, silenceTimeout, now) || isStranded) && areAllSilent
+		isStranded := target != nil && target.redirectTime.IsZero() && sent.member.redirectTime.After(sent.sendTime) && now.Sub(sent.sendTime) >= inactivityTimeout
+		areAllUnresponsive = (p.checkInactivity(sent.member, inactivityTimeout, now) || isStranded) && areAllUnresponsive
 		minPenalty = min(minPenalty, sent.member.penalty)
 	}
 	var lateAfter time.Duration
 	switch {
 	case target == nil || c.kind == KindOnce || c.findCopy(nil) < 0 || now.Before(c.retryTime) || c.errorCount >= maxErrorCount:
 		return Step{}
-	case areAllSilent || c.subject != nil:
+	case areAllUnresponsive || c.subject != nil:
 	case !p.budget.hasCopy():
 		return Step{}
 	case minPenalty > target.penalty:
@@ -287,8 +289,8 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 	default:
 		p.budget.speculationTime, lateAfter = now.Add(delay), delay
 	}
-	p.countCopy(c, !areAllSilent)
-	step := c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllSilent && c.subject == nil, isSpeculative: lateAfter > 0})
+	p.countCopy(c, !areAllUnresponsive)
+	step := c.addCopy(sentCopy{member: target, sendTime: now, isExempt: areAllUnresponsive && c.subject == nil, isSpeculative: lateAfter > 0})
 	step.LateAfter = lateAfter
 	return step
 }
@@ -298,13 +300,13 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 	ended := c.copies[index]
 	c.copies[index] = sentCopy{}
 	c.endedCount++
-	if c.isAnswered {
-		if ended.member == c.subject && outcome == OutcomeAnswer {
+	if c.hasResponse {
+		if ended.member == c.subject && outcome == OutcomeResponse {
 			c.lastMember = ended.member
 		}
 		return
 	}
-	// The member has refused only the speculation, which the redirect of the first copy has made obsolete.
+	// The member has rejected only the speculation, which the redirect of the first copy has made obsolete.
 	if ended.isSpeculative && outcome == OutcomeShed && c.lastOutcome == OutcomeRedirect {
 		return
 	}
@@ -314,8 +316,8 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 		c.retryTime = now.Add(limit/2 + p.drawDuration(limit/2))
 	}
 	switch outcome {
-	case OutcomeAnswer:
-		p.recordAnswer(c, ended, now)
+	case OutcomeResponse:
+		p.recordResponse(c, ended, now)
 	case OutcomeRedirect:
 		p.SuspectMember(ended.member, now)
 	case OutcomeShed:
@@ -332,10 +334,10 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 	}
 }
 
-func (p *Policy) recordAnswer(c *Call, answered sentCopy, now time.Time) {
-	c.isAnswered, c.answerSendTime, c.answerLatency = true, answered.sendTime, now.Sub(answered.sendTime)
+func (p *Policy) recordResponse(c *Call, responded sentCopy, now time.Time) {
+	c.hasResponse, c.responseSendTime, c.responseLatency = true, responded.sendTime, now.Sub(responded.sendTime)
 	for _, sent := range c.copies {
-		if sent.isExempt && sent.sendTime.After(answered.sendTime) {
+		if sent.isExempt && sent.sendTime.After(responded.sendTime) {
 			p.budget.chargeCopy()
 		}
 	}
@@ -346,27 +348,27 @@ func (p *Policy) recordAnswer(c *Call, answered sentCopy, now time.Time) {
 func (p *Policy) GetGracePeriod(c *Call) time.Duration {
 	for _, sent := range c.copies {
 		if c.isOvertaken(sent) {
-			return max(min(c.answerLatency, maxDelay)/2, p.getTolerance(c.kind))
+			return max(min(c.responseLatency, maxDelay)/2, p.getTolerance(c.kind))
 		}
 	}
 	return 0
 }
 
 func (c *Call) isOvertaken(sent sentCopy) bool {
-	return sent.member != nil && c.isAnswered && sent.sendTime.Before(c.answerSendTime)
+	return sent.member != nil && c.hasResponse && sent.sendTime.Before(c.responseSendTime)
 }
 
 // FinishCall ends c, in any state. The caller cancels its unanswered copies.
 func (p *Policy) FinishCall(c *Call, now time.Time) {
 	if c.subject != nil {
 		// Moving away from an overloaded member would add handshakes and watches to the load.
-		p.finishTrial(c.subject, c.isAnswered && c.lastMember == c.subject || c.shedCount > 0, now)
+		p.finishProbe(c.subject, c.hasResponse && c.lastMember == c.subject || c.shedCount > 0, now)
 		return
 	}
 	if estimator := p.getEstimator(c.kind); c.isSample {
 		estimator.isSampling = false
-		if c.isAnswered {
-			estimator.recordLatency(c.answerLatency)
+		if c.hasResponse {
+			estimator.recordLatency(c.responseLatency)
 		}
 	}
 	for _, sent := range c.copies {

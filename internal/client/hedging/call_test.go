@@ -19,7 +19,7 @@ func newConnectedPolicy() *Policy {
 	return p
 }
 
-func TestCallIsRefusedOnlyIfEveryCopyWas(t *testing.T) {
+func TestCallIsRejectedOnlyIfEveryCopyWas(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p, now := newConnectedPolicy(), startTime
 		for range 20 {
@@ -27,11 +27,11 @@ func TestCallIsRefusedOnlyIfEveryCopyWas(t *testing.T) {
 			c, pending, hasUnknownCopy := p.NewCall(kind, now), []int{}, false
 			for range 30 {
 				step, mayHaveEffect := p.Advance(&c, now), hasUnknownCopy || len(pending) > 0
-				if step.Verdict == VerdictRefused && mayHaveEffect || step.Verdict == VerdictUnknown && (!hasUnknownCopy || len(pending) > 0) ||
+				if step.Decision == DecisionRejected && mayHaveEffect || step.Decision == DecisionUnknown && (!hasUnknownCopy || len(pending) > 0) ||
 					step.Target != nil && (kind == KindOnce && mayHaveEffect || slices.Contains(pending, step.CopyIndex)) {
 					t.Fatalf("step %+v follows the unanswered copies %v, with hasUnknownCopy=%v", step, pending, hasUnknownCopy)
 				}
-				if step.Verdict != VerdictPending {
+				if step.Decision != DecisionPending {
 					break
 				}
 				if step.Target != nil {
@@ -55,22 +55,22 @@ func TestCallIsRefusedOnlyIfEveryCopyWas(t *testing.T) {
 	})
 }
 
-func TestCallAtASilentMemberNeedsNoBudget(t *testing.T) {
-	for _, isSilent := range []bool{false, true} {
+func TestCallAtAnUnresponsiveMemberNeedsNoBudget(t *testing.T) {
+	for _, isUnresponsive := range []bool{false, true} {
 		p := newConnectedPolicy()
 		p.budget.credit = 0
 		c, primary := p.NewCall(KindWrite, startTime), p.SelectMember()
 		for now := startTime; now.Sub(startTime) < 20*time.Millisecond; {
 			step := p.Advance(&c, now)
 			for _, m := range step.Pings {
-				if m != primary || !isSilent {
+				if m != primary || !isUnresponsive {
 					p.RecordPing(m, now)
 				}
 			}
 			now = step.WakeTime
 		}
-		if isCopied := c.CountPendingCopies() == 2; isCopied != isSilent {
-			t.Errorf("isCopied is %v, and isSilent %v", isCopied, isSilent)
+		if isCopied := c.CountPendingCopies() == 2; isCopied != isUnresponsive {
+			t.Errorf("isCopied is %v, and isSilent %v", isCopied, isUnresponsive)
 		}
 	}
 }
@@ -80,7 +80,7 @@ func TestShedCallsAreRepeatedOnlyWithinTheBudgetOrForALightCaller(t *testing.T) 
 		p, now := newConnectedPolicy(), startTime
 		c := p.NewCall(KindWrite, now)
 		p.budget.credit, c.IsLight = 0, isLight
-		for step := p.Advance(&c, now); step.Verdict != VerdictRefused; step = p.Advance(&c, now) {
+		for step := p.Advance(&c, now); step.Decision != DecisionRejected; step = p.Advance(&c, now) {
 			now = step.WakeTime
 			if step.Target != nil {
 				p.RecordOutcome(&c, step.CopyIndex, OutcomeShed, now)
@@ -146,7 +146,7 @@ func TestRemovedMemberIsReplacedByAnAddedOne(t *testing.T) {
 	}
 }
 
-func TestRefusedSpeculationFailsNoRedirectedCall(t *testing.T) {
+func TestRejectedSpeculationFailsNoRedirectedCall(t *testing.T) {
 	p, now := newConnectedPolicy(), startTime
 	c := p.NewCall(KindWrite, now)
 	first := p.Advance(&c, now)

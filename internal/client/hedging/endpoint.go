@@ -125,7 +125,7 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 		e := p.endpoints[index]
 		e.isAdvertised, e.memberID, e.zone, e.isReplica = true, member.MemberID, member.Zone, member.IsReplica
 	}
-	// A sole URL that no member advertises as its own may be a balancer's, which can lead to two members.
+	// A single URL that no member advertises as its own may be a balancer's, which can lead to two members.
 	if first := p.endpoints[0]; p.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
 		p.endpoints = slices.Insert(p.endpoints, 1, &Endpoint{URL: first.URL, weight: first.weight + 1, isGiven: true, isLocal: first.isLocal})
 	}

@@ -2,9 +2,9 @@ package hedging
 
 import "sync"
 
-// The numbers of a write are 2^headroomBitsPerRefusal times further ahead after each refusal, up to 2^maxHeadroomBits.
+// The numbers of a write are 2^headroomBitsPerRejection times further ahead after each rejection, up to 2^maxHeadroomBits.
 // Frequent abandonments would otherwise starve a write that is always overtaken, such as a large one.
-const headroomBitsPerRefusal, maxHeadroomBits = 16, 32
+const headroomBitsPerRejection, maxHeadroomBits = 16, 32
 
 // Fence numbers the copies of a proxy's writes for requestid.Fence. It is safe for concurrent use.
 type Fence struct {
@@ -16,9 +16,9 @@ type Fence struct {
 // FencedWrite is one write in the order of a Fence. It is safe for concurrent use.
 type FencedWrite struct {
 	Fence *Fence
-	// number is the highest of a copy that may take effect, or 0. Fence.mutex guards it and refusalCount.
-	number       uint64
-	refusalCount int
+	// number is the highest of a copy that may take effect, or 0. Fence.mutex guards it and rejectionCount.
+	number         uint64
+	rejectionCount int
 }
 
 // NumberCopy returns the fields of requestid.Fence for a new copy. The copy may be sent
@@ -27,17 +27,17 @@ func (w *FencedWrite) NumberCopy() (floor, number uint64) {
 	f := w.Fence
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	number = f.lastNumber + 1<<min(headroomBitsPerRefusal*w.refusalCount, maxHeadroomBits)
+	number = f.lastNumber + 1<<min(headroomBitsPerRejection*w.rejectionCount, maxHeadroomBits)
 	f.lastNumber++
 	w.number = max(w.number, number)
 	return f.floor, number
 }
 
-// RecordRefusal follows requestid.ErrFenced.
-func (w *FencedWrite) RecordRefusal() {
+// RecordRejection follows requestid.ErrFenced.
+func (w *FencedWrite) RecordRejection() {
 	w.Fence.mutex.Lock()
 	defer w.Fence.mutex.Unlock()
-	w.refusalCount++
+	w.rejectionCount++
 }
 
 // Finish says that no copy will take effect any more.

@@ -15,20 +15,20 @@ func TestFloorCoversAbandonedWritesButNoFinishedOrLaterOne(t *testing.T) {
 	}
 }
 
-func TestRefusedWriteOutlastsFurtherAbandonmentsUntilItsOwn(t *testing.T) {
+func TestRejectedWriteOutlastsFurtherAbandonmentsUntilItsOwn(t *testing.T) {
 	var fence Fence
-	refused := FencedWrite{Fence: &fence}
-	refused.RecordRefusal()
-	_, refusedNumber := refused.NumberCopy()
+	rejected := FencedWrite{Fence: &fence}
+	rejected.RecordRejection()
+	_, rejectedNumber := rejected.NumberCopy()
 	for range 1000 {
 		other := FencedWrite{Fence: &fence}
-		if floor, _ := other.NumberCopy(); floor >= refusedNumber {
-			t.Fatalf("floor=%d, expected less than %d", floor, refusedNumber)
+		if floor, _ := other.NumberCopy(); floor >= rejectedNumber {
+			t.Fatalf("floor=%d, expected less than %d", floor, rejectedNumber)
 		}
 		other.Abandon()
 	}
-	refused.Abandon()
-	if floor, number := (&FencedWrite{Fence: &fence}).NumberCopy(); floor != refusedNumber || number <= floor {
-		t.Errorf("floor=%d number=%d, expected the floor %d and a higher number", floor, number, refusedNumber)
+	rejected.Abandon()
+	if floor, number := (&FencedWrite{Fence: &fence}).NumberCopy(); floor != rejectedNumber || number <= floor {
+		t.Errorf("floor=%d number=%d, expected the floor %d and a higher number", floor, number, rejectedNumber)
 	}
 }

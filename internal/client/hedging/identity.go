@@ -12,9 +12,9 @@ import (
 const minorityDelay = 5 * time.Second
 
 var (
-	// ErrForeignCluster is wrapped by the Err of a member of another cluster.
-	ErrForeignCluster = errors.New("the endpoint belongs to another cluster")
-	errDuplicate      = errors.New("the endpoint leads to a member that is connected already")
+	// ErrMismatchedCluster is wrapped by the Err of a member of another cluster.
+	ErrMismatchedCluster = errors.New("the endpoint belongs to another cluster")
+	errDuplicate         = errors.New("the endpoint leads to a member that is connected already")
 )
 
 // Identity is what a new connection reports.
@@ -53,7 +53,7 @@ func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
 func (p *Policy) selectCluster(now time.Time) uint64 {
 	given := p.endpoints[:p.countGivenEndpoints()]
 	var leadingID uint64
-	leadingCount, answerCount, awaitedCount, isComplete := 0, 0, 0, true
+	leadingCount, responseCount, awaitedCount, isComplete := 0, 0, 0, true
 	for _, e := range given {
 		if e.clusterID == 0 {
 			isComplete = isComplete && (e.hasFailed() || p.isDialOverdue(e, now))
@@ -68,13 +68,13 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 				count++
 			}
 		}
-		answerCount++
+		responseCount++
 		if count > leadingCount {
 			leadingID, leadingCount = e.clusterID, count
 		}
 	}
-	isComplete = isComplete && (awaitedCount == 0 || answerCount+awaitedCount <= 2*leadingCount)
-	isUnanimous := leadingCount == answerCount && leadingCount >= targetMembers
+	isComplete = isComplete && (awaitedCount == 0 || responseCount+awaitedCount <= 2*leadingCount)
+	isUnanimous := leadingCount == responseCount && leadingCount >= targetMembers
 	hasMajority := 2*leadingCount > len(given)
 	isCurrent := func(e *Endpoint) bool { return e.clusterID == p.clusterID }
 	if p.clusterID == 0 && (isComplete || isUnanimous || hasMajority) {
@@ -139,7 +139,7 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	switch e := m.Endpoint; {
 	case m.identity.ClusterID != p.clusterID:
 		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x; the proxy follows only a restore, and uses any other cluster after a restart",
-			ErrForeignCluster, m.identity.ClusterID, p.clusterID), now)
+			ErrMismatchedCluster, m.identity.ClusterID, p.clusterID), now)
 		return false
 	case p.isMemberConnected(m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)

@@ -11,7 +11,7 @@ const (
 	busyReadCount = 6
 )
 
-// IdleProbe decides when to ping a member whose streams are silent. A member lets each stream do so rarely if it has many. But
+// IdleProbe decides when to ping a member whose streams are unresponsive. A member lets each stream do so rarely if it has many. But
 // silence on a busy connection is unusual, so its interval follows its traffic. The zero value is ready for use.
 type IdleProbe struct {
 	interval  time.Duration

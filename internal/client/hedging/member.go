@@ -7,18 +7,18 @@ import (
 )
 
 const (
-	// A member's penalty is the number of trials that it must pass to get calls again. One that was
-	// slower than another has suspectPenalty, and each failed trial adds as much.
+	// A member's penalty is the number of probes that it must pass to get calls again. One that was
+	// slower than another has suspectPenalty, and each failed probe adds as much.
 	suspectPenalty = 4
-	// probationPenalty is that of an endpoint that returns after a failure. One failed trial ends its probation.
+	// probationPenalty is that of an endpoint that returns after a failure. One failed probe ends its probation.
 	probationPenalty = 2 * suspectPenalty
 	// failedPenalty moves a member's streams, and replaces its connection.
 	failedPenalty = 3 * suspectPenalty
 
-	// The mean intervals between trials. They are random, so that they cannot match a periodic fault.
-	trialInterval, failedTrialInterval = 250 * time.Millisecond, 2 * time.Second
-	// longSilence makes a member silent if no call waits for it, or if shorter silences were false alarms.
-	longSilence = 100 * time.Millisecond
+	// The mean intervals between probes. They are random, so that they cannot match a periodic fault.
+	probeInterval, failedProbeInterval = 250 * time.Millisecond, 2 * time.Second
+	// longInactivity makes a member unresponsive if no call waits for it, or if shorter silences were false alarms.
+	longInactivity = 100 * time.Millisecond
 	// queueingFactor is by how much the queueing delays of two equally loaded members commonly differ.
 	queueingFactor = 16
 	// minStallTimeout is the lowest result of GetStallTimeout.
@@ -28,7 +28,7 @@ const (
 // Member is one connection to a member.
 type Member struct {
 	Endpoint *Endpoint
-	// Err says why the member was retired or lost. It is nil for one that was merely surplus.
+	// Err says why the member was retired or lost. It is nil for one that was merely excess.
 	Err error
 
 	identity    Identity
@@ -36,21 +36,21 @@ type Member struct {
 	isRetired   bool
 
 	penalty int
-	// penaltyTime is when penalty was last raised, and trialTime when the next trial is due.
-	penaltyTime, trialTime time.Time
-	isOnTrial              bool
+	// penaltyTime is when penalty was last raised, and probeTime when the next probe is due.
+	penaltyTime, probeTime time.Time
+	isProbed               bool
 
 	// pingTime is when the latest ping was sent, and roundTrip how long the latest answer took.
-	pingTime                time.Time
-	roundTrip, minRoundTrip time.Duration
-	isPingPending, isSilent bool
-	// hasBacklog is set by CompareBacklog until the next answer to a ping.
+	pingTime                      time.Time
+	roundTrip, minRoundTrip       time.Duration
+	isPingPending, isUnresponsive bool
+	// hasBacklog is set by CompareBacklog until the next response to a ping.
 	hasBacklog bool
 	// redirectTime is when the latest answer to a ping arrived if RecordRedirectedPing followed it, and otherwise zero.
 	redirectTime time.Time
 }
 
-// IsSuspect reports whether m has trials to pass.
+// IsSuspect reports whether m has probes to pass.
 func (m *Member) IsSuspect() bool { return m.penalty > 0 }
 
 // HasIdentity reports whether another connection, which has reported identity, leads to m's member.
@@ -73,7 +73,7 @@ func compareBools(a, b bool) int {
 
 // compareMembers orders the member that should get calls first.
 func compareMembers(a, b *Member) int {
-	if order := cmp.Or(compareBools(a.isSilent, b.isSilent), cmp.Compare(a.penalty, b.penalty)); order != 0 {
+	if order := cmp.Or(compareBools(a.isUnresponsive, b.isUnresponsive), cmp.Compare(a.penalty, b.penalty)); order != 0 {
 		return order
 	}
 	if a.penalty > 0 && !a.penaltyTime.Equal(b.penaltyTime) {
@@ -120,7 +120,7 @@ func (p *Policy) countUsableMembers() (count int) {
 	return count
 }
 
-// SuspectMember keeps calls away from m, if another member is better, until it has passed its trials.
+// SuspectMember keeps calls away from m, if another member is better, until it has passed its probes.
 func (p *Policy) SuspectMember(m *Member, now time.Time) {
 	p.setPenalty(m, max(m.penalty, suspectPenalty), now)
 }
@@ -132,37 +132,37 @@ func (p *Policy) setPenalty(m *Member, penalty int, now time.Time) {
 		m.penaltyTime = now
 	}
 	if m.penalty != previous {
-		p.scheduleTrial(m, now)
+		p.scheduleProbe(m, now)
 	}
 }
 
-func (p *Policy) scheduleTrial(m *Member, now time.Time) {
-	interval := trialInterval
+func (p *Policy) scheduleProbe(m *Member, now time.Time) {
+	interval := probeInterval
 	if m.hasFailed() {
-		interval = failedTrialInterval
+		interval = failedProbeInterval
 	}
-	m.trialTime = now.Add(interval/2 + p.drawDuration(interval))
+	m.probeTime = now.Add(interval/2 + p.drawDuration(interval))
 	p.wakeAt(now)
 }
 
-func (p *Policy) finishTrial(m *Member, hasPassed bool, now time.Time) {
-	m.isOnTrial = false
+func (p *Policy) finishProbe(m *Member, hasPassed bool, now time.Time) {
+	m.isProbed = false
 	if hasPassed {
 		p.setPenalty(m, m.penalty-1, now)
 	} else {
 		p.setPenalty(m, m.penalty+suspectPenalty, now)
 	}
-	p.scheduleTrial(m, now)
+	p.scheduleProbe(m, now)
 }
 
-// GetStallTimeout returns the time without an answer that counts against a member even if no other
-// member is faster, because all connected ones may be hung or cut off. It is the timeout of a trial.
+// GetStallTimeout returns the time without a response that counts against a member even if no other
+// member is faster, because all connected ones may be hung or cut off. It is the timeout of a probe.
 func (p *Policy) GetStallTimeout() time.Duration {
 	return minStallTimeout + 4*max(p.readDelay.getDelay(), p.writeDelay.getDelay()) + 2*p.ownDelay.getMargin()
 }
 
 // StartPings returns the members that must be sent a request that needs neither a
-// disk nor a peer, unless a round began within minInterval. RecordPing follows each answer.
+// disk nor a peer, unless a round began within minInterval. RecordPing follows each response.
 func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members []*Member) {
 	if now.Sub(p.pingTime) < minInterval {
 		return nil
@@ -173,59 +173,59 @@ func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members [
 		}
 	}
 	p.pingTime = now
-	p.wakeAt(now.Add(longSilence))
+	p.wakeAt(now.Add(longInactivity))
 	return members
 }
 
-// RecordPing records the answer to a ping.
+// RecordPing records the response to a ping.
 func (p *Policy) RecordPing(m *Member, now time.Time) {
-	if m.isSilent && m.hasFailed() {
-		m.trialTime = now.Add(p.drawDuration(trialInterval))
+	if m.isUnresponsive && m.hasFailed() {
+		m.probeTime = now.Add(p.drawDuration(probeInterval))
 		p.wakeAt(now)
 	}
-	m.isPingPending, m.isSilent, m.hasBacklog, m.roundTrip = false, false, false, now.Sub(m.pingTime)
+	m.isPingPending, m.isUnresponsive, m.hasBacklog, m.roundTrip = false, false, false, now.Sub(m.pingTime)
 	m.minRoundTrip, m.redirectTime = min(m.minRoundTrip, m.roundTrip), time.Time{}
 }
 
-// RecordRedirectedPing follows RecordPing if the answer was a redirect, as from a member that is cut off from its peers. Its late calls are
+// RecordRedirectedPing follows RecordPing if the response was a redirect, as from a member that is cut off from its peers. Its late calls are
 // then copied outside the budget.
 func (p *Policy) RecordRedirectedPing(m *Member, now time.Time) { m.redirectTime = now }
 
-// checkSilence reports whether m has left a ping unanswered for timeout, and for much longer than another
-// member needed. An overloaded cluster and a paused proxy delay all answers, and so make no member silent.
-func (p *Policy) checkSilence(m *Member, timeout time.Duration, now time.Time) bool {
+// checkInactivity reports whether m has left a ping unanswered for timeout, and for much longer than another
+// member needed. An overloaded cluster and a paused proxy delay all responses, and so make no member unresponsive.
+func (p *Policy) checkInactivity(m *Member, timeout time.Duration, now time.Time) bool {
 	elapsed := now.Sub(m.pingTime)
 	isFaster := func(other *Member) bool {
 		margin := other.roundTrip + queueingFactor*(other.roundTrip-other.minRoundTrip) + p.ownDelay.getMargin()
 		return !other.isPingPending && !other.pingTime.Before(m.pingTime) && elapsed >= timeout+margin
 	}
-	if m.isPingPending && !m.isSilent && slices.ContainsFunc(p.members, isFaster) {
-		m.isSilent = true
+	if m.isPingPending && !m.isUnresponsive && slices.ContainsFunc(p.members, isFaster) {
+		m.isUnresponsive = true
 		p.SuspectMember(m, now)
 		if m.hasBacklog {
 			p.setPenalty(m, failedPenalty, now)
 		}
 	}
-	return m.isSilent
+	return m.isUnresponsive
 }
 
 func (p *Policy) checkPings(now time.Time) {
 	for _, m := range p.members {
-		if m.isPingPending && p.isDue(m.pingTime.Add(2*longSilence), now) {
-			p.checkSilence(m, longSilence, now)
+		if m.isPingPending && p.isDue(m.pingTime.Add(2*longInactivity), now) {
+			p.checkInactivity(m, longInactivity, now)
 		}
 		if m.isPingPending && p.isDue(m.pingTime.Add(p.GetStallTimeout()), now) {
-			m.isSilent, m.penalty = true, failedPenalty
+			m.isUnresponsive, m.penalty = true, failedPenalty
 		}
 	}
 }
 
-func (p *Policy) planTrials(now time.Time, plan *Plan) {
+func (p *Policy) planProbes(now time.Time, plan *Plan) {
 	for _, m := range p.members {
-		// A member with a fluctuating fault would pass a trial before each replacement.
+		// A member with a fluctuating fault would pass a probe before each replacement.
 		isBeingReplaced := m.hasFailed() && (!p.dialing.dueTime.IsZero() || len(plan.Dials) > 0) && p.hasAlternative(m)
-		if m.penalty > 0 && !m.isOnTrial && !isBeingReplaced && p.isDue(m.trialTime, now) {
-			m.isOnTrial, plan.Trials = true, append(plan.Trials, m)
+		if m.penalty > 0 && !m.isProbed && !isBeingReplaced && p.isDue(m.probeTime, now) {
+			m.isProbed, plan.Probes = true, append(plan.Probes, m)
 		}
 	}
 }

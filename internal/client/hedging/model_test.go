@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// never is the latency of a call that gets no answer.
+// never is the latency of a call that gets no response.
 const never = time.Hour
 
 var startTime = time.Unix(1e9, 0)
@@ -30,7 +30,7 @@ func (q *eventQueue) Pop() any          { *q = (*q)[:len(*q)-1]; return nil }
 
 // modelFault is the fault of a modeled member. The zero value is healthy.
 type modelFault struct {
-	// getDelay, unless it is nil, delays every answer. callDelay spares pings and dials.
+	// getDelay, unless it is nil, delays every response. callDelay spares pings and dials.
 	getDelay              func(*model) time.Duration
 	callDelay             time.Duration
 	isDead, isRedirecting bool
@@ -44,12 +44,12 @@ type model struct {
 	faults  [5]modelFault
 	proxies []*modelProxy
 	// The counts cover the latest call of runFor. latencies and dialCounts have an element for each second.
-	latencies                          [][]time.Duration
-	dialCounts                         []int
-	windowStart                        time.Time
-	callCount, copyCount, refusedCount int
-	trialCount, pingCount              int
-	firstCopyCounts                    [5]int
+	latencies                           [][]time.Duration
+	dialCounts                          []int
+	windowStart                         time.Time
+	callCount, copyCount, rejectedCount int
+	probeCount, pingCount               int
+	firstCopyCounts                     [5]int
 }
 
 type modelProxy struct {
@@ -78,7 +78,7 @@ func newModel(proxyCount int, meanInterval time.Duration, given ...string) *mode
 func (w *model) runFor(duration time.Duration) {
 	secondCount := int(duration/time.Second) + 1
 	w.latencies, w.dialCounts, w.windowStart = make([][]time.Duration, secondCount), make([]int, secondCount), w.now
-	w.callCount, w.copyCount, w.refusedCount, w.trialCount, w.pingCount, w.firstCopyCounts = 0, 0, 0, 0, 0, [5]int{}
+	w.callCount, w.copyCount, w.rejectedCount, w.probeCount, w.pingCount, w.firstCopyCounts = 0, 0, 0, 0, 0, [5]int{}
 	endTime := w.now.Add(duration)
 	for w.events[0].dueTime.Before(endTime) {
 		next := w.events[0]
@@ -128,9 +128,9 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	}
 	p.timerTime = time.Time{}
 	plan := p.Maintain(p.now)
-	for _, m := range plan.Trials {
-		p.trialCount++
-		p.runCall(p.NewTrial(m, p.now), p.GetStallTimeout())
+	for _, m := range plan.Probes {
+		p.probeCount++
+		p.runCall(p.NewProbe(m, p.now), p.GetStallTimeout())
 	}
 	for _, e := range plan.Dials {
 		p.dialCounts[p.now.Sub(p.windowStart)/time.Second]++
@@ -155,7 +155,7 @@ func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 	var advance func()
 	advance = func() {
 		step := p.Advance(&c, p.now)
-		isFinished = step.Verdict != VerdictPending || p.now.Sub(c.startTime) >= timeout
+		isFinished = step.Decision != DecisionPending || p.now.Sub(c.startTime) >= timeout
 		if isFinished {
 			p.recordCall(&c)
 			p.schedule(p.GetGracePeriod(&c), func() { p.FinishCall(&c, p.now) })
@@ -199,12 +199,12 @@ func (w *model) drawOutcome(c *Call, step Step, commitLatency time.Duration) (Ou
 	case fault.isDead:
 		return OutcomeLoss, roundTrip
 	case step.LateAfter > 0 && c.kind == KindWrite && fault.callDelay > step.LateAfter:
-		w.refusedCount++
+		w.rejectedCount++
 		return OutcomeShed, roundTrip
 	case fault.isRedirecting && step.AcceptsRedirect:
 		return OutcomeRedirect, roundTrip
 	default:
-		return OutcomeAnswer, roundTrip + fault.callDelay + max(commitLatency-w.now.Sub(c.startTime), min(commitLatency, 8*time.Millisecond))
+		return OutcomeResponse, roundTrip + fault.callDelay + max(commitLatency-w.now.Sub(c.startTime), min(commitLatency, 8*time.Millisecond))
 	}
 }
 
@@ -213,7 +213,7 @@ func (w *model) recordCall(c *Call) {
 		return
 	}
 	second, latency := c.startTime.Sub(w.windowStart)/time.Second, never
-	if c.isAnswered {
+	if c.hasResponse {
 		latency = w.now.Sub(c.startTime)
 	}
 	w.latencies[second], w.callCount, w.copyCount = append(w.latencies[second], latency), w.callCount+1, w.copyCount+c.sentCount-1

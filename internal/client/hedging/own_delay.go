@@ -6,12 +6,12 @@ const (
 	// A delay below minOwnDelay is within the fixed timeouts. maxOwnDelay keeps GetStallTimeout below the timeout of a connection.
 	minOwnDelay, maxOwnDelay = 20 * time.Millisecond, 2 * time.Second
 	ownDelayHalfLife         = time.Second
-	// An answer passes several goroutines of the client, each of which may wait that long.
+	// A response passes several goroutines of the client, each of which may wait that long.
 	ownDelayFactor = 4
 )
 
 // ownDelay estimates how long the client's own goroutines wait for a processor. It extends every timeout that counts against
-// a member. A starved process would otherwise replace its healthy members, and the trials and handshakes would keep it starved.
+// a member. A starved process would otherwise replace its healthy members, and the probes and handshakes would keep it starved.
 type ownDelay struct {
 	estimate  time.Duration
 	decayTime time.Time

@@ -8,7 +8,7 @@ import (
 func TestStarvedClientKeepsItsMembersAndStillLeavesAFrozenOne(t *testing.T) {
 	p, _ := connectTwoOfThree()
 	members := p.StartPings(0, startTime)
-	// The process does not run for 2 s, and its timer precedes the goroutines that read the answers.
+	// The process does not run for 2 s, and its timer precedes the goroutines that read the responses.
 	now := startTime.Add(2 * time.Second)
 	if plan := p.Maintain(now); len(plan.Dials) > 0 || members[0].IsSuspect() || members[1].IsSuspect() {
 		t.Fatalf("a pause of the client caused %d dials, and the penalties %d and %d", len(plan.Dials), members[0].penalty, members[1].penalty)

@@ -21,8 +21,8 @@ const (
 	callsPerDial = 100
 	// outageDialSpread replaces dialSpread while the connected members answer, but serve no call.
 	outageDialSpread = time.Second
-	// suspicionDelay precedes a dial because all members are suspect. A healthy one has passed its first trial by then.
-	suspicionDelay = 2 * trialInterval
+	// suspicionDelay precedes a dial because all members are suspect. A healthy one has passed its first probe by then.
+	suspicionDelay = 2 * probeInterval
 )
 
 var (
@@ -57,8 +57,8 @@ func (p *Policy) RemoveMember(m *Member, cause error, now time.Time) {
 	p.wakeAt(now)
 }
 
-// retireSurplus retires a failed member, or else the one with the lowest rank once the others have passed their trials.
-func (p *Policy) retireSurplus(now time.Time, plan *Plan) {
+// retireExcess retires a failed member, or else the one with the lowest rank once the others have passed their probes.
+func (p *Policy) retireExcess(now time.Time, plan *Plan) {
 	p.rankEndpoints(now)
 	for len(p.members) > targetMembers {
 		worst := slices.MaxFunc(p.members, func(a, b *Member) int {
@@ -79,13 +79,13 @@ func (p *Policy) retireSurplus(now time.Time, plan *Plan) {
 }
 
 func (p *Policy) planDials(now time.Time, plan *Plan) {
-	answeringCount := 0
+	respondingCount := 0
 	for _, m := range p.members {
-		if !m.isSilent || !m.hasFailed() {
-			answeringCount++
+		if !m.isUnresponsive || !m.hasFailed() {
+			respondingCount++
 		}
 	}
-	if answeringCount == 0 {
+	if respondingCount == 0 {
 		parallelCount := 1
 		if p.clusterID == 0 {
 			parallelCount = max(1, targetMembers-len(p.arrivals))
@@ -104,9 +104,9 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 	case !p.IsReady():
 		candidate, spread = p.selectEndpoint(outageBackoff, nil, now), outageDialSpread
 	case !slices.ContainsFunc(p.members, func(m *Member) bool { return m.penalty < suspectPenalty }):
-		// Two failed trials of each would outlast a short lease.
+		// Two failed probes of each would outlast a short lease.
 		candidate, fixedDelay, spread = p.selectEndpoint(outageBackoff, nil, now), suspicionDelay, outageDialSpread
-	case answeringCount < targetMembers:
+	case respondingCount < targetMembers:
 		candidate = p.selectEndpoint(deficitBackoff, nil, now)
 	case p.countUsableMembers() < targetMembers:
 		candidate = p.selectEndpoint(holdDown, nil, now)
@@ -164,8 +164,8 @@ func (p *Policy) getDialStagger(dialCount int) time.Duration {
 	return dialStagger<<min(max(dialCount-promptCount, 0), maxStaggerDoublings) + p.ownDelay.getMargin()
 }
 
-// abandonSurplusDials selects the overdue dials whose connections retireSurplus would close.
-func (p *Policy) abandonSurplusDials(now time.Time, plan *Plan) {
+// abandonExcessDials selects the overdue dials whose connections retireExcess would close.
+func (p *Policy) abandonExcessDials(now time.Time, plan *Plan) {
 	if len(p.members) < targetMembers || slices.ContainsFunc(p.members, (*Member).IsSuspect) {
 		return
 	}

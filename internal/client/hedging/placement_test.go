@@ -38,8 +38,8 @@ func TestProxyWithoutAServingMemberIgnoresTheHoldDown(t *testing.T) {
 
 func TestProxyFollowsARestoreToOneMember(t *testing.T) {
 	for name, c := range map[string]struct {
-		isRestored, isAdvertised, hasSurvivor bool
-		expectedID                            uint64
+		isRestored, isAdvertised, hasRemainingMember bool
+		expectedID                                   uint64
 	}{
 		"restore": {true, true, false, 2}, "empty cluster": {false, true, false, 1}, "no member's URL": {true, false, false, 1}, "old member answers": {true, true, true, 1},
 	} {
@@ -56,7 +56,7 @@ func TestProxyFollowsARestoreToOneMember(t *testing.T) {
 				switch {
 				case e == restored:
 					p.RecordConnection(e, Identity{ClusterID: 2, MemberID: 9, Succession: Succession{IsRestored: c.isRestored}}, 0, now)
-				case e == unused && c.hasSurvivor:
+				case e == unused && c.hasRemainingMember:
 					p.RecordConnection(e, Identity{ClusterID: 1, MemberID: 3}, 0, now)
 				default:
 					p.RecordDialFailure(e, now)
@@ -89,18 +89,18 @@ func TestProxyPrefersNoneOfSeveralLocalMembers(t *testing.T) {
 }
 
 func TestProxyDialsOnceBothMembersAreSuspect(t *testing.T) {
-	for _, passesTrial := range []bool{false, true} {
+	for _, passesProbe := range []bool{false, true} {
 		p, _ := connectTwoOfThree()
 		for _, m := range p.members {
 			p.SuspectMember(m, startTime)
 		}
 		dialCount := len(p.Maintain(startTime).Dials)
-		if passesTrial {
-			p.finishTrial(p.members[0], true, startTime.Add(trialInterval))
+		if passesProbe {
+			p.finishProbe(p.members[0], true, startTime.Add(probeInterval))
 		}
 		dialCount += len(p.Maintain(startTime.Add(outageDialSpread)).Dials)
-		if (dialCount == 0) != passesTrial {
-			t.Errorf("%d dials with passesTrial=%t", dialCount, passesTrial)
+		if (dialCount == 0) != passesProbe {
+			t.Errorf("%d dials with passesTrial=%t", dialCount, passesProbe)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package hedging has the decisions of a proxy: which members it connects to, which of them gets a
-// call, when a copy follows, and what the answers to the copies mean. It has no clock, goroutine or
+// call, when a copy follows, and what the responses to the copies mean. It has no clock, goroutine or
 // socket, so that the simulator can run it. See journal/hedging.md.
 package hedging
 
@@ -8,10 +8,10 @@ import (
 	"time"
 )
 
-// Statistics counts the decisions of a Policy. Trials and pings are neither calls nor copies.
+// Statistics counts the decisions of a Policy. Probes and pings are neither calls nor copies.
 type Statistics struct {
 	// HedgedCopies count against the budget. FailoverCopies were sent because
-	// a member was silent, redirected or failed the call, or lost its connection.
+	// a member was unresponsive, redirected or failed the call, or lost its connection.
 	Calls, HedgedCopies, FailoverCopies uint64
 	// Dials counts connection attempts, and Switches the changes of the member that gets the calls.
 	Dials, Switches uint64
@@ -69,8 +69,8 @@ type Plan struct {
 	Abandoned []*Endpoint
 	// Retired members get no further calls. Their connections close when the current ones have ended.
 	Retired []*Member
-	// Each of Trials needs a linearizable read, run as the Call of NewTrial.
-	Trials []*Member
+	// Each of Probes needs a linearizable read, run as the Call of NewProbe.
+	Probes []*Member
 }
 
 // Maintain evaluates the members and the endpoints.
@@ -81,10 +81,10 @@ func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	p.admitArrivals(now, &plan)
 	p.checkPings(now)
 	p.checkStrandedStreams(now)
-	p.retireSurplus(now, &plan)
-	p.abandonSurplusDials(now, &plan)
+	p.retireExcess(now, &plan)
+	p.abandonExcessDials(now, &plan)
 	p.planDials(now, &plan)
-	p.planTrials(now, &plan)
+	p.planProbes(now, &plan)
 	return plan
 }
 

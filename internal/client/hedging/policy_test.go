@@ -43,7 +43,7 @@ var followerFaults = map[string]modelFault{
 func (w *model) String() string {
 	p99, worstSecond := w.computeLatencies()
 	return fmt.Sprintf("p99 %v, worst second %v; %d calls, %d copies, %d trials, %d pings, at most %d dials a second; first copies %v",
-		p99.Round(100*time.Microsecond), worstSecond.Round(100*time.Microsecond), w.callCount, w.copyCount, w.trialCount, w.pingCount, slices.Max(w.dialCounts), w.firstCopyCounts)
+		p99.Round(100*time.Microsecond), worstSecond.Round(100*time.Microsecond), w.callCount, w.copyCount, w.probeCount, w.pingCount, slices.Max(w.dialCounts), w.firstCopyCounts)
 }
 
 func (w *model) assertLatencies(t *testing.T) {
@@ -109,8 +109,8 @@ func TestOverloadAddsLittleWork(t *testing.T) {
 		}
 		for range 2 {
 			w.runFor(time.Minute)
-			t.Log(w, w.refusedCount)
-			if 50*(w.copyCount-w.refusedCount) > w.callCount || slices.Max(w.dialCounts) > 2 || 20*w.trialCount > w.callCount {
+			t.Log(w, w.rejectedCount)
+			if 50*(w.copyCount-w.rejectedCount) > w.callCount || slices.Max(w.dialCounts) > 2 || 20*w.probeCount > w.callCount {
 				t.Errorf("%d proxies add too many copies, dials or trials", proxyCount)
 			}
 		}
@@ -146,8 +146,8 @@ func TestBusyClientsLeaveTwoSlowMembersWithinTheFirstSecond(t *testing.T) {
 
 func TestQuietClientOfASmallFleetDialsIfBothPingsAreLate(t *testing.T) {
 	for _, test := range []struct {
-		quietInterval                 time.Duration
-		answeringCount, expectedCount int
+		quietInterval                  time.Duration
+		respondingCount, expectedCount int
 	}{{minIdleInterval, 0, 1}, {minIdleInterval, 1, 0}, {time.Second, 0, 0}} {
 		p := New([]string{"0", "1", "2"}, 1, startTime)
 		p.RecordQuietInterval(test.quietInterval)
@@ -155,11 +155,11 @@ func TestQuietClientOfASmallFleetDialsIfBothPingsAreLate(t *testing.T) {
 			p.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, 0, startTime)
 		}
 		p.Maintain(startTime)
-		for _, m := range p.StartPings(0, startTime)[:test.answeringCount] {
+		for _, m := range p.StartPings(0, startTime)[:test.respondingCount] {
 			p.RecordPing(m, startTime)
 		}
-		earlyCount := len(p.Maintain(startTime.Add(longSilence)).Dials)
-		if dialCount := len(p.Maintain(startTime.Add(2 * longSilence)).Dials); earlyCount != 0 || dialCount != test.expectedCount {
+		earlyCount := len(p.Maintain(startTime.Add(longInactivity)).Dials)
+		if dialCount := len(p.Maintain(startTime.Add(2 * longInactivity)).Dials); earlyCount != 0 || dialCount != test.expectedCount {
 			t.Errorf("%+v: %d and then %d dials", test, earlyCount, dialCount)
 		}
 	}

@@ -44,8 +44,8 @@ func (c *tier) step() {
 		return
 	}
 	plan := c.Maintain(c.now)
-	for _, m := range plan.Trials {
-		c.finishTrial(m, !c.isFrozen(getIndex(m.Endpoint)), c.now)
+	for _, m := range plan.Probes {
+		c.finishProbe(m, !c.isFrozen(getIndex(m.Endpoint)), c.now)
 	}
 	for _, e := range plan.Dials {
 		if !c.isFrozen(getIndex(e)) {

@@ -80,7 +80,7 @@ func (s *Slots) AddSession(session requestid.Session, slotCount int) {
 func (s *Slots) GetFenceSession() requestid.Session { return s.sessions[0].Session }
 
 // RemoveSession forgets a session that the cluster does not know. Its IDs may still be released.
-// With the fence's session it forgets all. Their writes are refused, so none can pass those behind the next fence.
+// With the fence's session it forgets all. Their writes are rejected, so none can pass those behind the next fence.
 // That holds only if the log has shown the eviction of session.
 func (s *Slots) RemoveSession(session requestid.Session) {
 	if len(s.sessions) > 0 && s.GetFenceSession() == session {

@@ -14,26 +14,26 @@ func (p *Policy) ShouldMoveStreams(m *Member) bool {
 	return p.MustMoveStreams(m) || best.penalty == 0 && compareRanks(best.Endpoint, m.Endpoint) < 0
 }
 
-// CheckStreamSilence reports whether m has been silent for as long as a call would wait, and also for
+// CheckStreamInactivity reports whether m has been unresponsive for as long as a call would wait, and also for
 // moveDuration, which moving its streams takes. They then lose at most twice what the best choice would.
 // It must follow each Maintain while m has streams.
-func (p *Policy) CheckStreamSilence(m *Member, moveDuration time.Duration, now time.Time) bool {
-	timeout := longSilence
+func (p *Policy) CheckStreamInactivity(m *Member, moveDuration time.Duration, now time.Time) bool {
+	timeout := longInactivity
 	if m.IsSuspect() && !p.budget.hasDebt() {
 		timeout = p.writeDelay.getDelay()
 	}
 	if !m.isPingPending || !p.isDue(m.pingTime.Add(max(timeout, moveDuration)), now) {
 		return false
 	}
-	if !p.checkSilence(m, timeout, now) && m.IsSuspect() {
-		// The other member's answer, or the margin for its queueing, is outstanding.
+	if !p.checkInactivity(m, timeout, now) && m.IsSuspect() {
+		// The other member's response, or the margin for its queueing, is outstanding.
 		p.wakeAt(now.Add(now.Sub(m.pingTime) / 4))
 	}
-	return m.isSilent && p.hasAlternative(m)
+	return m.isUnresponsive && p.hasAlternative(m)
 }
 
 // CompareBacklog is StartPings for a member whose connection is too slow for its streams. It fails if another one
-// is faster, because it would pass every trial once those streams have left, and get them back.
+// is faster, because it would pass every probe once those streams have left, and get them back.
 func (p *Policy) CompareBacklog(m *Member, now time.Time) []*Member {
 	m.hasBacklog = true
 	return p.StartPings(0, now)

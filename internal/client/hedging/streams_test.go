@@ -16,17 +16,17 @@ func measureStreamMove(isSuspect bool, moveDuration time.Duration) time.Duration
 	if isSuspect {
 		p.SuspectMember(hung, now)
 	}
-	for p.Maintain(now); !p.CheckStreamSilence(hung, moveDuration, now) && !p.ShouldMoveStreams(hung); p.Maintain(now) {
+	for p.Maintain(now); !p.CheckStreamInactivity(hung, moveDuration, now) && !p.ShouldMoveStreams(hung); p.Maintain(now) {
 		now = p.GetWakeTime()
 	}
 	return now.Sub(w.now)
 }
 
-func TestStreamsLeaveASilentMemberWithItsCalls(t *testing.T) {
+func TestStreamsLeaveAnUnresponsiveMemberWithItsCalls(t *testing.T) {
 	for _, test := range []struct {
 		isSuspect              bool
 		moveDuration, expected time.Duration
-	}{{true, time.Millisecond, initialWriteDelay}, {false, time.Millisecond, longSilence}, {true, 600 * time.Millisecond, 600 * time.Millisecond}} {
+	}{{true, time.Millisecond, initialWriteDelay}, {false, time.Millisecond, longInactivity}, {true, 600 * time.Millisecond, 600 * time.Millisecond}} {
 		if delay := measureStreamMove(test.isSuspect, test.moveDuration); delay.Truncate(time.Millisecond) != test.expected {
 			t.Errorf("%+v: the streams moved after %v", test, delay)
 		}

@@ -12,10 +12,10 @@ import (
 // of which there cannot be many: busy ones, and those whose member has few streams. See journal/go-package.md.
 
 const (
-	// A call is stranded after strandedFactor times its usual latency, and at least longSilence.
+	// A call is stranded after strandedFactor times its usual latency, and at least longInactivity.
 	strandedFactor = 3
 	// slowPingTime is the added round trip that counts against a member when no other one is faster.
-	slowPingTime = longSilence / 2
+	slowPingTime = longInactivity / 2
 	// urgentDialInterval bounds the handshakes that a fault of all members causes.
 	urgentDialInterval = 10 * time.Second
 	// maxBusyCallGap is the mean time between the calls of a busy client, over about callGapWeight calls.
@@ -47,7 +47,7 @@ func (p *Policy) RecordQuietInterval(interval time.Duration) {
 // checkStrandedCall dials if c is very late, and each member has been slow or has redirected since c began.
 func (p *Policy) checkStrandedCall(c *Call, delay time.Duration, now time.Time) {
 	margin := p.ownDelay.getMargin()
-	if c.subject != nil || now.Sub(c.startTime) < max(longSilence, strandedFactor*delay)+margin {
+	if c.subject != nil || now.Sub(c.startTime) < max(longInactivity, strandedFactor*delay)+margin {
 		return
 	}
 	p.dialUnlessAny(now, func(m *Member) bool {
@@ -56,14 +56,14 @@ func (p *Policy) checkStrandedCall(c *Call, delay time.Duration, now time.Time) 
 			roundTrip = max(roundTrip, now.Sub(m.pingTime))
 		}
 		hasRedirected := !m.redirectTime.IsZero() || m.penalty > 0 && !m.penaltyTime.Before(c.startTime)
-		return !m.isSilent && !hasRedirected && roundTrip < 2*m.minRoundTrip+slowPingTime+margin
+		return !m.isUnresponsive && !hasRedirected && roundTrip < 2*m.minRoundTrip+slowPingTime+margin
 	})
 }
 
-// checkStrandedStreams dials if no member has answered its ping for twice longSilence.
+// checkStrandedStreams dials if no member has answered its ping for twice longInactivity.
 func (p *Policy) checkStrandedStreams(now time.Time) {
 	p.dialUnlessAny(now, func(m *Member) bool {
-		return !m.isPingPending || !p.isDue(m.pingTime.Add(2*m.minRoundTrip+2*longSilence+p.ownDelay.getMargin()), now)
+		return !m.isPingPending || !p.isDue(m.pingTime.Add(2*m.minRoundTrip+2*longInactivity+p.ownDelay.getMargin()), now)
 	})
 }
 

@@ -109,7 +109,7 @@ type Encoded struct {
 // Statistics holds the counters of a Cluster, and its current state.
 type Statistics struct {
 	// HedgedCopies were sent because a call was late, and count against the budget. FailoverCopies
-	// were sent because a member was silent, refused the call or lost its connection.
+	// were sent because a member was unresponsive, rejected the call or lost its connection.
 	Calls, HedgedCopies, FailoverCopies uint64
 	// UnknownOutcomes counts the writes that ended with "request timed out".
 	UnknownOutcomes uint64

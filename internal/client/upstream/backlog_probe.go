@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// A connection that is too slow for its streams is never silent, so their data triggers a ping, which waits behind the backlog.
+// A connection that is too slow for its streams is never unresponsive, so their data triggers a ping, which waits behind the backlog.
 
 const (
 	// backlogProbeBytes of stream messages precede each such ping.
 	backlogProbeBytes = 64 << 10
-	// backlogTimeout is the wait for its answer from which the members are compared, and the pause after that answer.
+	// backlogTimeout is the wait for its response from which the members are compared, and the pause after that answer.
 	backlogTimeout = 500 * time.Millisecond
 	// The time between two comparisons doubles, up to maxBacklogDoublings times, until there was none for backlogResetTime.
 	// If the client's own link is the slow one, each move only discards the data in transit.

@@ -35,7 +35,7 @@ const (
 var errResponseCount = fmt.Errorf("%w: a unary call succeeded without exactly one response", grpcclient.ErrLost)
 
 // Call returns the encoded response, which the caller releases, or a gRPC status error. A call
-// that may have changed something, but has no answer, ends with "request timed out".
+// that may have changed something, but has no response, ends with "request timed out".
 func (c *Cluster) Call(ctx context.Context, request Request) (*pool.Buffer, error) {
 	if err := request.Metadata.validate(); err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ type operation struct {
 	// fenced, unless it is nil, numbers the copies for the fence in fenceSession.
 	fenced       *hedging.FencedWrite
 	fenceSession requestid.Session
-	// subject is the member on trial, or nil.
+	// subject is the member being probed, or nil.
 	subject *hedging.Member
 }
 
@@ -123,17 +123,17 @@ type execution struct {
 
 var executions = sync.Pool{New: func() any { return &execution{changed: make(chan struct{}, 1)} }}
 
-// execute returns VerdictPending with its error if the call ended for a reason other than its copies.
-func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buffer, verdict hedging.Verdict, err error) {
+// execute returns DecisionPending with its error if the call ended for a reason other than its copies.
+func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buffer, decision hedging.Decision, err error) {
 	if ctx.Err() != nil {
-		return nil, hedging.VerdictPending, convertContextError(ctx)
+		return nil, hedging.DecisionPending, convertContextError(ctx)
 	}
 	x := executions.Get().(*execution)
 	x.operation, x.cluster = op, c
-	verdict, err = x.run(ctx)
+	decision, err = x.run(ctx)
 	response, isSending := x.response, x.isSending()
 	c.mutex.Lock()
-	if verdict != hedging.VerdictAnswered && x.state.MayHaveEffect() && !x.isRetired && (op.kind == hedging.KindWrite || op.kind == hedging.KindOnce) {
+	if decision != hedging.DecisionResponded && x.state.MayHaveEffect() && !x.isRetired && (op.kind == hedging.KindWrite || op.kind == hedging.KindOnce) {
 		err = c.explainUnknownOutcome(err)
 	} else if err == nil {
 		c.offerToken(op.Metadata.Token)
@@ -144,10 +144,10 @@ func (c *Cluster) execute(ctx context.Context, op operation) (response *pool.Buf
 	} else {
 		x.finishAndUnlock()
 	}
-	return response, verdict, err
+	return response, decision, err
 }
 
-// explainUnknownOutcome returns an error that neither looks like a refusal nor makes clientv3 repeat the write.
+// explainUnknownOutcome returns an error that neither looks like a rejection nor makes clientv3 repeat the write.
 func (c *Cluster) explainUnknownOutcome(err error) error {
 	if converted := status.Convert(err); converted.Code() == codes.Unavailable && strings.Contains(converted.Message(), " committed") {
 		return err
@@ -168,12 +168,12 @@ func convertContextError(ctx context.Context) error {
 	return status.FromContextError(ctx.Err()).Err()
 }
 
-func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
+func (x *execution) run(ctx context.Context) (hedging.Decision, error) {
 	c, startTime := x.cluster, time.Now()
 	needsTimeout := c.needsDefaultTimeout(ctx)
 	c.mutex.Lock()
 	if x.subject != nil {
-		x.state = c.policy.NewTrial(x.subject, startTime)
+		x.state = c.policy.NewProbe(x.subject, startTime)
 	} else {
 		x.state = c.policy.NewCall(x.kind, startTime)
 		x.state.IsLight = x.IsLight
@@ -184,29 +184,29 @@ func (x *execution) run(ctx context.Context) (hedging.Verdict, error) {
 		target, proxyValue := c.findLink(step.Target), getProxyValue(step.Target, step.AcceptsRedirect)
 		c.unlock()
 		switch {
-		case step.Verdict != hedging.VerdictPending:
-			return step.Verdict, x.err
+		case step.Decision != hedging.DecisionPending:
+			return step.Decision, x.err
 		case c.ctx.Err() != nil:
-			return hedging.VerdictPending, ErrClosed
+			return hedging.DecisionPending, ErrClosed
 		case target != nil:
 			if !x.sendCopy(ctx, target, proxyValue, step) {
-				return hedging.VerdictPending, convertContextError(ctx)
+				return hedging.DecisionPending, convertContextError(ctx)
 			}
 		case step.Target != nil, needsTimeout && x.state.CountPendingCopies() == 0 && now.Sub(startTime) >= defaultTimeout:
-			// The first case is the trial of a member whose connection has just been closed.
-			return hedging.VerdictPending, rpctypes.ErrGRPCTimeout
+			// The first case is the probe of a member whose connection has just been closed.
+			return hedging.DecisionPending, rpctypes.ErrGRPCTimeout
 		}
 		select {
 		case <-time.After(step.WakeTime.Sub(now)):
 		case <-ctx.Done():
-			return hedging.VerdictPending, convertContextError(ctx)
+			return hedging.DecisionPending, convertContextError(ctx)
 		case <-x.changed:
 			if err := x.collectOutcomes(); err != nil {
-				return hedging.VerdictPending, err
+				return hedging.DecisionPending, err
 			}
 			x.retireAfterDenial(ctx)
 			if x.isRetired {
-				return hedging.VerdictRefused, x.err
+				return hedging.DecisionRejected, x.err
 			}
 		}
 		c.mutex.Lock()
@@ -247,7 +247,7 @@ func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue strin
 	return true
 }
 
-// collectOutcomes records the copies that have ended, up to the first answer. Its error is that of ReserveResponse.
+// collectOutcomes records the copies that have ended, up to the first response. Its error is that of ReserveResponse.
 func (x *execution) collectOutcomes() error {
 	for index := range x.copies {
 		for sent := &x.copies[index]; sent.stream != nil; {
@@ -262,7 +262,7 @@ func (x *execution) collectOutcomes() error {
 				sent.stream.AcceptMessage(event.LargeBytes)
 			} else if event.Message != nil && sent.response == nil {
 				sent.response = event.Message
-			} else if x.endCopy(index, event.Err) == hedging.OutcomeAnswer {
+			} else if x.endCopy(index, event.Err) == hedging.OutcomeResponse {
 				return nil
 			}
 		}
@@ -279,7 +279,7 @@ func (x *execution) reserveResponse(byteCount int) error {
 
 // endCopy takes the error that ended the stream of a copy, or nil after a second response.
 func (x *execution) endCopy(index int, err error) hedging.Outcome {
-	sent, outcome := &x.copies[index], hedging.OutcomeAnswer
+	sent, outcome := &x.copies[index], hedging.OutcomeResponse
 	switch isSuccess := errors.Is(err, io.EOF); {
 	case isSuccess && sent.response != nil:
 		x.response, x.err, sent.response = sent.response, nil, nil
@@ -291,7 +291,7 @@ func (x *execution) endCopy(index int, err error) hedging.Outcome {
 		if outcome == hedging.OutcomeLoss || outcome == hedging.OutcomeRedirect {
 			x.err = rpctypes.ErrGRPCTimeout
 		} else if outcome == hedging.OutcomeFenced && x.fenced != nil {
-			x.fenced.RecordRefusal()
+			x.fenced.RecordRejection()
 		}
 	}
 	x.closeCopy(index)

@@ -109,13 +109,13 @@ func ClassifyError(kind hedging.Kind, err error) hedging.Outcome {
 	case errors.Is(err, requestid.ErrUnknownFence):
 		return hedging.OutcomeRejection
 	case kind == hedging.KindOnce:
-		return hedging.OutcomeAnswer
+		return hedging.OutcomeResponse
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoLeader):
 		return hedging.OutcomeShed
-	case kind == hedging.KindWrite && requestid.IsRefusal(converted.Code()):
+	case kind == hedging.KindWrite && requestid.IsRejection(converted.Code()):
 		return hedging.OutcomeRejection
 	case kind == hedging.KindWrite || converted.Code() == codes.Unavailable:
 		return hedging.OutcomeError
 	}
-	return hedging.OutcomeAnswer
+	return hedging.OutcomeResponse
 }

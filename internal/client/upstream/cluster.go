@@ -125,8 +125,8 @@ func (c *Cluster) maintain() {
 	for _, e := range plan.Abandoned {
 		c.dials[e]()
 	}
-	for _, m := range plan.Trials {
-		go c.runTrial(m)
+	for _, m := range plan.Probes {
+		go c.runProbe(m)
 	}
 	for _, m := range plan.Retired {
 		if m.Err != nil {

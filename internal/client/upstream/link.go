@@ -48,7 +48,7 @@ type link struct {
 	isProbing   atomic.Bool
 	backlog     backlogProbe
 
-	// While responseTimer runs, awaitedRead is the result of CountReads that shows an answer. Otherwise it is 0.
+	// While responseTimer runs, awaitedRead is the result of CountReads that shows a response. Otherwise it is 0.
 	responseTimer *time.Timer
 	awaitedRead   atomic.Uint64
 
@@ -187,8 +187,8 @@ func (c *Cluster) startPings(members []*hedging.Member) {
 }
 
 func (l *link) ping() {
-	isAnswered, isRedirected := pingConnection(l.Connection)
-	if !isAnswered {
+	hasResponse, isRedirected := pingConnection(l.Connection)
+	if !hasResponse {
 		return
 	}
 	l.cluster.update(func(now time.Time) {
@@ -200,7 +200,7 @@ func (l *link) ping() {
 }
 
 // pingConnection closes connection if a ping is unanswered after deadTimeout. It is a call, because servers limit HTTP/2's own pings.
-func pingConnection(connection *grpcclient.Connection) (isAnswered, isRedirected bool) {
+func pingConnection(connection *grpcclient.Connection) (hasResponse, isRedirected bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
 	defer cancel()
 	response, err := fetchResponse(ctx, connection, requestid.PingMethod, nil)
@@ -212,14 +212,14 @@ func pingConnection(connection *grpcclient.Connection) (isAnswered, isRedirected
 	return true, errors.Is(err, apierror.ErrRedirect)
 }
 
-// expectResponse says that a stream awaits data, so that a proxy without calls notices a silent member too.
+// expectResponse says that a stream awaits data, so that a proxy without calls notices an unresponsive member too.
 func (l *link) expectResponse() {
 	if nextRead := l.CountReads() + 1; l.awaitedRead.Swap(nextRead) != nextRead {
 		l.responseTimer.Reset(streamResponseTimeout)
 	}
 }
 
-// suspectIfStalled starts the trials of a member that may answer pings, but has left a stream waiting for waitDuration.
+// suspectIfStalled starts the probes of a member that may answer pings, but has left a stream waiting for waitDuration.
 func (l *link) suspectIfStalled(waitDuration time.Duration) {
 	l.cluster.update(func(now time.Time) {
 		if policy := l.cluster.policy; !l.member.IsSuspect() && waitDuration >= policy.GetStallTimeout() {

@@ -26,12 +26,12 @@ const minRestoredRevision = 1_000_000_000
 
 var (
 	membershipRequest = encodeConstant(&pb.MemberListRequest{Linearizable: true})
-	// emptyWatchRequest creates no watch. Its refusal is the one response with a header that needs no user.
+	// emptyWatchRequest creates no watch. Its rejection is the one response with a header that needs no user.
 	emptyWatchRequest = encodeConstant(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
 		CreateRequest: &pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")},
 	}})
-	// trialRequest needs a quorum, and a member that has applied all commits. So does a member's denial of it.
-	trialRequest = encodeConstant(&pb.RangeRequest{Key: []byte("health"), CountOnly: true})
+	// probeRequest needs a quorum, and a member that has applied all commits. So does a member's denial of it.
+	probeRequest = encodeConstant(&pb.RangeRequest{Key: []byte("health"), CountOnly: true})
 )
 
 func encodeConstant(message proto.Message) []byte {
@@ -117,12 +117,12 @@ func (c *Cluster) fetchSuccession(ctx context.Context, connection *grpcclient.Co
 
 // fetchHeader needs no user. Unlike that of MemberList, the header has a revision.
 func fetchHeader(ctx context.Context, connection *grpcclient.Connection) (*pb.ResponseHeader, error) {
-	var refusal pb.WatchResponse
+	var rejection pb.WatchResponse
 	response, err := fetchResponse(ctx, connection, pb.Watch_Watch_FullMethodName, emptyWatchRequest)
 	if err == nil {
-		err = DecodeResponse(response, &refusal)
+		err = DecodeResponse(response, &rejection)
 	}
-	return refusal.Header, err
+	return rejection.Header, err
 }
 
 // convertMembers leaves out the URLs that would expose tokens. Unless the cluster is on
@@ -198,12 +198,12 @@ func (c *Cluster) findStreamToken() string {
 	return ""
 }
 
-func (c *Cluster) runTrial(m *hedging.Member) {
+func (c *Cluster) runProbe(m *hedging.Member) {
 	var timeout time.Duration
 	c.update(func(time.Time) { timeout = c.policy.GetStallTimeout() })
 	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	// The policy evaluates the outcome.
-	response, _, _ := c.execute(ctx, operation{Request: Request{Method: pb.KV_Range_FullMethodName, Body: trialRequest}, kind: hedging.KindRead, subject: m})
+	response, _, _ := c.execute(ctx, operation{Request: Request{Method: pb.KV_Range_FullMethodName, Body: probeRequest}, kind: hedging.KindRead, subject: m})
 	response.Release()
 }

@@ -38,7 +38,7 @@ func (l *link) placeStream(ctx context.Context, start func(*grpcclient.Connectio
 		return convertContextError(ctx)
 	}
 	defer l.overflowLock.Release(1)
-	// A connection that has ended refuses the stream, which then moves.
+	// A connection that has ended rejects the stream, which then moves.
 	if count, limit := l.CountStreams(); count < limit/2 || l.Context().Err() != nil {
 		start(l.Connection)
 		return nil
@@ -84,7 +84,7 @@ func (l *link) dialOverflow(ctx context.Context) (*grpcclient.Connection, error)
 	return nil, errOtherMember
 }
 
-// superviseOverflow closes connection if it alone falls silent, which the link's own pings do not show.
+// superviseOverflow closes connection if it alone falls unresponsive, which the link's own pings do not show.
 func (l *link) superviseOverflow(connection *grpcclient.Connection) {
 	for readCount := connection.CountReads(); !connection.IsClosed(); readCount = connection.CountReads() {
 		if err := wait.Sleep(l.cluster.ctx, overflowCheckInterval); err != nil {

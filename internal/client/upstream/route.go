@@ -64,7 +64,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 	return r, nil
 }
 
-// Context ends with that of OpenRoute, or with the cause ErrMoved once the member is silent, slow,
+// Context ends with that of OpenRoute, or with the cause ErrMoved once the member is unresponsive, slow,
 // draining, removed or disconnected. A stream that cannot move is opened with another context.
 func (r *Route) Context() context.Context { return r.ctx }
 

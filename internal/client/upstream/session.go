@@ -30,7 +30,7 @@ type sessions struct {
 	// opened is closed when the current attempt to open a session ends. It is nil without one.
 	opened       chan struct{}
 	waitingCount int
-	// unsupportedTime is when the cluster last refused to open a session, or zero.
+	// unsupportedTime is when the cluster last rejected to open a session, or zero.
 	unsupportedTime time.Time
 	openedCount     uint64
 }
@@ -53,14 +53,14 @@ func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind)
 		if kind == hedging.KindWrite {
 			op.Method, op.id = identifiedMethods[request.Method], id
 		}
-		response, verdict, err := c.execute(ctx, op)
-		if err == nil || verdict == hedging.VerdictRefused {
+		response, decision, err := c.execute(ctx, op)
+		if err == nil || decision == hedging.DecisionRejected {
 			op.fenced.Finish()
 		} else {
 			op.fenced.Abandon()
 		}
 		isSessionLost := c.releaseID(id, fenceSession, err)
-		if isSessionLost && verdict == hedging.VerdictRefused {
+		if isSessionLost && decision == hedging.DecisionRejected {
 			continue
 		}
 		if err != nil || kind != hedging.KindWrite {

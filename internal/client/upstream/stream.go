@@ -28,9 +28,9 @@ type clientStream struct {
 	stopClosing    func() bool
 	// awaitsData is set for a stream with one request, which is never idle.
 	awaitsData bool
-	// Each request of a keepalive stream has one response, of which unansweredCount are missing.
-	isKeepAlive     bool
-	unansweredCount atomic.Int64
+	// Each request of a keepalive stream has one response, of which pendingResponseCount are missing.
+	isKeepAlive          bool
+	pendingResponseCount atomic.Int64
 	// borrowed has the data of the last Encoded that was received, or is nil.
 	borrowed *pool.Buffer
 }
@@ -77,8 +77,8 @@ func (s *clientStream) SendMsg(message any) error {
 	if err != nil {
 		return err
 	}
-	if s.isKeepAlive && s.unansweredCount.Add(1) == 1 {
-		// Other data satisfies expectResponse too, so RecvMsg repeats it until the answer arrives.
+	if s.isKeepAlive && s.pendingResponseCount.Add(1) == 1 {
+		// Other data satisfies expectResponse too, so RecvMsg repeats it until the response arrives.
 		wait.Notify(s.received)
 	}
 	s.link.expectResponse()
@@ -99,7 +99,7 @@ func (s *clientStream) RecvMsg(message any) error {
 	for {
 		event := s.stream.Receive()
 		if s.isKeepAlive && event.Message != nil {
-			s.unansweredCount.Add(-1)
+			s.pendingResponseCount.Add(-1)
 		} else if !s.awaitsData && event.Message != nil {
 			s.link.recordStreamMessage(len(event.Message.Data))
 		}
@@ -120,7 +120,7 @@ func (s *clientStream) RecvMsg(message any) error {
 				}
 			}
 			s.stream.AcceptMessage(event.LargeBytes)
-		case s.awaitsData || s.unansweredCount.Load() > 0:
+		case s.awaitsData || s.pendingResponseCount.Load() > 0:
 			select {
 			case <-s.received:
 			case <-time.After(streamPingInterval):

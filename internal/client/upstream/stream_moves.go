@@ -36,7 +36,7 @@ func (l *link) moveRoutes(now time.Time) {
 	}
 	if c.policy.MustMoveStreams(l.member) {
 		l.endRoutes(ErrMoved)
-	} else if l.hasMovableRoutes && (c.policy.CheckStreamSilence(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
+	} else if l.hasMovableRoutes && (c.policy.CheckStreamInactivity(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
 		l.hasMovableRoutes = false
 		l.moveRoutesWhere(func(r *Route) bool { return r.metadata.isMovable() })
 	} else if l.hasFinalRoutes && !c.policy.SelectMember().IsSuspect() {
@@ -81,7 +81,7 @@ func (l *link) checkIdle() {
 	})
 }
 
-// probe pings only l's member. The other is pinged, for comparison, if the answer is late.
+// probe pings only l's member. The other is pinged, for comparison, if the response is late.
 func (l *link) probe() {
 	defer l.isProbing.Store(false)
 	defer time.AfterFunc(streamResponseTimeout, l.cluster.compareMembers).Stop()

@@ -13,7 +13,7 @@ func newFragment(upstreamID, revision int64, isLast bool) *pb.WatchResponse {
 }
 
 // clientv3 discards the fragments that precede a cancellation or a rejection.
-func TestNoAnswerSeparatesFragments(t *testing.T) {
+func TestNoResponseSeparatesFragments(t *testing.T) {
 	for _, request := range [][]byte{cancelRequest, createRequest} {
 		r := newSteppedRelay(t, 2)
 		r.freeBytes = 0

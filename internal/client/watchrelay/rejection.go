@@ -3,7 +3,7 @@ package watchrelay
 import "context"
 
 // RejectCreation answers the client's create request with reason, instead of Submit. It requires a Relay.
-// It waits for a call of Run and for the answers to all earlier create requests, or until Close.
+// It waits for a call of Run and for the responses to all earlier create requests, or until Close.
 func (d *Driver) RejectCreation(reason string) error {
 	d.mutex.Lock()
 	defer d.unlock()

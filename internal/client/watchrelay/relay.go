@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// Progress requests advance idle watches and reveal a silent member. All relays of a member send it about
+	// Progress requests advance idle watches and reveal an unresponsive member. All relays of a member send it about
 	// progressRequestRate of them per second. See journal/proxy-streams.md.
 	progressRequestRate = 2000
 	minProgressInterval = time.Second
@@ -106,10 +106,10 @@ type upstreamState struct {
 	lastID, createdID int64
 	// The active watches with IDs up to progressID are complete up to progressRevision.
 	progressID, progressRevision int64
-	// unansweredCount progress requests have no response. earlyCount of them
+	// pendingResponseCount progress requests have no response. earlyCount of them
 	// precede the latest "created" response, which has createdRevision.
-	unansweredCount, earlyCount int
-	createdRevision             int64
+	pendingResponseCount, earlyCount int
+	createdRevision                  int64
 	// maxStartRevision is the largest upstreamStartRevision of the active watches, or only an
 	// upper bound of it if the watch maxStartID is no longer active.
 	maxStartID, maxStartRevision int64
@@ -187,16 +187,16 @@ func (r *Relay) sendRequest(request *pb.WatchRequest) {
 func (r *Relay) RequestProgress() {
 	if r.isProgressSplit && r.progressCount == 0 && r.streamCount > 0 {
 		// A request that the member has dropped would count for ever. Only etcd needs the exact count.
-		r.unansweredCount = 0
+		r.pendingResponseCount = 0
 	}
 	if len(r.active) > 0 && len(r.requests) < 2*maxPendingRequests {
-		r.unansweredCount = min(r.unansweredCount+1, maxPendingRequests)
+		r.pendingResponseCount = min(r.pendingResponseCount+1, maxPendingRequests)
 		r.sendRequest(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
 	}
 }
 
 // requestPeriodicProgress is called once in each getProgressInterval. An owner with
-// Config.SetIdleTimeout finds a silent member for less, because any data replaces its probe.
+// Config.SetIdleTimeout finds an unresponsive member for less, because any data replaces its probe.
 func (r *Relay) requestPeriodicProgress() {
 	r.progressAge += r.getProgressInterval()
 	if r.config.SetIdleTimeout == nil || r.streamCount < fleetStreamCount || r.progressCount > 0 || r.progressAge >= maxProgressInterval {
@@ -208,7 +208,7 @@ func (r *Relay) requestPeriodicProgress() {
 // forwardProgressRequest sends one of the client's requests. A split answer takes one response for each watch, so
 // only one is awaited at a time. If the upstream drops that request, the next periodic one replaces it.
 func (r *Relay) forwardProgressRequest() {
-	if r.progressCount > 0 && (!r.isProgressSplit || r.unansweredCount == 0) {
+	if r.progressCount > 0 && (!r.isProgressSplit || r.pendingResponseCount == 0) {
 		r.RequestProgress()
 	}
 }
@@ -392,7 +392,7 @@ func (r *Relay) handleCreation(response *pb.WatchResponse, isIdleCreation bool) 
 		return errUnconfirmedRejection
 	}
 	w := takeFirst(&r.pending)
-	r.earlyCount, r.createdRevision = r.unansweredCount, response.Header.Revision
+	r.earlyCount, r.createdRevision = r.pendingResponseCount, response.Header.Revision
 	r.createdID = w.upstreamID
 	if !response.Canceled {
 		r.active[w.upstreamID] = w
@@ -443,7 +443,7 @@ func (r *Relay) finishCreation(w *watch, response *pb.WatchResponse, isIdleCreat
 func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 	revision := response.Header.Revision
 	// etcd, which reports no stream count, lets a "created" response overtake progress that does not cover its watch.
-	r.unansweredCount = max(r.unansweredCount-1, 0)
+	r.pendingResponseCount = max(r.pendingResponseCount-1, 0)
 	if r.streamCount == 0 && r.earlyCount > 0 && revision <= r.createdRevision {
 		r.earlyCount--
 		if r.progressCount > 0 {

@@ -12,10 +12,10 @@ import (
 // maxPendingRenewals bounds the unanswered renewals of a stream.
 const maxPendingRenewals = 1024
 
-// ErrFinished ends a stream successfully: its client sends no more, and has all answers.
+// ErrFinished ends a stream successfully: its client sends no more, and has all responses.
 var ErrFinished = errors.New("all renewals are answered")
 
-// Renewals is the Protocol of a keepalive stream. Each renewal gets one answer.
+// Renewals is the Protocol of a keepalive stream. Each renewal gets one response.
 type Renewals struct {
 	requestQueue
 	send func(response []byte) error

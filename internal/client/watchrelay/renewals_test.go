@@ -11,9 +11,9 @@ import (
 )
 
 func TestRenewalsOfAnOutageAreRepeatedOnce(t *testing.T) {
-	var answeredIDs []int64
+	var respondedIDs []int64
 	renewals := NewRenewals(func(response []byte) error {
-		answeredIDs = append(answeredIDs, int64(wire.FindField(response, leaseIDField).Varint))
+		respondedIDs = append(respondedIDs, int64(wire.FindField(response, leaseIDField).Varint))
 		return nil
 	})
 	requestedIDs := []int64{7, 7, 7, 8, 7, 7}
@@ -31,7 +31,7 @@ func TestRenewalsOfAnOutageAreRepeatedOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if len(requests) != 3 || !slices.Equal(answeredIDs, requestedIDs) {
-		t.Errorf("%d requests gave answers for %v, expected 3 and %v", len(requests), answeredIDs, requestedIDs)
+	if len(requests) != 3 || !slices.Equal(respondedIDs, requestedIDs) {
+		t.Errorf("%d requests gave answers for %v, expected 3 and %v", len(requests), respondedIDs, requestedIDs)
 	}
 }

@@ -42,7 +42,7 @@ func TestProgressOfClientV3IsSplitAfterACancellation(t *testing.T) {
 	}
 }
 
-// The client makes two requests in the time of one answer. An event follows the answers to all earlier upstream requests.
+// The client makes two requests in the time of one response. An event follows the responses to all earlier upstream requests.
 func TestBacklogOfSplitProgressIsBounded(t *testing.T) {
 	r := newSteppedRelay(t, 2)
 	r.config.IsClientV3 = true

@@ -7,13 +7,13 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-// checkCopyLimit requires that all founders ask for one limit, and that a cluster of clusterVersion can have it.
-func checkCopyLimit(own Identity, answers []Identity, clusterVersion version.Cluster) error {
-	for _, answer := range answers {
+// checkCopyLimit requires that all initial members ask for one limit, and that a cluster of clusterVersion can have it.
+func checkCopyLimit(own Identity, responses []Identity, clusterVersion version.Cluster) error {
+	for _, response := range responses {
 		// Release 0.4.0 has no such flag.
-		if answer.StopsIfReplaced && answer.InitialCopyLimit != own.InitialCopyLimit {
+		if response.StopsIfReplaced && response.InitialCopyLimit != own.InitialCopyLimit {
 			return fmt.Errorf("member %q has --initial-disk-copies=%v, and this member has %v; give every initial member the same value",
-				answer.Name, answer.InitialCopyLimit, own.InitialCopyLimit)
+				response.Name, response.InitialCopyLimit, own.InitialCopyLimit)
 		}
 	}
 	if clusterVersion < version.Cluster4 && own.InitialCopyLimit != raft.AnyCopies {

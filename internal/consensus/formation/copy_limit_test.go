@@ -8,7 +8,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-func TestFoundersAgreeOnCopyLimit(t *testing.T) {
+func TestInitialMembersAgreeOnCopyLimit(t *testing.T) {
 	zero := raft.NewCopyLimit(0)
 	for name, test := range map[string]struct {
 		limits        [2]raft.CopyLimit
@@ -29,8 +29,8 @@ func TestFoundersAgreeOnCopyLimit(t *testing.T) {
 		}
 		var err error
 		for step := 0; step < 3 && err == nil; step++ {
-			answer, _ := DecodeDescription(AppendDescription(nil, members[1-step%2]))
-			members[step%2], err = Advance(members[step%2], []Identity{answer}, false)
+			response, _ := DecodeDescription(AppendDescription(nil, members[1-step%2]))
+			members[step%2], err = Advance(members[step%2], []Identity{response}, false)
 		}
 		if test.expectedError != "" {
 			if err == nil || !strings.Contains(err.Error(), test.expectedError) {

@@ -74,7 +74,7 @@ func (i Identity) IsAddedBy(committed *raft.Configuration) bool {
 }
 
 // HasToken reports whether the ID of a present or former member shows that the
-// cluster was formed with token. peers adds to the peer URLs that a founder may have had.
+// cluster was formed with token. peers adds to the peer URLs that an initial member may have had.
 func (i Identity) HasToken(token string, peers []Peer) bool {
 	current := i.Position.Configuration
 	peers = slices.Clone(peers)
@@ -82,7 +82,7 @@ func (i Identity) HasToken(token string, peers []Peer) bool {
 		peers = append(peers, Peer{PeerURLs: member.PeerURLs})
 	}
 	return slices.ContainsFunc(peers, func(peer Peer) bool {
-		id := computeFounderID(token, peer.PeerURLs)
+		id := computeInitialMemberID(token, peer.PeerURLs)
 		return current.FindMember(id) != nil || current.IsRemoved(id)
 	})
 }

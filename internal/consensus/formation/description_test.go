@@ -9,7 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 )
 
-func TestClusterFormsAtVersionThatAllFoundersAllow(t *testing.T) {
+func TestClusterFormsAtVersionThatAllInitialMembersAllow(t *testing.T) {
 	for lowest := version.MinCluster; lowest <= version.MaxCluster; lowest++ {
 		var members []Identity
 		for i, maxVersion := range []version.Cluster{version.MaxCluster, lowest, version.MaxCluster} {

@@ -17,8 +17,8 @@ type Directory struct {
 	Others  []Peer
 }
 
-// IsSoleVoter reports whether the member would serve without a message from any other.
-func (d Directory) IsSoleVoter() bool {
+// IsSingleVoter reports whether the member would serve without a message from any other.
+func (d Directory) IsSingleVoter() bool {
 	return d.Latest.CountVoters() == 1 && d.Latest.IsVoter(d.Identity.ID)
 }
 
@@ -44,34 +44,34 @@ func (d Directory) CountUnknownPeers() (count int) {
 	return count
 }
 
-// CountConfirmations returns the number of answers from the directory's own cluster.
-func (d Directory) CountConfirmations(answers []Identity) (count int) {
-	for _, answer := range answers {
-		if answer.ClusterID == d.Identity.ClusterID {
+// CountConfirmations returns the number of responses from the directory's own cluster.
+func (d Directory) CountConfirmations(responses []Identity) (count int) {
+	for _, response := range responses {
+		if response.ClusterID == d.Identity.ClusterID {
 			count++
 		}
 	}
 	return count
 }
 
-// CheckCluster fails if another cluster has a member at OwnURLs, and the answers of Others favor that cluster.
+// CheckCluster fails if another cluster has a member at OwnURLs, and the responses of Others favor that cluster.
 // Members of the directory's cluster may have wrong directories themselves, so only a majority of those decides.
-func (d Directory) CheckCluster(answers []Identity) error {
+func (d Directory) CheckCluster(responses []Identity) error {
 	counts, outsiderCounts := map[uint64]int{}, map[uint64]int{}
-	for _, answer := range answers {
-		clusterID, configuration := answer.ClusterID, answer.Position.Configuration
-		if !answer.IsFormed || clusterID == d.Identity.ClusterID || FindByPeerURLs(configuration, d.OwnURLs) == nil {
+	for _, response := range responses {
+		clusterID, configuration := response.ClusterID, response.Position.Configuration
+		if !response.IsFormed || clusterID == d.Identity.ClusterID || FindByPeerURLs(configuration, d.OwnURLs) == nil {
 			continue
 		}
 		// A replaced cluster stops by itself.
-		if answer.StopsIfReplaced && d.Identity.Replaces(answer) || d.isRestoredAtOwnURLs() && !d.isClaimedBy(answer) {
+		if response.StopsIfReplaced && d.Identity.Replaces(response) || d.isRestoredAtOwnURLs() && !d.isClaimedBy(response) {
 			continue
 		}
 		counts[clusterID]++
-		if sender := configuration.FindMember(answer.ID); sender != nil && FindByPeerURLs(d.Latest, sender.PeerURLs) == nil {
+		if sender := configuration.FindMember(response.ID); sender != nil && FindByPeerURLs(d.Latest, sender.PeerURLs) == nil {
 			outsiderCounts[clusterID]++
 		}
-		if counts[clusterID] > (len(d.Others)+1)/2 || outsiderCounts[clusterID] > d.CountConfirmations(answers) {
+		if counts[clusterID] > (len(d.Others)+1)/2 || outsiderCounts[clusterID] > d.CountConfirmations(responses) {
 			advice := "use this member's own directory, or an empty one"
 			if d.isRestoredAtOwnURLs() {
 				advice = "if a restore has replaced that cluster, stop those members or remove them from --initial-cluster, and keep this directory; otherwise " + advice
@@ -87,15 +87,15 @@ func (d Directory) isRestoredAtOwnURLs() bool {
 	return d.Identity.StateDigest != 0 && !d.HasOtherAddress()
 }
 
-// isClaimedBy reports whether the cluster of answer, which has a member at OwnURLs, is more than the remains of a replaced one:
-// it serves, or has added a member there that has not started. A sole voter accepts any answer, because no peer confirms its directory.
-func (d Directory) isClaimedBy(answer Identity) bool {
-	return answer.IsServing || FindByPeerURLs(answer.Position.Configuration, d.OwnURLs).Name == "" || d.IsSoleVoter()
+// isClaimedBy reports whether the cluster of response, which has a member at OwnURLs, is more than the remains of a replaced one:
+// it serves, or has added a member there that has not started. A single voter accepts any response, because no peer confirms its directory.
+func (d Directory) isClaimedBy(response Identity) bool {
+	return response.IsServing || FindByPeerURLs(response.Position.Configuration, d.OwnURLs).Name == "" || d.IsSingleVoter()
 }
 
 // CheckMember fails if the flags describe another member of the directory's cluster: one at OwnURLs that has
 // name, or has not started. answers add the members that joined after the directory last ran.
-func (d Directory) CheckMember(name string, answers []Identity) error {
+func (d Directory) CheckMember(name string, responses []Identity) error {
 	hasOwnURL := func(configuration *raft.Configuration) bool {
 		own := configuration.FindMember(d.Identity.ID)
 		return own != nil && haveCommonURL(own.PeerURLs, d.OwnURLs)
@@ -105,8 +105,8 @@ func (d Directory) CheckMember(name string, answers []Identity) error {
 		return nil
 	}
 	other := FindByPeerURLs(d.Latest, d.OwnURLs)
-	for _, answer := range answers {
-		if later := FindByPeerURLs(answer.Position.Configuration, d.OwnURLs); answer.ClusterID == d.Identity.ClusterID && later != nil && !d.KnowsMember(later.ID) {
+	for _, response := range responses {
+		if later := FindByPeerURLs(response.Position.Configuration, d.OwnURLs); response.ClusterID == d.Identity.ClusterID && later != nil && !d.KnowsMember(later.ID) {
 			other = later
 		}
 	}
@@ -117,72 +117,72 @@ func (d Directory) CheckMember(name string, answers []Identity) error {
 		"or, to move member %[1]x, remove member %[3]x and run `etcdctl member update`", d.Identity.ID, d.OwnURLs, other.ID)
 }
 
-// IsOutdatedBy reports whether answer shows that a sole voter's directory, which ends at lastIndex, is an old
+// IsOutdatedBy reports whether answer shows that a single voter's directory, which ends at lastIndex, is an old
 // copy. A longer log alone does not: a learner can have entries that the voter sent and never synced.
-func (d Directory) IsOutdatedBy(answer Identity, lastIndex uint64) bool {
-	return d.LacksSender(answer) || answer.ClusterID == d.Identity.ClusterID && (answer.CommitIndex > lastIndex || d.LacksPromotion(answer, lastIndex))
+func (d Directory) IsOutdatedBy(response Identity, lastIndex uint64) bool {
+	return d.LacksSender(response) || response.ClusterID == d.Identity.ClusterID && (response.CommitIndex > lastIndex || d.LacksPromotion(response, lastIndex))
 }
 
 // LacksSender reports whether answer is from a member of the directory's cluster whose committed addition the directory lacks.
 // A member can join by an addition that a crash then loses, so an unconfirmed one counts only beside another unknown voter.
-func (d Directory) LacksSender(answer Identity) bool {
-	return answer.ClusterID == d.Identity.ClusterID && !d.KnowsMember(answer.ID) && (!answer.HasUnconfirmedAddition || d.lacksVoter(answer, answer.ID))
+func (d Directory) LacksSender(response Identity) bool {
+	return response.ClusterID == d.Identity.ClusterID && !d.KnowsMember(response.ID) && (!response.HasUnconfirmedAddition || d.lacksVoter(response, response.ID))
 }
 
 // lacksVoter reports whether answer has a voter other than excludedID whose addition the directory lacks.
-func (d Directory) lacksVoter(answer Identity, excludedID uint64) bool {
-	return slices.ContainsFunc(answer.Position.Configuration.Members, func(member raft.Member) bool {
+func (d Directory) lacksVoter(response Identity, excludedID uint64) bool {
+	return slices.ContainsFunc(response.Position.Configuration.Members, func(member raft.Member) bool {
 		return !member.IsLearner && member.ID != excludedID && !d.KnowsMember(member.ID)
 	})
 }
 
 // LacksPromotion reports whether answer proves that a learner of the directory, which ends at lastIndex, has become a voter.
 // A log has at most one uncommitted change of the voters, and loses it before it commits a later entry of this member.
-func (d Directory) LacksPromotion(answer Identity, lastIndex uint64) bool {
+func (d Directory) LacksPromotion(response Identity, lastIndex uint64) bool {
 	promotionCount := 0
 	for _, member := range d.Latest.Members {
-		if member.IsLearner && answer.Position.Configuration.IsVoter(member.ID) {
+		if member.IsLearner && response.Position.Configuration.IsVoter(member.ID) {
 			promotionCount++
 		}
 	}
-	return promotionCount > 1 || promotionCount == 1 && (d.lacksVoter(answer, 0) || answer.CommitIndex >= answer.Position.Index || answer.CommitIndex > lastIndex)
+	return promotionCount > 1 || promotionCount == 1 && (d.lacksVoter(response, 0) || response.CommitIndex >= response.Position.Index || response.CommitIndex > lastIndex)
 }
 
-// HasSilentLearner reports whether Others lists a learner, which may have become a voter, and answers has none from it.
-func (d Directory) HasSilentLearner(answers []Identity) bool {
+// HasUnresponsiveLearner reports whether Others lists a learner, which may have become a voter, and answers has none from it.
+func (d Directory) HasUnresponsiveLearner(responses []Identity) bool {
 	return slices.ContainsFunc(d.Others, func(peer Peer) bool {
 		member := FindByPeerURLs(d.Latest, peer.PeerURLs)
-		return member != nil && member.IsLearner && !slices.ContainsFunc(answers, func(answer Identity) bool {
-			if answer.IsFormed {
-				return answer.ClusterID == d.Identity.ClusterID && answer.ID == member.ID
+		return member != nil && member.IsLearner && !slices.ContainsFunc(responses, func(response Identity) bool {
+			if response.IsFormed {
+				return response.ClusterID == d.Identity.ClusterID && response.ID == member.ID
 			}
 			// A peer without data has no write that the directory lacks.
-			sender := answer.Position.Configuration.FindMember(answer.ID)
+			sender := response.Position.Configuration.FindMember(response.ID)
 			return sender != nil && haveCommonURL(sender.PeerURLs, member.PeerURLs)
 		})
 	})
 }
 
-// MayBeForeign reports whether the directory records none of the listed peer URLs, and none of answers confirms it.
-func (d Directory) MayBeForeign(answers []Identity) bool {
-	return len(d.Others) > 0 && d.CountUnknownPeers() == len(d.Others) && d.HasOtherAddress() && d.CountConfirmations(answers) == 0
+// MayBeMismatched reports whether the directory records none of the listed peer URLs, and none of responses confirms it.
+func (d Directory) MayBeMismatched(responses []Identity) bool {
+	return len(d.Others) > 0 && d.CountUnknownPeers() == len(d.Others) && d.HasOtherAddress() && d.CountConfirmations(responses) == 0
 }
 
 // MayBeOfOtherMember reports whether the directory has another name and address than the flags, and answers
 // lacks the current membership that CheckMember needs. A peer without a commit may answer with its first one.
-func (d Directory) MayBeOfOtherMember(name string, answers []Identity) bool {
-	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSoleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(answers, func(answer Identity) bool {
-		return answer.ClusterID == d.Identity.ClusterID && answer.CommitIndex > 0
+func (d Directory) MayBeOfOtherMember(name string, responses []Identity) bool {
+	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSingleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(responses, func(response Identity) bool {
+		return response.ClusterID == d.Identity.ClusterID && response.CommitIndex > 0
 	})
 }
 
-// MayBeOutdated reports whether this is a sole voter's directory, and Others has a peer that may have been added later.
+// MayBeOutdated reports whether this is a single voter's directory, and Others has a peer that may have been added later.
 // recordedURLs has the peer URLs of former members. It is nil if only releases before 0.4.0 have run on the directory.
-func (d Directory) MayBeOutdated(answers []Identity, recordedURLs []string) bool {
+func (d Directory) MayBeOutdated(responses []Identity, recordedURLs []string) bool {
 	// A peer without data has no write that the directory lacks.
 	explainedURLs := slices.Clone(recordedURLs)
-	for _, answer := range answers {
-		if sender := answer.Position.Configuration.FindMember(answer.ID); sender != nil && !answer.IsFormed {
+	for _, response := range responses {
+		if sender := response.Position.Configuration.FindMember(response.ID); sender != nil && !response.IsFormed {
 			explainedURLs = append(explainedURLs, sender.PeerURLs...)
 		}
 	}
@@ -190,9 +190,9 @@ func (d Directory) MayBeOutdated(answers []Identity, recordedURLs []string) bool
 		return FindByPeerURLs(d.Latest, peer.PeerURLs) != nil || haveCommonURL(peer.PeerURLs, explainedURLs)
 	})
 	if recordedURLs == nil {
-		return d.IsSoleVoter() && d.exceedsRemovedMembers(unexplained)
+		return d.IsSingleVoter() && d.exceedsRemovedMembers(unexplained)
 	}
-	return d.IsSoleVoter() && len(unexplained) > 0
+	return d.IsSingleVoter() && len(unexplained) > 0
 }
 
 // exceedsRemovedMembers reports whether some of peers cannot be former members.

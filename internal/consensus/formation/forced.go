@@ -33,33 +33,33 @@ func NewForcedState(clusterID uint64, position raft.Position) ForcedState {
 // selectLogEnds returns the ends by which the log in answer is compared with the forced member's.
 // A recovery entry has a high term and no write, so it must not hide the writes of the other log. But if it was
 // committed, it has committed the entries before it. So if the logs may have diverged, the later end by either order counts.
-func (f ForcedState) selectLogEnds(answer Identity) (other, own raft.LogEnd) {
-	if !answer.StopsIfReplaced {
+func (f ForcedState) selectLogEnds(response Identity) (other, own raft.LogEnd) {
+	if !response.StopsIfReplaced {
 		// Release 0.4.0 reports no term.
-		return raft.LogEnd{Index: answer.Position.Index, Term: f.LogEnd.Term}, f.LogEnd
+		return raft.LogEnd{Index: response.Position.Index, Term: f.LogEnd.Term}, f.LogEnd
 	}
-	writeEnd := answer.WriteEnd.TrimRecoveryEntries(answer.Position.Configuration)
+	writeEnd := response.WriteEnd.TrimRecoveryEntries(response.Position.Configuration)
 	if writeEnd.Term >= f.WriteEnd.Term {
 		return writeEnd, f.WriteEnd
 	}
-	return answer.WriteEnd, f.LogEnd
+	return response.WriteEnd, f.LogEnd
 }
 
-// CheckSurvivor returns an error if answer, from another member of the earlier cluster, forbids the
+// CheckRemainingMember returns an error if answer, from another member of the earlier cluster, forbids the
 // forced member to form its cluster. Unless isFinal, that lasts only while the other member runs.
-func (f ForcedState) CheckSurvivor(answer Identity) (isFinal bool, err error) {
-	logEnd, ownEnd := f.selectLogEnds(answer)
-	switch isEarlier := answer.IsFormed && answer.ClusterID == f.ClusterID; {
+func (f ForcedState) CheckRemainingMember(response Identity) (isFinal bool, err error) {
+	logEnd, ownEnd := f.selectLogEnds(response)
+	switch isEarlier := response.IsFormed && response.ClusterID == f.ClusterID; {
 	case f.ClusterID == 0:
 		return false, nil
 	case isEarlier && logEnd.Compare(ownEnd) > 0:
 		return false, fmt.Errorf("the log of member %q ends at term %d and index %d, and this one's at term %d and index %d; stop this member and start that one with "+
-			"--force-new-cluster, or stop that one, which loses the writes that only it has", answer.Name, logEnd.Term, logEnd.Index, ownEnd.Term, ownEnd.Index)
-	case isEarlier || answer.StateDigest == 0:
+			"--force-new-cluster, or stop that one, which loses the writes that only it has", response.Name, logEnd.Term, logEnd.Index, ownEnd.Term, ownEnd.Index)
+	case isEarlier || response.StateDigest == 0:
 		return false, nil
-	case answer.IsFormed:
+	case response.IsFormed:
 		return true, fmt.Errorf("it was started with --force-new-cluster, but member %q already runs the new cluster %x; "+
-			"to join that cluster, empty the directory and add this machine with `etcdctl member add`", answer.Name, answer.ClusterID)
+			"to join that cluster, empty the directory and add this machine with `etcdctl member add`", response.Name, response.ClusterID)
 	}
-	return false, fmt.Errorf("member %q is about to form a new cluster too; stop all but one of the members with --force-new-cluster", answer.Name)
+	return false, fmt.Errorf("member %q is about to form a new cluster too; stop all but one of the members with --force-new-cluster", response.Name)
 }

@@ -26,8 +26,8 @@ func TestRecoveryEntriesHideNoWritesFromForcedMember(t *testing.T) {
 	writeAfterRecovery := createLog(2, 10, 1)
 	writeAfterRecovery.Index++
 	for name, test := range map[string]struct {
-		forced, survivor raft.Position
-		expectsWait      bool
+		forced, remainingMember raft.Position
+		expectsWait             bool
 	}{
 		"survivor has more writes":                {createLog(2, 10, 1), createLog(2, 11, 0), true},
 		"survivor has writes of a later term":     {createLog(2, 10, 1), createLog(3, 9, 0), true},
@@ -41,9 +41,9 @@ func TestRecoveryEntriesHideNoWritesFromForcedMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			lineage, err := DecodeLineage(AppendLineage(nil, Lineage{Forced: NewForcedState(clusterID, test.forced)}))
 			require.NoError(t, err)
-			isFinal, err := lineage.Forced.CheckSurvivor(Identity{
+			isFinal, err := lineage.Forced.CheckRemainingMember(Identity{
 				ClusterID: clusterID, IsFormed: true, StopsIfReplaced: true,
-				Position: test.survivor, WriteEnd: raft.LogEnd{Index: test.survivor.Index, Term: test.survivor.Term},
+				Position: test.remainingMember, WriteEnd: raft.LogEnd{Index: test.remainingMember.Index, Term: test.remainingMember.Term},
 			})
 			if isFinal || (err != nil) != test.expectsWait {
 				t.Errorf("CheckSurvivor returned isFinal=%t and error %v, expected a wait: %t", isFinal, err, test.expectsWait)

@@ -3,8 +3,8 @@
 //
 // Each initial member durably records a random nonce. Once it has seen every
 // nonce it records their hash as the tentative cluster ID, and once every member
-// reports that ID the cluster is formed. A wiped member has a new nonce, so it
-// can neither pass for a founder nor start a second cluster while any formed
+// reports that ID the cluster is formed. An erased member has a new nonce, so it
+// can neither pass for an initial member nor start a second cluster while any formed
 // member exists.
 //
 // A majority of restored members may form their cluster without the others, whose
@@ -12,8 +12,8 @@
 //
 //   - A restored member records its nonce only with its first tentative ID. Until then no cluster can form with it.
 //   - A directory belongs to at most one cluster, so two majorities cannot both serve.
-//   - A process never drops a founder from its tentative ID. Of two IDs that
-//     a common founder has reported, one therefore covers the other's founders,
+//   - A process never drops an initial member from its tentative ID. Of two IDs that
+//     a common initial member has reported, one therefore covers the other's initial members,
 //     and the larger set cannot agree once the smaller one has formed.
 package formation
 
@@ -30,7 +30,7 @@ import (
 )
 
 // ErrNotAdded means that a cluster answered, but does not list this member's
-// peer URLs. The answer may come from a member that lags.
+// peer URLs. The response may come from a member that lags.
 var ErrNotAdded = errors.New("this member is not part of the running cluster")
 
 // Peer is one member named by --initial-cluster.
@@ -45,7 +45,7 @@ func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (I
 	var members []raft.Member
 	for _, peer := range peers {
 		peerURLs := slices.Sorted(slices.Values(peer.PeerURLs))
-		id := computeFounderID(token, peerURLs)
+		id := computeInitialMemberID(token, peerURLs)
 		if slices.ContainsFunc(members, func(other raft.Member) bool { return other.ID == id }) {
 			return Identity{}, fmt.Errorf("--initial-cluster lists the peer URLs %q twice", peerURLs)
 		}
@@ -61,7 +61,7 @@ func NewIdentity(name, token string, peers []Peer, nonce, stateDigest uint64) (I
 	return identity, nil
 }
 
-func computeFounderID(token string, peerURLs []string) uint64 {
+func computeInitialMemberID(token string, peerURLs []string) uint64 {
 	return xxhash.Sum64(wire.AppendStrings(wire.AppendString(nil, token), slices.Sorted(slices.Values(peerURLs)))) | 1
 }
 
@@ -82,7 +82,7 @@ func ListRestoredPeers(recorded Identity, name string, ownURLs []string) (peers 
 	return peers
 }
 
-// CheckRestored refuses to form a cluster of one from a directory that was
+// CheckRestored rejects to form a cluster of one from a directory that was
 // restored for several members. etcd keeps the membership given to the restore,
 // so its procedures omit --initial-cluster, and each member would then run alone.
 func CheckRestored(recorded, next Identity) error {
@@ -99,22 +99,22 @@ func CheckRestored(recorded, next Identity) error {
 		strings.Join(slices.Sorted(slices.Values(entries)), ","))
 }
 
-// IsFounder reports whether the cluster was formed with this very directory.
-func (i Identity) IsFounder() bool { return slices.Contains(i.FounderNonces, i.Nonce) }
+// IsInitialMember reports whether the cluster was formed with this very directory.
+func (i Identity) IsInitialMember() bool { return slices.Contains(i.InitialMemberNonces, i.Nonce) }
 
 // Advance returns the identity that follows own, given the other members'
 // answers. The caller makes it durable before it answers a query with it.
 // With joinsOnly the member never forms a cluster.
-func Advance(own Identity, answers []Identity, joinsOnly bool) (Identity, error) {
-	return AdvanceWithMinCount(own, answers, joinsOnly, len(own.Position.Configuration.Members))
+func Advance(own Identity, responses []Identity, joinsOnly bool) (Identity, error) {
+	return AdvanceWithMinCount(own, responses, joinsOnly, len(own.Position.Configuration.Members))
 }
 
-// AdvanceWithMinCount is Advance for a cluster that minFounderCount of its members may form, which must be a majority.
-func AdvanceWithMinCount(own Identity, answers []Identity, joinsOnly bool, minFounderCount int) (Identity, error) {
+// AdvanceWithMinCount is Advance for a cluster that minInitialMemberCount of its members may form, which must be a majority.
+func AdvanceWithMinCount(own Identity, responses []Identity, joinsOnly bool, minInitialMemberCount int) (Identity, error) {
 	var newest *Identity
-	for i := range answers {
-		if answers[i].IsFormed && (newest == nil || answers[i].Position.Index > newest.Position.Index) {
-			newest = &answers[i]
+	for i := range responses {
+		if responses[i].IsFormed && (newest == nil || responses[i].Position.Index > newest.Position.Index) {
+			newest = &responses[i]
 		}
 	}
 	switch {
@@ -123,7 +123,7 @@ func AdvanceWithMinCount(own Identity, answers []Identity, joinsOnly bool, minFo
 	case joinsOnly:
 		return own, nil
 	}
-	return formCluster(own, answers, minFounderCount)
+	return formCluster(own, responses, minInitialMemberCount)
 }
 
 func joinCluster(own, formed Identity) (Identity, error) {
@@ -132,7 +132,7 @@ func joinCluster(own, formed Identity) (Identity, error) {
 	}
 	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
 	member := FindByPeerURLs(formed.Position.Configuration, peerURLs)
-	// Entries of one name can belong to two members, and the answer can predate the addition of the second.
+	// Entries of one name can belong to two members, and the response can predate the addition of the second.
 	if member == nil || slices.ContainsFunc(peerURLs, func(url string) bool { return !slices.Contains(member.PeerURLs, url) }) {
 		return own, fmt.Errorf("%w: cluster %x has no member with the peer URLs %q; run `etcdctl member add` first, and use all variables that it prints",
 			ErrNotAdded, formed.ClusterID, peerURLs)
@@ -159,48 +159,48 @@ func haveCommonURL(a, b []string) bool {
 	return slices.ContainsFunc(a, func(url string) bool { return slices.Contains(b, url) })
 }
 
-func formCluster(own Identity, answers []Identity, minFounderCount int) (Identity, error) {
+func formCluster(own Identity, responses []Identity, minInitialMemberCount int) (Identity, error) {
 	members := own.Position.Configuration.Members
 	hasSameID := func(a, b raft.Member) bool { return a.ID == b.ID }
-	for _, answer := range answers {
-		if err := answer.CheckVersion(); err != nil {
+	for _, response := range responses {
+		if err := response.CheckVersion(); err != nil {
 			return own, err
 		}
-		if !slices.EqualFunc(answer.Position.Configuration.Members, members, hasSameID) {
-			err := fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", answer.Name)
+		if !slices.EqualFunc(response.Position.Configuration.Members, members, hasSameID) {
+			err := fmt.Errorf("member %q has a different --initial-cluster or --initial-cluster-token", response.Name)
 			if own.StateDigest != 0 {
 				err = fmt.Errorf("%w; start every restored member with the same token, because the one given to the restore is ignored", err)
 			}
 			return own, err
 		}
-		if answer.StateDigest != own.StateDigest {
-			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file, with the same release and --bump-revision", answer.Name)
+		if response.StateDigest != own.StateDigest {
+			return own, fmt.Errorf("member %q starts from different data; restore every member from the same backup file, with the same release and --bump-revision", response.Name)
 		}
 	}
-	all := append([]Identity{own}, answers...)
-	nonces, founderCount := make([]uint64, len(members)), 0
+	all := append([]Identity{own}, responses...)
+	nonces, initialMemberCount := make([]uint64, len(members)), 0
 	for i, member := range members {
 		if index := slices.IndexFunc(all, func(identity Identity) bool { return identity.ID == member.ID }); index >= 0 {
 			nonces[i] = all[index].Nonce
-			founderCount++
-		} else if len(own.FounderNonces) > 0 && own.FounderNonces[i] != 0 {
+			initialMemberCount++
+		} else if len(own.InitialMemberNonces) > 0 && own.InitialMemberNonces[i] != 0 {
 			return own, nil
 		}
 	}
-	if founderCount < minFounderCount {
+	if initialMemberCount < minInitialMemberCount {
 		return own, nil
 	}
 	hashed, clusterVersion := appendUint64s(nil, nonces...), own.MaxVersion
-	for _, answer := range answers {
-		clusterVersion = min(clusterVersion, answer.MaxVersion)
+	for _, response := range responses {
+		clusterVersion = min(clusterVersion, response.MaxVersion)
 	}
-	if err := checkCopyLimit(own, answers, clusterVersion); err != nil {
+	if err := checkCopyLimit(own, responses, clusterVersion); err != nil {
 		return own, err
 	}
-	// Founders that agree on the ID then agree on the version.
+	// Initial members that agree on the ID then agree on the version.
 	hashed = append(hashed, byte(clusterVersion))
-	own.FounderNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
-	own.IsFormed = !slices.ContainsFunc(answers, func(answer Identity) bool { return answer.ClusterID != own.ClusterID })
+	own.InitialMemberNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
+	own.IsFormed = !slices.ContainsFunc(responses, func(response Identity) bool { return response.ClusterID != own.ClusterID })
 	if own.IsFormed {
 		configuration := raft.NewConfiguration(members)
 		for i, nonce := range nonces {

@@ -29,8 +29,8 @@ func createIdentity(t testing.TB, peers []Peer, index int, nonce, stateDigest ui
 	return identity
 }
 
-// Members poll random subsets of their peers while a minority is wiped at random times.
-func TestFormationYieldsOneClusterAndNoWipedFounder(t *testing.T) {
+// Members poll random subsets of their peers while a minority is erased at random times.
+func TestFormationYieldsOneClusterAndNoErasedInitialMember(t *testing.T) {
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		peers := listPeers([]int{1, 2, 3, 5}[seed%4])
@@ -43,13 +43,13 @@ func TestFormationYieldsOneClusterAndNoWipedFounder(t *testing.T) {
 		for step := range 400 {
 			isFaulty, index := step < 200, random.IntN(len(members))
 			othersFormed := 0
-			var answers []Identity
+			var responses []Identity
 			for i, other := range members {
 				if i != index && other.IsFormed {
 					othersFormed++
 				}
 				if i != index && (!isFaulty || random.IntN(4) > 0) {
-					answers = append(answers, other)
+					responses = append(responses, other)
 				}
 			}
 			if isFaulty && random.IntN(20) == 0 && (!members[index].IsFormed || othersFormed > 0) {
@@ -58,7 +58,7 @@ func TestFormationYieldsOneClusterAndNoWipedFounder(t *testing.T) {
 			if members[index].IsFormed {
 				continue
 			}
-			next, err := Advance(members[index], answers, false)
+			next, err := Advance(members[index], responses, false)
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
@@ -71,14 +71,14 @@ func TestFormationYieldsOneClusterAndNoWipedFounder(t *testing.T) {
 			}
 		}
 		for i, member := range members {
-			if !member.IsFormed || member.ClusterID != clusterID || member.IsFounder() != (member.Nonce == formedNonces[i]) {
+			if !member.IsFormed || member.ClusterID != clusterID || member.IsInitialMember() != (member.Nonce == formedNonces[i]) {
 				t.Fatalf("seed %d: member %d is %+v, expected cluster %x with founder nonce %d", seed, i, member, clusterID, formedNonces[i])
 			}
 		}
 	}
 }
 
-func TestAdvanceRefusesConflicts(t *testing.T) {
+func TestAdvanceRejectsConflicts(t *testing.T) {
 	peers := listPeers(3)
 	own := createIdentity(t, peers[:2], 0, 1, 0)
 	formed := createIdentity(t, peers[1:], 0, 2, 0)

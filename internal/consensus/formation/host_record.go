@@ -61,35 +61,35 @@ func DecodeHostRecord(data []byte) (HostRecord, error) {
 	return record, nil
 }
 
-// Founder has the settings of an empty member that say whether it continues a HostRecord.
-type Founder struct {
+// InitialMember has the settings of an empty member that say whether it continues a HostRecord.
+type InitialMember struct {
 	Name, Token string
 	Authorities []string
 	// Listed is --initial-cluster.
 	Listed []Peer
 }
 
-// ListFormerPeers returns the recorded peers that may have data and that founder does not list.
+// ListFormerPeers returns the recorded peers that may have data and that initial member does not list.
 // Another name, token or authority asks for a new cluster, and has none.
-func (r HostRecord) ListFormerPeers(founder Founder) (peers []Peer) {
+func (r HostRecord) ListFormerPeers(initialMember InitialMember) (peers []Peer) {
 	if !r.IsFormed {
 		return nil
 	}
 	own := r.Position.Configuration.FindMember(r.ID)
-	hasName := r.Name == founder.Name || own != nil && own.Name == founder.Name
-	hasToken := r.TokenDigest == ComputeTokenDigest(founder.Token) || r.HasToken(founder.Token, founder.Listed)
-	hasAuthority := len(r.Authorities) == 0 || len(founder.Authorities) == 0 ||
-		slices.ContainsFunc(r.Authorities, func(digest string) bool { return slices.Contains(founder.Authorities, digest) })
+	hasName := r.Name == initialMember.Name || own != nil && own.Name == initialMember.Name
+	hasToken := r.TokenDigest == ComputeTokenDigest(initialMember.Token) || r.HasToken(initialMember.Token, initialMember.Listed)
+	hasAuthority := len(r.Authorities) == 0 || len(initialMember.Authorities) == 0 ||
+		slices.ContainsFunc(r.Authorities, func(digest string) bool { return slices.Contains(initialMember.Authorities, digest) })
 	if !hasName || !hasToken || !hasAuthority {
 		return nil
 	}
 	for _, member := range r.Position.Configuration.Members {
-		if member.ID != r.ID && hasStarted(member) && !hasPeerAt(founder.Listed, member.PeerURLs) {
+		if member.ID != r.ID && hasStarted(member) && !hasPeerAt(initialMember.Listed, member.PeerURLs) {
 			peers = append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 		}
 	}
 	for _, url := range r.JoinerURLs {
-		if urls := []string{url}; !hasPeerAt(founder.Listed, urls) && !hasPeerAt(peers, urls) {
+		if urls := []string{url}; !hasPeerAt(initialMember.Listed, urls) && !hasPeerAt(peers, urls) {
 			peers = append(peers, Peer{PeerURLs: urls})
 		}
 	}
@@ -135,12 +135,12 @@ func (r *HostRecord) KeepJoiners(previous HostRecord, latest *raft.Configuration
 // hasStarted reports whether member may have data. An added member publishes its name once it runs.
 func hasStarted(member raft.Member) bool { return member.Name != "" || member.Incarnation != 0 }
 
-// PeerVerdict is what the answer of a former peer means for an empty member.
-type PeerVerdict int
+// PeerHealthStatus is what the response of a former peer means for an empty member.
+type PeerHealthStatus int
 
 const (
 	// PeerUnknown is for a peer that does not answer, or whose log is too old to decide. The member waits.
-	PeerUnknown PeerVerdict = iota
+	PeerUnknown PeerHealthStatus = iota
 	// PeerWithoutData is for one that is empty, or in a cluster without the member.
 	PeerWithoutData
 	// PeerExpectsMember is for one whose cluster the member rejoins.
@@ -150,17 +150,17 @@ const (
 )
 
 // JudgeFormerPeer evaluates answer for the empty member name at peerURLs.
-func (r HostRecord) JudgeFormerPeer(answer Identity, name string, peerURLs []string) PeerVerdict {
-	if !answer.IsFormed {
+func (r HostRecord) JudgeFormerPeer(response Identity, name string, peerURLs []string) PeerHealthStatus {
+	if !response.IsFormed {
 		return PeerWithoutData
 	}
-	listed := FindByPeerURLs(answer.Position.Configuration, peerURLs)
+	listed := FindByPeerURLs(response.Position.Configuration, peerURLs)
 	switch {
 	case listed != nil && listed.Name == name:
 		return PeerExpectsMember
-	case answer.ClusterID != r.ClusterID:
+	case response.ClusterID != r.ClusterID:
 		return PeerWithoutData
-	case answer.Position.Configuration.IsRemoved(r.ID), listed == nil && answer.CommitIndex > r.Position.Index:
+	case response.Position.Configuration.IsRemoved(r.ID), listed == nil && response.CommitIndex > r.Position.Index:
 		return PeerReleasedMember
 	}
 	return PeerUnknown

@@ -12,56 +12,56 @@ import (
 func TestFormerPeersAreStartedUnlistedMembersOfTheSameCluster(t *testing.T) {
 	peers := listPeers(3)
 	for name, c := range map[string]struct {
-		modify      func(*HostRecord, *Founder)
+		modify      func(*HostRecord, *InitialMember)
 		expectsPeer bool
 	}{
-		"same settings":     {func(*HostRecord, *Founder) {}, true},
-		"rotated authority": {func(_ *HostRecord, founder *Founder) { founder.Authorities = []string{"new", "old"} }, true},
-		"no TLS any more":   {func(_ *HostRecord, founder *Founder) { founder.Authorities = nil }, true},
-		"another authority": {func(_ *HostRecord, founder *Founder) { founder.Authorities = []string{"new"} }, false},
-		"another token":     {func(_ *HostRecord, founder *Founder) { founder.Token = "new token" }, false},
-		"another name":      {func(_ *HostRecord, founder *Founder) { founder.Name = "other" }, false},
-		"all peers listed":  {func(_ *HostRecord, founder *Founder) { founder.Listed = peers }, false},
-		"no record":         {func(record *HostRecord, _ *Founder) { *record = HostRecord{} }, false},
-		"peer never started": {func(record *HostRecord, _ *Founder) {
+		"same settings":     {func(*HostRecord, *InitialMember) {}, true},
+		"rotated authority": {func(_ *HostRecord, initialMember *InitialMember) { initialMember.Authorities = []string{"new", "old"} }, true},
+		"no TLS any more":   {func(_ *HostRecord, initialMember *InitialMember) { initialMember.Authorities = nil }, true},
+		"another authority": {func(_ *HostRecord, initialMember *InitialMember) { initialMember.Authorities = []string{"new"} }, false},
+		"another token":     {func(_ *HostRecord, initialMember *InitialMember) { initialMember.Token = "new token" }, false},
+		"another name":      {func(_ *HostRecord, initialMember *InitialMember) { initialMember.Name = "other" }, false},
+		"all peers listed":  {func(_ *HostRecord, initialMember *InitialMember) { initialMember.Listed = peers }, false},
+		"no record":         {func(record *HostRecord, _ *InitialMember) { *record = HostRecord{} }, false},
+		"peer never started": {func(record *HostRecord, _ *InitialMember) {
 			FindByPeerURLs(record.Position.Configuration, peers[2].PeerURLs).Name = ""
 		}, false},
 	} {
 		record := HostRecord{Identity: createDescription(t, peers, 0, 7), Authorities: []string{"old"}}
-		founder := Founder{Name: peers[0].Name, Token: "token", Authorities: []string{"old"}, Listed: peers[:2]}
-		c.modify(&record, &founder)
-		if former := record.ListFormerPeers(founder); c.expectsPeer && !reflect.DeepEqual(former, peers[2:]) || !c.expectsPeer && former != nil {
+		initialMember := InitialMember{Name: peers[0].Name, Token: "token", Authorities: []string{"old"}, Listed: peers[:2]}
+		c.modify(&record, &initialMember)
+		if former := record.ListFormerPeers(initialMember); c.expectsPeer && !reflect.DeepEqual(former, peers[2:]) || !c.expectsPeer && former != nil {
 			t.Errorf("%s: the former peers are %v", name, former)
 		}
 	}
 }
 
-func TestFormerPeerVerdicts(t *testing.T) {
+func TestFormerPeerHealthStatuses(t *testing.T) {
 	peers := listPeers(3)
 	record := HostRecord{Identity: createDescription(t, peers, 0, 7)}
 	record.Position.Index = 10
-	dropMember := func(answer *Identity) {
-		configuration := answer.Position.Configuration
+	dropMember := func(response *Identity) {
+		configuration := response.Position.Configuration
 		configuration.Members = slices.DeleteFunc(configuration.Members, func(member raft.Member) bool { return member.ID == record.ID })
 	}
 	for name, c := range map[string]struct {
 		modify   []func(*Identity)
-		expected PeerVerdict
+		expected PeerHealthStatus
 	}{
 		"lists the member":   {nil, PeerExpectsMember},
-		"restored with it":   {[]func(*Identity){func(answer *Identity) { answer.ClusterID = 9 }}, PeerExpectsMember},
-		"empty":              {[]func(*Identity){func(answer *Identity) { answer.IsFormed = false }}, PeerWithoutData},
-		"in another cluster": {[]func(*Identity){dropMember, func(answer *Identity) { answer.ClusterID = 9 }}, PeerWithoutData},
+		"restored with it":   {[]func(*Identity){func(response *Identity) { response.ClusterID = 9 }}, PeerExpectsMember},
+		"empty":              {[]func(*Identity){func(response *Identity) { response.IsFormed = false }}, PeerWithoutData},
+		"in another cluster": {[]func(*Identity){dropMember, func(response *Identity) { response.ClusterID = 9 }}, PeerWithoutData},
 		"lags":               {[]func(*Identity){dropMember}, PeerUnknown},
-		"has moved it":       {[]func(*Identity){dropMember, func(answer *Identity) { answer.CommitIndex = 11 }}, PeerReleasedMember},
-		"has removed it":     {[]func(*Identity){dropMember, func(answer *Identity) { answer.Position.Configuration.RemovedIDs = []uint64{record.ID} }}, PeerReleasedMember},
+		"has moved it":       {[]func(*Identity){dropMember, func(response *Identity) { response.CommitIndex = 11 }}, PeerReleasedMember},
+		"has removed it":     {[]func(*Identity){dropMember, func(response *Identity) { response.Position.Configuration.RemovedIDs = []uint64{record.ID} }}, PeerReleasedMember},
 	} {
-		answer := createDescription(t, peers, 1, 7)
+		response := createDescription(t, peers, 1, 7)
 		for _, modify := range c.modify {
-			modify(&answer)
+			modify(&response)
 		}
-		if verdict := record.JudgeFormerPeer(answer, peers[0].Name, peers[0].PeerURLs); verdict != c.expected {
-			t.Errorf("%s: verdict %d, expected %d", name, verdict, c.expected)
+		if healthStatus := record.JudgeFormerPeer(response, peers[0].Name, peers[0].PeerURLs); healthStatus != c.expected {
+			t.Errorf("%s: verdict %d, expected %d", name, healthStatus, c.expected)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func TestTokenTable(t *testing.T) {
 		for _, recordedToken := range []string{"token", "other"} {
 			for _, recordedID := range []uint64{7, 9} {
 				record := HostRecord{Identity: Identity{ClusterID: recordedID, TokenDigest: ComputeTokenDigest(recordedToken)}}
-				kept, err := DropOtherTokens(Founder{Token: token, Listed: peers}, record, []Identity{createDescription(t, peers, 1, 7)})
+				kept, err := DropOtherTokens(InitialMember{Token: token, Listed: peers}, record, []Identity{createDescription(t, peers, 1, 7)})
 				if expected := token == "token" || token == recordedToken && recordedID == 7; (len(kept) == 1) != expected || (err == nil) != expected {
 					t.Errorf("token %q, record of cluster %d with %q: %d answers remain, and the error is %v", token, recordedID, recordedToken, len(kept), err)
 				}

@@ -13,7 +13,7 @@ import (
 const formatVersion = 1
 
 // Identity is what a data directory records about its member and cluster. With
-// the member's current configuration it is also the answer to a discovery query.
+// the member's current configuration it is also the response to a discovery query.
 type Identity struct {
 	Name string
 	ID   uint64
@@ -22,10 +22,10 @@ type Identity struct {
 	Nonce uint64
 	// StateDigest identifies the restored state that the cluster started from. It is 0 for an empty one.
 	StateDigest uint64
-	// ClusterID is a hash of FounderNonces. It is 0 or tentative until IsFormed.
-	ClusterID     uint64
-	FounderNonces []uint64
-	IsFormed      bool
+	// ClusterID is a hash of InitialMemberNonces. It is 0 or tentative until IsFormed.
+	ClusterID           uint64
+	InitialMemberNonces []uint64
+	IsFormed            bool
 	// Position has the membership. Its Index says how recent that is.
 	Position raft.Position
 
@@ -58,12 +58,12 @@ type Identity struct {
 // AppendIdentity appends the encoding of identity:
 //
 //	version byte | name | ID, nonce, state digest, cluster ID uint64 |
-//	founder count uvarint | founder nonces uint64 | is formed bool | position
+//	initial member count uvarint | initial member nonces uint64 | is formed bool | position
 func AppendIdentity(destination []byte, identity Identity) []byte {
 	destination = wire.AppendString(append(destination, formatVersion), identity.Name)
 	destination = appendUint64s(destination, identity.ID, identity.Nonce, identity.StateDigest, identity.ClusterID)
-	destination = binary.AppendUvarint(destination, uint64(len(identity.FounderNonces)))
-	destination = wire.AppendBool(appendUint64s(destination, identity.FounderNonces...), identity.IsFormed)
+	destination = binary.AppendUvarint(destination, uint64(len(identity.InitialMemberNonces)))
+	destination = wire.AppendBool(appendUint64s(destination, identity.InitialMemberNonces...), identity.IsFormed)
 	return raft.AppendPosition(destination, identity.Position)
 }
 
@@ -82,7 +82,7 @@ func DecodeIdentity(data []byte) (Identity, error) {
 		Name: reader.Text(), ID: reader.Uint64(), Nonce: reader.Uint64(), StateDigest: reader.Uint64(), ClusterID: reader.Uint64(),
 	}
 	for range reader.Count() {
-		identity.FounderNonces = append(identity.FounderNonces, reader.Uint64())
+		identity.InitialMemberNonces = append(identity.InitialMemberNonces, reader.Uint64())
 	}
 	identity.IsFormed = reader.Bool()
 	encodedPosition := reader.Raw(reader.Remaining())

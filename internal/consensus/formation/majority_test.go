@@ -22,34 +22,34 @@ func TestMajoritiesOfRestoredMembersFormOneCluster(t *testing.T) {
 			if own.IsFormed {
 				continue
 			}
-			var answers []Identity
+			var responses []Identity
 			for i, history := range histories {
 				if i != index && !isFaulty {
-					answers = append(answers, history[len(history)-1])
+					responses = append(responses, history[len(history)-1])
 				} else if i != index && random.Float64() > lossRate {
-					answers = append(answers, history[len(history)-1-random.IntN(min(len(history), 3))])
+					responses = append(responses, history[len(history)-1-random.IntN(min(len(history), 3))])
 				}
 			}
-			next, err := AdvanceWithMinCount(own, answers, false, []int{len(peers), len(peers)/2 + 1}[random.IntN(2)])
+			next, err := AdvanceWithMinCount(own, responses, false, []int{len(peers), len(peers)/2 + 1}[random.IntN(2)])
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
 			histories[index] = append(histories[index], next)
 		}
-		first, founderCount := histories[0][len(histories[0])-1], 0
+		first, initialMemberCount := histories[0][len(histories[0])-1], 0
 		for i, history := range histories {
 			member := history[len(history)-1]
 			if !member.IsFormed || member.ClusterID != first.ClusterID {
 				t.Fatalf("seed %d: member %d is %+v, expected cluster %x", seed, i, member, first.ClusterID)
 			}
-			if member.IsFounder() {
-				founderCount++
+			if member.IsInitialMember() {
+				initialMemberCount++
 			}
 		}
-		if founderCount <= len(peers)/2 {
-			t.Fatalf("seed %d: founderCount=%d, expected a majority of %d", seed, founderCount, len(peers))
+		if initialMemberCount <= len(peers)/2 {
+			t.Fatalf("seed %d: founderCount=%d, expected a majority of %d", seed, initialMemberCount, len(peers))
 		}
-		if founderCount < len(peers) {
+		if initialMemberCount < len(peers) {
 			partialCount++
 		}
 	}

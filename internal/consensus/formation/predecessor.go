@@ -7,18 +7,18 @@ import (
 
 // The predecessor of an unformed member is the last one that ran at its peer URLs. It is not formed if none is known.
 
-// DropReplacedClusters removes the answers of machines that a restore may have replaced, and describes them in the error.
-// If predecessor was in a restored cluster, own joins another only if that serves, has added own, or has it as a founder.
-func DropReplacedClusters(own, predecessor Identity, answers []Identity) (kept []Identity, err error) {
+// DropReplacedClusters removes the responses of machines that a restore may have replaced, and describes them in the error.
+// If predecessor was in a restored cluster, own joins another only if that serves, has added own, or has it as an initial member.
+func DropReplacedClusters(own, predecessor Identity, responses []Identity) (kept []Identity, err error) {
 	peerURLs := own.Position.Configuration.FindMember(own.ID).PeerURLs
-	for _, answer := range answers {
-		isIdle := answer.IsFormed && !answer.IsServing && !slices.Contains(answer.FounderNonces, own.Nonce)
-		member := FindByPeerURLs(answer.Position.Configuration, peerURLs)
-		if predecessor.StateDigest != 0 && answer.ClusterID != predecessor.ClusterID && isIdle && member != nil && member.Name != "" {
+	for _, response := range responses {
+		isIdle := response.IsFormed && !response.IsServing && !slices.Contains(response.InitialMemberNonces, own.Nonce)
+		member := FindByPeerURLs(response.Position.Configuration, peerURLs)
+		if predecessor.StateDigest != 0 && response.ClusterID != predecessor.ClusterID && isIdle && member != nil && member.Name != "" {
 			err = fmt.Errorf("member %q runs cluster %x, which does not serve, but this peer URL was last in the restored cluster %x; "+
-				"list and start that cluster's members, or join the other with --initial-cluster-state=existing", answer.Name, answer.ClusterID, predecessor.ClusterID)
+				"list and start that cluster's members, or join the other with --initial-cluster-state=existing", response.Name, response.ClusterID, predecessor.ClusterID)
 		} else {
-			kept = append(kept, answer)
+			kept = append(kept, response)
 		}
 	}
 	return kept, err
@@ -26,10 +26,10 @@ func DropReplacedClusters(own, predecessor Identity, answers []Identity) (kept [
 
 // MayHaveFormed reports whether predecessor's cluster began with the restored state of the unformed member i, and has a
 // member that is not among answers. That member may have its writes, and i may be a directory from before it formed.
-func (i Identity) MayHaveFormed(predecessor Identity, answers []Identity) bool {
+func (i Identity) MayHaveFormed(predecessor Identity, responses []Identity) bool {
 	running := []Peer{{PeerURLs: i.getPeerURLs()}}
-	for _, answer := range answers {
-		running = append(running, Peer{PeerURLs: answer.getPeerURLs()})
+	for _, response := range responses {
+		running = append(running, Peer{PeerURLs: response.getPeerURLs()})
 	}
 	return predecessor.StateDigest == i.StateDigest && slices.ContainsFunc(predecessor.ListPeers(), func(peer Peer) bool { return !hasPeerAt(running, peer.PeerURLs) })
 }

@@ -7,7 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-// A restored cluster replaces an earlier one if its founders took the peer URL of one of that cluster's members.
+// A restored cluster replaces an earlier one if its initial members took the peer URL of one of that cluster's members.
 //
 // Before it forms (CheckPredecessors):
 //
@@ -27,7 +27,7 @@ import (
 // Invariants:
 //
 //   - Replaces is antisymmetric, so two clusters never stop each other.
-//   - Only an answer from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
+//   - Only a response from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
 //   - A stop changes no data, and lasts until an operator reinstates the member, which reverses the order.
 
 // Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
@@ -53,7 +53,7 @@ func (i Identity) knowsGeneration(other Identity) bool {
 	})
 }
 
-// YieldsTo reports whether i is a sole member that was restored by mistake while it could not reach earlier's cluster.
+// YieldsTo reports whether i is a single member that was restored by mistake while it could not reach earlier's cluster.
 func (i Identity) YieldsTo(earlier Identity) bool {
 	hasOutlasted := earlier.ServingDuration > i.SuccessionAge || !earlier.StopsIfReplaced
 	return i.Replaces(earlier) && len(i.Position.Configuration.Members) == 1 && earlier.IsServing && hasOutlasted
@@ -76,8 +76,8 @@ func (i Identity) getPeerURLs() []string {
 // Survey is what a member of a formed cluster has found at its peers' URLs.
 type Survey struct {
 	// Own is the member's description.
-	Own     Identity
-	Answers []Identity
+	Own       Identity
+	Responses []Identity
 	// HostRecord describes the member that ran last at Own's peer URLs, unless it is not formed.
 	HostRecord Identity
 	// ConnectedIDs has the peers with which Own has a session. It is incomplete while IsStarting.
@@ -90,13 +90,13 @@ type Survey struct {
 // FindReplacement returns the description for which Own must stop, or nil.
 func (s Survey) FindReplacement() *Identity {
 	members := []Identity{s.Own}
-	for _, answer := range s.Answers {
-		if answer.IsFormed && answer.ClusterID == s.Own.ClusterID {
-			members = append(members, answer)
+	for _, response := range s.Responses {
+		if response.IsFormed && response.ClusterID == s.Own.ClusterID {
+			members = append(members, response)
 		}
 	}
 	// A member that was down can lack a removal or a reinstatement.
-	cluster := *s.Own.FindNewestAnswer(members)
+	cluster := *s.Own.FindNewestResponse(members)
 	cluster.Succession = s.Own.MergeSuccessions(members)
 	isServing := slices.ContainsFunc(members, func(member Identity) bool { return member.IsServing })
 	isReinstating := s.Reinstatement.Epoch != 0
@@ -104,7 +104,7 @@ func (s Survey) FindReplacement() *Identity {
 	if !isServing && !isReinstating && s.HostRecord.Replaces(cluster) && s.HostRecord.knowsGeneration(cluster) {
 		return &s.HostRecord
 	}
-	for _, other := range s.Answers {
+	for _, other := range s.Responses {
 		displaced := FindByPeerURLs(cluster.Position.Configuration, other.getPeerURLs())
 		if !other.Replaces(cluster) || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
 			continue
@@ -128,34 +128,34 @@ func (i Identity) PlanReinstatement(other Identity) Succession {
 
 // ProposeSuccession returns the succession of the unformed member own, which follows the clusters of earlier.
 func ProposeSuccession(own Identity, earlier []Identity, now time.Time) Succession {
-	succession, founders := NewSuccession(now), own.Position.Configuration
+	succession, initialMembers := NewSuccession(now), own.Position.Configuration
 	if own.StateDigest == 0 {
 		for _, cluster := range earlier {
-			succession.Epoch = succession.Succeed(founders, cluster).Epoch
+			succession.Epoch = succession.Succeed(initialMembers, cluster).Epoch
 		}
 		return succession
 	}
-	// A founder with the same token and peer URLs had the same ID, also in a cluster of which nothing is known.
-	for _, founder := range founders.Members {
-		succession.Replaced = append(succession.Replaced, ReplacedMember{ID: founder.ID})
+	// An initial member with the same token and peer URLs had the same ID, also in a cluster of which nothing is known.
+	for _, initialMember := range initialMembers.Members {
+		succession.Replaced = append(succession.Replaced, ReplacedMember{ID: initialMember.ID})
 	}
 	for _, cluster := range earlier {
-		succession = succession.Succeed(founders, cluster)
+		succession = succession.Succeed(initialMembers, cluster)
 	}
 	return succession
 }
 
 // ListPredecessorPeers returns the peers that may run a cluster that own's would replace: the members of those of earlier
-// that had a peer URL of own's founders, and listed. It leaves out the founders.
+// that had a peer URL of own's initial members, and listed. It leaves out the initial members.
 func ListPredecessorPeers(own Identity, earlier []Identity, listed []Peer) (peers []Peer) {
-	founders, candidates := own.Position.Configuration, slices.Clone(listed)
+	initialMembers, candidates := own.Position.Configuration, slices.Clone(listed)
 	for _, cluster := range earlier {
-		if len(listSharedMembers(cluster.Position.Configuration, founders)) > 0 {
+		if len(listSharedMembers(cluster.Position.Configuration, initialMembers)) > 0 {
 			candidates = append(candidates, cluster.ListPeers()...)
 		}
 	}
 	for _, peer := range candidates {
-		if len(peer.PeerURLs) > 0 && FindByPeerURLs(founders, peer.PeerURLs) == nil && !hasPeerAt(peers, peer.PeerURLs) {
+		if len(peer.PeerURLs) > 0 && FindByPeerURLs(initialMembers, peer.PeerURLs) == nil && !hasPeerAt(peers, peer.PeerURLs) {
 			peers = append(peers, peer)
 		}
 	}
@@ -179,7 +179,7 @@ type Predecessors struct {
 	Own Identity
 	// Recorded has the clusters of the backup and of the host record.
 	Recorded []Identity
-	// Running has the current answers and dials.
+	// Running has the current responses and dials.
 	Running []Identity
 	// Loading has the peers that run, but have not opened their data directories.
 	Loading []Peer
@@ -187,16 +187,16 @@ type Predecessors struct {
 
 // CheckPredecessors returns a serving member for which Own must stop, or else the majority for which it must wait.
 func CheckPredecessors(found Predecessors) (serving *Identity, majority []Peer) {
-	founders, running := found.Own.Position.Configuration, slices.Clone(found.Loading)
-	for _, answer := range found.Running {
-		// Every founder has answered since any dial from its peer URL.
-		if !answer.IsFormed || FindByPeerURLs(founders, answer.getPeerURLs()) != nil || len(listSharedMembers(answer.Position.Configuration, founders)) == 0 {
+	initialMembers, running := found.Own.Position.Configuration, slices.Clone(found.Loading)
+	for _, response := range found.Running {
+		// Every initial member has answered since any dial from its peer URL.
+		if !response.IsFormed || FindByPeerURLs(initialMembers, response.getPeerURLs()) != nil || len(listSharedMembers(response.Position.Configuration, initialMembers)) == 0 {
 			continue
 		}
-		if answer.IsServing {
-			return &answer, nil
+		if response.IsServing {
+			return &response, nil
 		}
-		running = append(running, Peer{PeerURLs: answer.getPeerURLs()})
+		running = append(running, Peer{PeerURLs: response.getPeerURLs()})
 	}
 	for _, cluster := range slices.Concat(found.Running, found.Recorded) {
 		configuration := cluster.Position.Configuration

@@ -68,9 +68,9 @@ func TestReplacementTable(t *testing.T) {
 				return member.ID == earlier[0].ID || member.ID == earlier[1].ID
 			})
 		}
-		survey := Survey{Own: own, Answers: []Identity{peer}, IsStarting: has(isStarting)}
+		survey := Survey{Own: own, Responses: []Identity{peer}, IsStarting: has(isStarting)}
 		if has(laterIsReachable) {
-			survey.Answers = append(survey.Answers, later)
+			survey.Responses = append(survey.Responses, later)
 		}
 		if has(isInHostRecord) {
 			survey.HostRecord = later
@@ -84,12 +84,12 @@ func TestReplacementTable(t *testing.T) {
 
 		isReplacement := has(laterIsRestored) && !has(laterHasOtherURLs) && !has(displacedWasRemoved)
 		expectedYield := isReplacement && has(earlierServes) && has(earlierHasOutlasted) && has(laterHasOneMember)
-		hasAnswer := has(laterIsReachable) && !has(displacedIsConnected)
-		expectedStop := hasAnswer || has(isInHostRecord)
+		hasResponse := has(laterIsReachable) && !has(displacedIsConnected)
+		expectedStop := hasResponse || has(isInHostRecord)
 		if has(earlierServes) {
-			expectedStop = hasAnswer && has(laterServes) && !has(isStarting) && !expectedYield
+			expectedStop = hasResponse && has(laterServes) && !has(isStarting) && !expectedYield
 		} else if has(isReinstating) {
-			expectedStop = hasAnswer && has(laterServes)
+			expectedStop = hasResponse && has(laterServes)
 		}
 		if isStopped := survey.FindReplacement() != nil; isStopped != (isReplacement && expectedStop) {
 			t.Fatalf("case %013b: the earlier cluster stops: %t", bits, isStopped)
@@ -97,7 +97,7 @@ func TestReplacementTable(t *testing.T) {
 		if later.YieldsTo(peer) != expectedYield {
 			t.Fatalf("case %013b: the later cluster yields: %t", bits, !expectedYield)
 		}
-		if (Survey{Own: later, Answers: earlier, HostRecord: own}).FindReplacement() != nil {
+		if (Survey{Own: later, Responses: earlier, HostRecord: own}).FindReplacement() != nil {
 			t.Fatalf("case %013b: the earlier cluster has stopped the later one", bits)
 		}
 	}
@@ -150,7 +150,7 @@ func TestClustersNeverReplaceEachOther(t *testing.T) {
 
 func TestBackupOrdersClustersWithoutClocksOrHostRecords(t *testing.T) {
 	earlier := createCluster(t, listPeers(3), 1, false, nil, formationTime)[0]
-	// The member at the reused peer URL was added, so no founder has its ID.
+	// The member at the reused peer URL was added, so no initial member has its ID.
 	FindByPeerURLs(earlier.Position.Configuration, earlier.getPeerURLs()).ID = 2
 	backup := Identity{Position: earlier.Position}
 	if later := createCluster(t, listPeers(1), 2, true, []Identity{backup}, time.Unix(0, 0))[0]; !later.Replaces(earlier) {
@@ -182,12 +182,12 @@ func TestPredecessorTable(t *testing.T) {
 			found.Running = append(found.Running, earlier[1])
 			states, runningCount := []int{code % stateCount, code / stateCount % stateCount, code / stateCount / stateCount}, 0
 			for index, state := range states {
-				answer := earlier[2+index]
-				answer.IsFormed, answer.IsServing = state != empty, state == serving
+				response := earlier[2+index]
+				response.IsFormed, response.IsServing = state != empty, state == serving
 				if state == loading {
 					found.Loading = append(found.Loading, peers[2+index])
 				} else if state != down {
-					found.Running = append(found.Running, answer)
+					found.Running = append(found.Running, response)
 				}
 				if state >= loading {
 					runningCount++

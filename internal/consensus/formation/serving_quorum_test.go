@@ -9,9 +9,9 @@ func TestServingQuorumCountsOtherVotersOfTheOwnClusterOnce(t *testing.T) {
 		member.IsFormed, member.ClusterID, member.IsServing = true, 7, true
 		members = append(members, member)
 	}
-	idle, foreign := members[2], members[2]
-	idle.IsServing, foreign.ClusterID = false, 9
-	for _, third := range []Identity{members[0], members[1], idle, foreign} {
+	idle, mismatched := members[2], members[2]
+	idle.IsServing, mismatched.ClusterID = false, 9
+	for _, third := range []Identity{members[0], members[1], idle, mismatched} {
 		if members[0].HasServingQuorum([]Identity{members[1], third}) {
 			t.Errorf("the answer %+v completes a quorum", third)
 		}

@@ -19,7 +19,7 @@ const (
 // Succession orders the clusters that have used one peer URL.
 type Succession struct {
 	// Epoch is the Unix time in milliseconds of the formation or reinstatement, raised above that
-	// of every earlier cluster that a founder knew. It is 0 if a release before 0.5.0 formed the cluster.
+	// of every earlier cluster that an initial member knew. It is 0 if a release before 0.5.0 formed the cluster.
 	Epoch uint64
 	// Replaced has the members of earlier clusters whose peer URLs this one took. It is empty unless the cluster was restored or reinstated.
 	Replaced []ReplacedMember
@@ -83,12 +83,12 @@ func listSharedMembers(configuration, other *raft.Configuration) []raft.Member {
 	return slices.DeleteFunc(slices.Clone(configuration.Members), func(member raft.Member) bool { return FindByPeerURLs(other, member.PeerURLs) == nil })
 }
 
-// MergeSuccessions returns i's succession with those of the answers from its cluster.
-func (i Identity) MergeSuccessions(answers []Identity) Succession {
+// MergeSuccessions returns i's succession with those of the responses from its cluster.
+func (i Identity) MergeSuccessions(responses []Identity) Succession {
 	merged := i.Succession
-	for _, answer := range answers {
-		if answer.ClusterID == i.ClusterID {
-			merged = merged.Merge(answer.Succession)
+	for _, response := range responses {
+		if response.ClusterID == i.ClusterID {
+			merged = merged.Merge(response.Succession)
 		}
 	}
 	return merged

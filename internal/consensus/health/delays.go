@@ -40,7 +40,7 @@ func (m *Monitor) MeasureDelays(now time.Duration) (delays Delays) {
 		}
 		peerRoundTrips := buffers[3][:0]
 		for _, l := range p.row.links {
-			if l.isSilent {
+			if l.isUnresponsive {
 				continue
 			}
 			if l.peerID == m.config.ID {
@@ -72,7 +72,7 @@ func (m *Monitor) measureLeaderDelays(now time.Duration, delays *Delays) {
 	distance := max(leader.roundTrip.distance.lowest, delays.RoundTrip)
 	for _, p := range m.peers {
 		l := p.row.findLink(leader.ID)
-		if l != nil && m.isWitness(now, p) && p.getSilence(now) < 3*m.config.ProbeInterval {
+		if l != nil && m.isWitness(now, p) && p.getInactivity(now) < 3*m.config.ProbeInterval {
 			roundTrips = append(roundTrips, l.roundTrip)
 		}
 	}

@@ -16,7 +16,7 @@ func TestReleasedFormats(t *testing.T) {
 				Term: 10, LeaderID: 11, AppliedIndex: 12, DurableIndex: 13, Revision: 14, BufferFill: 0.5, Mode: 2,
 				IsServing: true, HasCompleteHistory: true, IsDiskFull: true, CatchUp: CatchUp{1, 15, 16, 17},
 			},
-			disk: Disk{18 * unit, 19 * unit, 20 * unit}, slowShare: 0.25, verdict: Verdict{CodeSendBacklog, 21 * unit, 1.5, 0.5, 1 << CodeSendBacklog},
+			disk: Disk{18 * unit, 19 * unit, 20 * unit}, slowShare: 0.25, healthStatus: HealthStatus{CodeSendBacklog, 21 * unit, 1.5, 0.5, 1 << CodeSendBacklog},
 			links: []link{{22, true, [windowCount]lossCount{{1, 2}, {3, 4}}, 23 * unit, 24 * unit}},
 		},
 	}))

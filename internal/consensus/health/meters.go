@@ -148,7 +148,7 @@ type diskMeter struct {
 	// Index 0 is the current diskPeriod, and index 1 the previous one.
 	peaks      [2]time.Duration
 	slowCounts [2]int
-	// hasSlowSync is set by a slow sync and cleared by the verdict update.
+	// hasSlowSync is set by a slow sync and cleared by the health status update.
 	hasSlowSync bool
 }
 

@@ -2,7 +2,7 @@
 // packet loss and partitions. Package routing decides what follows from them.
 //
 // Members exchange probes that carry their own measurements, so each one holds
-// the matrix of the whole cluster. A member derives its own verdict from that
+// the matrix of the whole cluster. A member derives its own health status from that
 // matrix, relative to the voters among its peers, and shares it in its probes.
 //
 // A Monitor is deterministic and not safe for concurrent use. It has no clock,
@@ -26,7 +26,7 @@ const (
 type Config struct {
 	// ID is the local member, and Incarnation differs in each of its starts.
 	ID, Incarnation uint64
-	// ProbeInterval is the period of probes and of verdict updates.
+	// ProbeInterval is the period of probes and of health status updates.
 	ProbeInterval time.Duration
 	// HealthyWindow is how long a condition must be absent before it clears.
 	HealthyWindow time.Duration
@@ -104,10 +104,10 @@ type peer struct {
 	Member
 	incarnation uint64
 	hasProbe    bool
-	// heardAt is the arrival time of the newest probe, or the time when the
+	// contactTime is the arrival time of the newest probe, or the time when the
 	// member was added. sentAt is the peer's timestamp in that probe.
-	heardAt, sentAt time.Duration
-	// pausedFor is the time since heardAt in which the local process did not run.
+	contactTime, sentAt time.Duration
+	// pausedFor is the time since contactTime in which the local process did not run.
 	pausedFor         time.Duration
 	received          sequenceWindow
 	roundTrip         roundTripMeter
@@ -138,8 +138,8 @@ type Monitor struct {
 	disk        diskMeter
 	conditions  [codeCount]conditionState
 	lastHandoff HandoffRecord
-	// currentVerdict has the conditions that the last probe measured.
-	currentVerdict Verdict
+	// currentHealthStatus has the conditions that the last probe measured.
+	currentHealthStatus HealthStatus
 	// slowSince is the last time at which the Slowness had no code.
 	slowSince time.Duration
 
@@ -171,7 +171,7 @@ func (m *Monitor) SetMembers(now time.Duration, members []Member) {
 		}
 		p := m.findLinkedPeer(member.ID)
 		if p == nil {
-			p = &peer{heardAt: now}
+			p = &peer{contactTime: now}
 		}
 		p.Member = member
 		peers = append(peers, p)
@@ -229,9 +229,9 @@ func (m *Monitor) ObservePause(pause time.Duration) {
 	}
 }
 
-func (p *peer) getSilence(now time.Duration) time.Duration {
-	silence := now - p.heardAt - p.pausedFor
-	return silence - min(max(silence, 0), p.probeGap)
+func (p *peer) getInactivity(now time.Duration) time.Duration {
+	inactivity := now - p.contactTime - p.pausedFor
+	return inactivity - min(max(inactivity, 0), p.probeGap)
 }
 
 // ObserveLink records the age of the oldest message that peerID has not
@@ -243,7 +243,7 @@ func (m *Monitor) ObserveLink(peerID uint64, unacknowledgedAge time.Duration) {
 }
 
 // Tick must be called at least once per ProbeInterval.
-// When a probe is due, Tick updates the verdict and calls send
+// When a probe is due, Tick updates the health status and calls send
 // for each peer. The probe is at most MaxProbeBytes long and is valid only
 // during that call.
 func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send func(to uint64, probe []byte)) {
@@ -258,13 +258,13 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 	m.row.slowShare = slowness.Share
 	m.row.disk = m.disk.measure(now)
 	m.row.links = m.row.links[:0]
-	m.unlisted = slices.DeleteFunc(m.unlisted, func(p *peer) bool { return p.getSilence(now) >= m.getSilenceTimeout() })
+	m.unlisted = slices.DeleteFunc(m.unlisted, func(p *peer) bool { return p.getInactivity(now) >= m.getInactivityTimeout() })
 	for p := range m.listLinkedPeers() {
 		if len(m.row.links) < maxProbeLinks && m.isReportedToAll(p) {
 			m.row.links = append(m.row.links, m.measureLink(now, p))
 		}
 	}
-	m.updateVerdict(now, slowness)
+	m.updateHealthStatus(now, slowness)
 
 	m.sequence++
 	shared := probe{incarnation: m.config.Incarnation, sequence: m.sequence, sentAt: now, handoff: m.lastHandoff.shift(now), row: m.row}
@@ -279,7 +279,7 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 		} else {
 			m.ownBuffer = append(m.ownBuffer[:0], m.buffer...)
 		}
-		m.ownBuffer = appendProbeTrailer(appendProbeEcho(m.ownBuffer, p.incarnation, p.sentAt+now-p.heardAt), &report)
+		m.ownBuffer = appendProbeTrailer(appendProbeEcho(m.ownBuffer, p.incarnation, p.sentAt+now-p.contactTime), &report)
 		send(p.ID, m.ownBuffer)
 	}
 }
@@ -287,7 +287,7 @@ func (m *Monitor) Tick(now time.Duration, report Report, slowness Slowness, send
 func (m *Monitor) measureLink(now time.Duration, p *peer) link {
 	return link{
 		peerID:            p.ID,
-		isSilent:          !m.isHeard(now, p),
+		isUnresponsive:    !m.isReachable(now, p),
 		loss:              p.received.countLoss(),
 		roundTrip:         m.measureRoundTrip(now, p),
 		unacknowledgedAge: p.unacknowledgedAge,
@@ -297,17 +297,19 @@ func (m *Monitor) measureLink(now time.Duration, p *peer) link {
 // measureRoundTrip counts an overdue probe of p, because a sudden delay yields
 // its first sample only after that delay.
 func (m *Monitor) measureRoundTrip(now time.Duration, p *peer) time.Duration {
-	if overdue := p.getSilence(now) - m.config.ProbeInterval; overdue >= m.config.ProbeInterval && m.isHeard(now, p) {
+	if overdue := p.getInactivity(now) - m.config.ProbeInterval; overdue >= m.config.ProbeInterval && m.isReachable(now, p) {
 		return p.roundTrip.get() + overdue
 	}
 	return p.roundTrip.get()
 }
 
-// getSilenceTimeout returns the time without a probe after which a peer is silent.
-func (m *Monitor) getSilenceTimeout() time.Duration { return silenceProbes * m.config.ProbeInterval }
+// getInactivityTimeout returns the time without a probe after which a peer is unresponsive.
+func (m *Monitor) getInactivityTimeout() time.Duration {
+	return inactivityProbes * m.config.ProbeInterval
+}
 
-func (m *Monitor) isHeard(now time.Duration, p *peer) bool {
-	return p.hasProbe && p.getSilence(now) < m.getSilenceTimeout()
+func (m *Monitor) isReachable(now time.Duration, p *peer) bool {
+	return p.hasProbe && p.getInactivity(now) < m.getInactivityTimeout()
 }
 
 // HandleProbe processes a probe from the member from. It does not retain data,
@@ -325,14 +327,14 @@ func (m *Monitor) HandleProbe(now time.Duration, from uint64, data []byte) error
 		p.roundTrip = roundTripMeter{}
 	}
 	// An outage is reported as silence while it lasts, and not as loss afterwards. Neither are the probes that this one overtakes when a delay ends.
-	isOvertaking := decoded.sentAt-p.sentAt >= now-p.heardAt+minOvertakingTime
-	if isOvertaking || now-p.heardAt >= m.getSilenceTimeout() || p.incarnation != decoded.incarnation || p.isRenumbered(decoded.sequence) {
+	isOvertaking := decoded.sentAt-p.sentAt >= now-p.contactTime+minOvertakingTime
+	if isOvertaking || now-p.contactTime >= m.getInactivityTimeout() || p.incarnation != decoded.incarnation || p.isRenumbered(decoded.sequence) {
 		p.received = sequenceWindow{}
 	}
 	if !p.received.add(decoded.sequence) {
 		return nil
 	}
-	p.hasProbe, p.incarnation, p.heardAt, p.pausedFor, p.sentAt = true, decoded.incarnation, now, 0, decoded.sentAt
+	p.hasProbe, p.incarnation, p.contactTime, p.pausedFor, p.sentAt = true, decoded.incarnation, now, 0, decoded.sentAt
 	if decoded.echoIncarnation == m.config.Incarnation {
 		p.roundTrip.add(now, max(now-decoded.echoTime, 0))
 	}

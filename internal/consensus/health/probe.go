@@ -20,9 +20,9 @@ import (
 //	catch-up  byte phase, uv transferred bytes, uv remaining bytes, uv bytes/s
 //	disk      time pending age, time peak, time mean
 //	slowness  share
-//	verdict   byte code, uv conditions, time duration, u64 value, u64 threshold
+//	health status   byte code, uv conditions, time duration, u64 value, u64 threshold
 //	          (both IEEE 754)
-//	links     uv count, then for each: u64 peer, boolean silent, (uv lost,
+//	links     uv count, then for each: u64 peer, boolean unresponsive, (uv lost,
 //	          uv expected) of the short and the long window, time round trip,
 //	          time unacknowledged age
 //	echo      u64 receiver's incarnation, v receiver's last send time plus the
@@ -49,8 +49,8 @@ const (
 
 // link is what one member measures about one peer.
 type link struct {
-	peerID   uint64
-	isSilent bool
+	peerID         uint64
+	isUnresponsive bool
 	// loss clients the probes from the peer to the member.
 	loss      [windowCount]lossCount
 	roundTrip time.Duration
@@ -60,11 +60,11 @@ type link struct {
 
 // row is one member's part of the matrix.
 type row struct {
-	report    Report
-	disk      Disk
-	slowShare float64
-	verdict   Verdict
-	links     []link
+	report       Report
+	disk         Disk
+	slowShare    float64
+	healthStatus HealthStatus
+	links        []link
 }
 
 // findLink returns the link to peerID, or nil if the row has none.
@@ -127,16 +127,16 @@ func appendProbeBody(data []byte, p *probe) []byte {
 	data = appendDuration(data, p.row.disk.MeanSync)
 	data = appendShare(data, p.row.slowShare)
 
-	verdict := &p.row.verdict
-	data = binary.AppendUvarint(append(data, byte(verdict.Code)), uint64(verdict.conditions))
-	data = appendDuration(data, verdict.Duration)
-	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(verdict.Value))
-	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(verdict.Threshold))
+	healthStatus := &p.row.healthStatus
+	data = binary.AppendUvarint(append(data, byte(healthStatus.Code)), uint64(healthStatus.conditions))
+	data = appendDuration(data, healthStatus.Duration)
+	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(healthStatus.Value))
+	data = binary.LittleEndian.AppendUint64(data, math.Float64bits(healthStatus.Threshold))
 
 	data = binary.AppendUvarint(data, uint64(len(p.row.links)))
 	for i := range p.row.links {
 		l := &p.row.links[i]
-		data = wire.AppendBool(binary.LittleEndian.AppendUint64(data, l.peerID), l.isSilent)
+		data = wire.AppendBool(binary.LittleEndian.AppendUint64(data, l.peerID), l.isUnresponsive)
 		for _, count := range l.loss {
 			data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(count.lost)), uint64(count.expected))
 		}
@@ -215,19 +215,19 @@ func decodeProbe(data []byte, p *probe) error {
 	p.row.report = readReport(reader)
 	p.row.disk = Disk{readDuration(reader), readDuration(reader), readDuration(reader)}
 	p.row.slowShare = readShare(reader)
-	p.row.verdict = Verdict{
+	p.row.healthStatus = HealthStatus{
 		Code:       Code(readBounded(reader, uint64(codeCount-1))),
 		conditions: uint32(readBounded(reader, 1<<codeCount-1)),
 		Duration:   readDuration(reader),
 		Value:      math.Float64frombits(reader.Uint64()),
 		Threshold:  math.Float64frombits(reader.Uint64()),
 	}
-	if sum := p.row.verdict.Value + p.row.verdict.Threshold; math.IsNaN(sum) || math.IsInf(sum, 0) {
+	if sum := p.row.healthStatus.Value + p.row.healthStatus.Threshold; math.IsNaN(sum) || math.IsInf(sum, 0) {
 		reader.Fail("verdict is not finite")
 	}
 	p.row.links = p.row.links[:0]
 	for range readBounded(reader, maxProbeLinks) {
-		l := link{peerID: reader.Uint64(), isSilent: reader.Bool()}
+		l := link{peerID: reader.Uint64(), isUnresponsive: reader.Bool()}
 		for window := range l.loss {
 			l.loss[window] = lossCount{int(readBounded(reader, longWindowProbes)), int(readBounded(reader, longWindowProbes))}
 		}

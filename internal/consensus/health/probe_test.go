@@ -18,7 +18,7 @@ func buildLargestProbe() *probe {
 		handoff: HandoffRecord{large, 255, 255, long},
 		row: row{
 			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}, true, ClientReport{true, math.MaxInt32, math.MaxInt32, 1, long}, HistoryGap{math.MaxInt64, math.MaxInt64}, true, true, true, large},
-			disk:   Disk{long, long, long}, slowShare: 1, verdict: Verdict{codeCount - 1, long, 1.5, 0.5, 1<<codeCount - 1},
+			disk:   Disk{long, long, long}, slowShare: 1, healthStatus: HealthStatus{codeCount - 1, long, 1.5, 0.5, 1<<codeCount - 1},
 		},
 	}
 	loss := [windowCount]lossCount{{shortWindowProbes, shortWindowProbes}, {longWindowProbes, longWindowProbes}}
@@ -76,8 +76,8 @@ func FuzzHandleProbe(f *testing.F) {
 		monitor.MeasureDelays(DefaultProbeInterval)
 		monitor.RankSuccessors(DefaultProbeInterval, nil)
 		for _, member := range monitor.ListMembers(DefaultProbeInterval) {
-			if member.Verdict.String() == "" {
-				t.Errorf("verdict %#v has no text", member.Verdict)
+			if member.HealthStatus.String() == "" {
+				t.Errorf("verdict %#v has no text", member.HealthStatus)
 			}
 		}
 	})

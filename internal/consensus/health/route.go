@@ -18,14 +18,14 @@ func (m *Monitor) GetRoundTrip(id uint64) time.Duration {
 	return 0
 }
 
-// IsSilentFor reports whether the latest probe of the peer id says that it does not hear this member.
-func (m *Monitor) IsSilentFor(id uint64) bool {
+// IsUnresponsiveFor reports whether the latest probe of the peer id says that it does not hear this member.
+func (m *Monitor) IsUnresponsiveFor(id uint64) bool {
 	p := m.findPeer(id)
 	if p == nil {
 		return false
 	}
 	l := p.row.findLink(m.config.ID)
-	return l != nil && l.isSilent
+	return l != nil && l.isUnresponsive
 }
 
 // GetIncarnation returns the incarnation in the latest probe of the peer id, or 0.
@@ -50,7 +50,7 @@ func (m *Monitor) GetRelay(destination uint64) uint64 {
 func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 	selected := uint64(0)
 	if !target.IsFed && !m.isConnected(now, target) {
-		// Only the fastest route sets the allowance, so a slow relay is dropped if a faster one exists.
+		// Only the fastest route sets the budget, so a slow relay is dropped if a faster one exists.
 		minRoundTrip := time.Hour
 		for p := range m.listLinkedPeers() {
 			if m.canRelay(now, p, target) {
@@ -74,18 +74,18 @@ func (m *Monitor) updateRelay(now time.Duration, target *peer) {
 // isRelayStalled reports whether sequenced messages to relay, or from there to
 // target, stay unacknowledged beyond two round trips although probes pass. relay must hear target.
 func (m *Monitor) isRelayStalled(relay, target *peer, roundTrip time.Duration) bool {
-	return max(relay.unacknowledgedAge, relay.row.findLink(target.ID).unacknowledgedAge)-2*roundTrip >= m.getSilenceTimeout()
+	return max(relay.unacknowledgedAge, relay.row.findLink(target.ID).unacknowledgedAge)-2*roundTrip >= m.getInactivityTimeout()
 }
 
 func (m *Monitor) canRelay(now time.Duration, relay, target *peer) bool {
-	return !relay.IsFed && m.isConnected(now, relay) && relay.row.hears(target.ID) && (!m.isHeard(now, target) || target.row.hears(relay.ID))
+	return !relay.IsFed && m.isConnected(now, relay) && relay.row.hears(target.ID) && (!m.isReachable(now, target) || target.row.hears(relay.ID))
 }
 
 func (m *Monitor) isConnected(now time.Duration, p *peer) bool {
-	return m.isHeard(now, p) && p.row.hears(m.config.ID)
+	return m.isReachable(now, p) && p.row.hears(m.config.ID)
 }
 
 func (r *row) hears(id uint64) bool {
 	l := r.findLink(id)
-	return l != nil && !l.isSilent
+	return l != nil && !l.isUnresponsive
 }

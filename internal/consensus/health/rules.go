@@ -9,9 +9,9 @@ import (
 
 // Thresholds; journal/health-verdicts.md has the measurements behind them.
 const (
-	// silenceProbes is the number of probe intervals without a probe after which
-	// a peer is silent.
-	silenceProbes = 40
+	// inactivityProbes is the number of probe intervals without a probe after which
+	// a peer is unresponsive.
+	inactivityProbes = 40
 
 	slowSyncDuration    = 100 * time.Millisecond
 	minSlowSyncCount    = 3
@@ -82,7 +82,7 @@ func (p *pathLoss) evaluate(backgroundRate float64) measurement {
 }
 
 // background summarizes the voters other than the local member, and the links
-// among them. It leaves out silent voters.
+// among them. It leaves out unresponsive voters.
 type background struct {
 	voterCount         int
 	peakSync, meanSync peerBaseline
@@ -90,7 +90,7 @@ type background struct {
 }
 
 func (m *Monitor) isWitness(now time.Duration, p *peer) bool {
-	return p != nil && !p.IsLearner && m.isHeard(now, p)
+	return p != nil && !p.IsLearner && m.isReachable(now, p)
 }
 
 func (m *Monitor) measureBackground(now time.Duration) (b background) {
@@ -106,7 +106,7 @@ func (m *Monitor) measureBackground(now time.Duration) (b background) {
 		b.meanSync.add(p.row.disk.MeanSync)
 		for i := range p.row.links {
 			l := &p.row.links[i]
-			if other := m.findPeer(l.peerID); !l.isSilent && m.isWitness(now, other) {
+			if other := m.findPeer(l.peerID); !l.isUnresponsive && m.isWitness(now, other) {
 				for window, count := range l.loss {
 					b.loss[window].add(count)
 					p.backgroundLoss[window].add(count)
@@ -177,7 +177,7 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 		if remote == nil {
 			continue
 		}
-		if remote.isSilent {
+		if remote.isUnresponsive {
 			unreachedCount++
 			continue
 		}

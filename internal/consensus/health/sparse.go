@@ -19,7 +19,7 @@ func (m *Monitor) getProbeGap(peer Member) time.Duration {
 // isRenumbered reports whether p has lost its skippedProbeCount for this member, by replaying a configuration without it.
 // So many lost probes would have been silence.
 func (p *peer) isRenumbered(sequence uint64) bool {
-	return p.isSparse() && sequence > p.received.newest+silenceProbes
+	return p.isSparse() && sequence > p.received.newest+inactivityProbes
 }
 
 // isReportedToAll reports whether every probe has the link to p.

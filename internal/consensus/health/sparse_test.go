@@ -42,7 +42,7 @@ func TestProbesCoverTheLargestCluster(t *testing.T) {
 	for _, learner := range members[voterCount:] {
 		monitor := monitors[learner.ID]
 		status, _ := voter.GetPeer(duration, learner.ID)
-		if !status.IsHeard || !status.Verdict.IsHealthy() || !monitor.isConnected(duration, monitor.findPeer(1)) {
+		if !status.IsReachable || !status.HealthStatus.IsHealthy() || !monitor.isConnected(duration, monitor.findPeer(1)) {
 			t.Errorf("learner %d is not connected and healthy: %+v", learner.ID, status)
 		}
 		if loss := max(voter.GetReceiveLoss(learner.ID), monitor.GetReceiveLoss(1)); loss != 0 || probeCounts[learner.ID] != 20 {

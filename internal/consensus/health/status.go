@@ -5,13 +5,13 @@ import "time"
 // MemberStatus is what the local member knows about one member.
 type MemberStatus struct {
 	Member
-	// IsHeard is false for a silent peer, whose other fields are old or zero.
-	IsHeard bool `json:"is_heard"`
-	// Silence is the time since the peer's last probe, or since it was added.
-	Silence time.Duration `json:"silence"`
-	Report  Report        `json:"report"`
-	Verdict Verdict       `json:"verdict"`
-	Disk    Disk          `json:"disk"`
+	// IsReachable is false for an unresponsive peer, whose other fields are old or zero.
+	IsReachable bool `json:"is_heard"`
+	// Inactivity is the time since the peer's last probe, or since it was added.
+	Inactivity   time.Duration `json:"silence"`
+	Report       Report        `json:"report"`
+	HealthStatus HealthStatus  `json:"verdict"`
+	Disk         Disk          `json:"disk"`
 	// SlowShare is the recent share of time in which the member delayed requests.
 	SlowShare float64 `json:"slow_share"`
 	// QuorumRoundTrip is a peer's round trip to its nearest quorum.
@@ -22,8 +22,8 @@ type MemberStatus struct {
 
 // LinkStatus is what a member measures about its link to one peer.
 type LinkStatus struct {
-	PeerID   uint64 `json:"peer_id"`
-	IsSilent bool   `json:"is_silent"`
+	PeerID         uint64 `json:"peer_id"`
+	IsUnresponsive bool   `json:"is_silent"`
 	// ReceiveLoss is the share of the peer's last 512 probes that was lost.
 	ReceiveLoss       float64       `json:"receive_loss"`
 	RoundTrip         time.Duration `json:"round_trip"`
@@ -31,16 +31,16 @@ type LinkStatus struct {
 }
 
 func (r *row) getStatus(member Member) MemberStatus {
-	return MemberStatus{Member: member, IsHeard: true, Report: r.report, Verdict: r.verdict, Disk: r.disk, SlowShare: r.slowShare}
+	return MemberStatus{Member: member, IsReachable: true, Report: r.report, HealthStatus: r.healthStatus, Disk: r.disk, SlowShare: r.slowShare}
 }
 
 func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
 	status := p.row.getStatus(p.Member)
-	status.Silence, status.QuorumRoundTrip = p.getSilence(now), p.quorumRoundTrip
-	if !m.isHeard(now, p) {
-		silence, timeout := status.Silence, m.getSilenceTimeout()
-		status.IsHeard = false
-		status.Verdict = Verdict{CodeSilent, max(silence-timeout, 0), silence.Seconds(), timeout.Seconds(), 1 << CodeSilent}
+	status.Inactivity, status.QuorumRoundTrip = p.getInactivity(now), p.quorumRoundTrip
+	if !m.isReachable(now, p) {
+		inactivity, timeout := status.Inactivity, m.getInactivityTimeout()
+		status.IsReachable = false
+		status.HealthStatus = HealthStatus{CodeUnresponsive, max(inactivity-timeout, 0), inactivity.Seconds(), timeout.Seconds(), 1 << CodeUnresponsive}
 	}
 	return status
 }
@@ -93,7 +93,7 @@ func (m *Monitor) ListMembers(now time.Duration) []MemberStatus {
 	members := make([]MemberStatus, 0, len(m.peers)+1)
 	appendMember := func(status MemberStatus, links []link) {
 		for _, l := range links {
-			status.Links = append(status.Links, LinkStatus{l.peerID, l.isSilent, l.loss[longWindow].getRate(), l.roundTrip, l.unacknowledgedAge})
+			status.Links = append(status.Links, LinkStatus{l.peerID, l.isUnresponsive, l.loss[longWindow].getRate(), l.roundTrip, l.unacknowledgedAge})
 		}
 		members = append(members, status)
 	}

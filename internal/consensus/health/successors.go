@@ -35,7 +35,7 @@ func (m *Monitor) RankSuccessors(now time.Duration, buffer []uint64) []uint64 {
 	successors := buffer[:0]
 	for _, p := range m.peers {
 		report := &p.row.report
-		if m.isWitness(now, p) && p.getSilence(now) < m.getSilenceTimeout()/2 && p.row.verdict.IsHealthy() &&
+		if m.isWitness(now, p) && p.getInactivity(now) < m.getInactivityTimeout()/2 && p.row.healthStatus.IsHealthy() &&
 			report.IsPromoted && report.IsServing && !report.RequestsDrain {
 			successors = append(successors, p.ID)
 		}
@@ -49,7 +49,7 @@ func (m *Monitor) RankSuccessors(now time.Duration, buffer []uint64) []uint64 {
 // computePenalty orders healthy peers. It is roughly the latency, in seconds, that
 // p would add as the leader, over its links to the voters other than this member.
 func (m *Monitor) computePenalty(p *peer) float64 {
-	const peakWeight, shareWeight, silentLinkPenalty = 0.1, 0.1, 1
+	const peakWeight, shareWeight, unresponsiveLinkPenalty = 0.1, 0.1, 1
 	r := &p.row
 	penalty := r.disk.MeanSync.Seconds() + peakWeight*r.disk.PeakSync.Seconds() + shareWeight*(r.slowShare+r.report.BufferFill)
 	for _, l := range r.links {
@@ -57,8 +57,8 @@ func (m *Monitor) computePenalty(p *peer) float64 {
 		if other == nil || other.IsLearner {
 			continue
 		}
-		if reverse := other.row.findLink(p.ID); l.isSilent || (reverse != nil && reverse.isSilent) {
-			penalty += silentLinkPenalty
+		if reverse := other.row.findLink(p.ID); l.isUnresponsive || (reverse != nil && reverse.isUnresponsive) {
+			penalty += unresponsiveLinkPenalty
 		}
 		penalty += l.roundTrip.Seconds() + shareWeight*l.loss[longWindow].getRate()
 	}

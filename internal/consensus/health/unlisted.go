@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// AdmitUnlisted makes the Monitor exchange probes with id, which SetMembers omits, until id is silent.
+// AdmitUnlisted makes the Monitor exchange probes with id, which SetMembers omits, until id is unresponsive.
 // A member that has missed membership changes can thus relay for the added members, and use them as
-// relays. An unlisted peer affects no verdict or status. It is ignored if a probe has no space for its link.
+// relays. An unlisted peer affects no health status or status. It is ignored if a probe has no space for its link.
 func (m *Monitor) AdmitUnlisted(now time.Duration, id uint64) {
 	linkCount := 0
 	for p := range m.listLinkedPeers() {
@@ -16,7 +16,7 @@ func (m *Monitor) AdmitUnlisted(now time.Duration, id uint64) {
 		}
 	}
 	if id != m.config.ID && !m.HasLink(id) && linkCount < maxProbeLinks {
-		m.unlisted = append(m.unlisted, &peer{Member: Member{ID: id}, heardAt: now, probeGap: m.getProbeGap(Member{})})
+		m.unlisted = append(m.unlisted, &peer{Member: Member{ID: id}, contactTime: now, probeGap: m.getProbeGap(Member{})})
 	}
 }
 

@@ -17,7 +17,7 @@ func isExcludedByAny(entry LogEnd, recoveries []RecoveryEntry) bool {
 // IsAbandoned reports whether the leader of the current term has shown a recovery that gave up entry, which was committed.
 // That leader's log says nothing about an entry of a later term. Until it is heard, the last leader's entries apply.
 func (c *Core) IsAbandoned(entry LogEnd) bool {
-	if !c.follower.hasHeardLeader {
+	if !c.follower.hasContactedLeader {
 		return slices.ContainsFunc(c.ListImportRecoveries(), func(recovery RecoveryEntry) bool {
 			return entry.Term < recovery.Term && recovery.excludesEntry(entry)
 		})

@@ -31,7 +31,7 @@ func newSampleMessage() Message {
 }
 
 // fuzzCodec checks that sample survives a round trip, that its truncations are
-// refused, and that any accepted input survives a round trip too.
+// rejected, and that any accepted input survives a round trip too.
 func fuzzCodec[T any](f *testing.F, sample T, encode func([]byte, T) []byte, decode func([]byte) (T, error), check func(*testing.T, T)) {
 	encoded := encode(nil, sample)
 	if decoded, err := decode(encoded); err != nil || !reflect.DeepEqual(decoded, sample) {

@@ -26,9 +26,9 @@ type Config struct {
 	Incarnation uint64
 	// InitialConfiguration applies until the state machine or the log has one.
 	InitialConfiguration *Configuration
-	// IsFounder says that this very process formed the cluster, so that its
+	// IsInitialMember says that this very process formed the cluster, so that its
 	// empty disk is complete. It overrides Restored.DiskStatus.
-	IsFounder bool
+	IsInitialMember bool
 	// FirstGeneration identifies the data directory until it draws a generation.
 	FirstGeneration uint64
 	// MaxVersion holds the cluster version down. It defaults to version.MaxCluster.
@@ -51,9 +51,9 @@ type Config struct {
 	// ElectionTimeout defaults to 200 ms, or to five heartbeat intervals if that is longer.
 	// It is the unit of most timeouts, to which the core adds measured round trips.
 	ElectionTimeout time.Duration
-	// MinSilenceTimeout is the shortest silence for which a leader is replaced. It defaults
+	// MinInactivityTimeout is the shortest silence for which a leader is replaced. It defaults
 	// to ElectionTimeout if that is set, and otherwise to 3.5 heartbeat intervals and at least 70 ms.
-	MinSilenceTimeout time.Duration
+	MinInactivityTimeout time.Duration
 	// MaxLogBytes bounds the entries kept in memory for followers. It defaults to
 	// 512 MiB. Entries that every member has on disk are kept up to an eighth of it.
 	MaxLogBytes int
@@ -69,7 +69,7 @@ type Config struct {
 func (c Config) WithDefaults() Config {
 	c.MaxVersion = cmp.Or(c.MaxVersion, version.MaxCluster)
 	c.HeartbeatInterval = cmp.Or(c.HeartbeatInterval, defaultHeartbeatInterval)
-	c.MinSilenceTimeout = cmp.Or(c.MinSilenceTimeout, c.ElectionTimeout, max(c.HeartbeatInterval, defaultHeartbeatInterval)*7/2)
+	c.MinInactivityTimeout = cmp.Or(c.MinInactivityTimeout, c.ElectionTimeout, max(c.HeartbeatInterval, defaultHeartbeatInterval)*7/2)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, max(defaultElectionTimeout, minHeartbeatsPerTimeout*c.HeartbeatInterval))
 	c.MaxLogBytes = cmp.Or(c.MaxLogBytes, 512<<20)
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
@@ -91,7 +91,7 @@ func (c *Config) getMarginUnit() time.Duration { return min(c.ElectionTimeout, d
 // Restored is the state that storage recovered.
 type Restored struct {
 	HardState HardState
-	// DiskStatus is the restart marker's verdict. The core uses the less
+	// DiskStatus is the restart marker's health status. The core uses the less
 	// trusted of it and HardState.DiskStatus.
 	DiskStatus DiskStatus
 	Applied    Position

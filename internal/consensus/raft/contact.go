@@ -7,9 +7,9 @@ func (m *leaderMonitor) getQuorumContactTime() time.Duration {
 	return time.Duration(m.quorum.getQuorumValue(uint64(m.clock), func(p *peer) uint64 { return uint64(p.contactTime) }))
 }
 
-// MeasureQuorumSilence returns for how long this leader has had no answer from a
+// MeasureQuorumInactivity returns for how long this leader has had no response from a
 // quorum. It returns 0 on a member that does not lead.
-func (c *Core) MeasureQuorumSilence(now time.Duration) time.Duration {
+func (c *Core) MeasureQuorumInactivity(now time.Duration) time.Duration {
 	if c.role != RoleLeader {
 		return 0
 	}

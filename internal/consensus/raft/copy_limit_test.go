@@ -19,12 +19,12 @@ func (c *testCluster) setCopyLimit(limit CopyLimit) {
 	c.runFor(50 * time.Millisecond)
 }
 
-// acceptStaleSecondVoter runs the operator's command on survivor if it is one of two voters.
-func (c *testCluster) acceptStaleSecondVoter(survivor *testNode) {
+// acceptStaleSecondVoter runs the operator's command on remaining member if it is one of two voters.
+func (c *testCluster) acceptStaleSecondVoter(remainingMember *testNode) {
 	c.t.Helper()
-	if survivor.core.members.voterCount == 2 {
-		c.waitForRecoveryAction(RecoveryAcceptOld, survivor)
-		survivor.core.AcceptUnverifiedDisks()
+	if remainingMember.core.members.voterCount == 2 {
+		c.waitForRecoveryAction(RecoveryAcceptOld, remainingMember)
+		remainingMember.core.AcceptUnverifiedDisks()
 	}
 }
 
@@ -157,23 +157,23 @@ func TestOperatorRecoversUncleanRebootsBesideDeadMachine(t *testing.T) {
 
 func TestEmptyDiskOfTwoVotersNeedsOperator(t *testing.T) {
 	for _, limit := range []CopyLimit{AnyCopies, NewCopyLimit(1), NewCopyLimit(0)} {
-		for _, isSurvivorRebooted := range []bool{false, true} {
-			c, survivor := newRunningCluster(t, 2, 1, Config{MaxLogBytes: 2000})
+		for _, isRemainingMemberRebooted := range []bool{false, true} {
+			c, remainingMember := newRunningCluster(t, 2, 1, Config{MaxLogBytes: 2000})
 			c.setCopyLimit(limit)
 			c.runWithLoad(100*time.Millisecond, 100)
-			wiped := c.getOtherNodes(survivor)[0]
-			c.wipe(wiped)
-			c.start(wiped)
-			if isSurvivorRebooted {
-				c.cutPower(survivor)
-				c.start(survivor)
+			erased := c.getOtherNodes(remainingMember)[0]
+			c.erase(erased)
+			c.start(erased)
+			if isRemainingMemberRebooted {
+				c.cutPower(remainingMember)
+				c.start(remainingMember)
 			}
-			c.waitForRecoveryAction(RecoveryAcceptOld, survivor)
+			c.waitForRecoveryAction(RecoveryAcceptOld, remainingMember)
 			c.expectNoLeader()
-			if vote := wiped.disk.hardState.Vote; vote != 0 {
+			if vote := erased.disk.hardState.Vote; vote != 0 {
 				c.failf("the empty disk voted for member %d", vote)
 			}
-			survivor.core.AcceptUnverifiedDisks()
+			remainingMember.core.AcceptUnverifiedDisks()
 			c.waitUntilPromoted(c.nodes...)
 			c.commitCommand()
 		}
@@ -186,7 +186,7 @@ func TestReplacedMachineOfTwoVotersElectsNoLeaderBesideEmptyDisk(t *testing.T) {
 	c.crash(old)
 	c.commitCommand()
 	c.crash(c.nodes...)
-	c.wipe(leader)
+	c.erase(leader)
 	c.assignAddress(old)
 	c.start(old, leader)
 	c.expectNoLeader()
@@ -274,11 +274,11 @@ func TestCopyLimitSurvivesImport(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{MaxLogBytes: 2000})
 	c.setCopyLimit(NewCopyLimit(0))
 	c.runWithLoad(100*time.Millisecond, 100)
-	wiped := c.getOtherNodes(leader)[0]
-	c.wipe(wiped)
-	c.start(wiped)
-	c.waitUntilPromoted(wiped)
-	if limit := wiped.core.members.getCommitted().GetCopyLimit(); c.importCount == 0 || limit != NewCopyLimit(0) {
+	erased := c.getOtherNodes(leader)[0]
+	c.erase(erased)
+	c.start(erased)
+	c.waitUntilPromoted(erased)
+	if limit := erased.core.members.getCommitted().GetCopyLimit(); c.importCount == 0 || limit != NewCopyLimit(0) {
 		c.failf("the copy limit is %v after %d imports, expected 0 after at least one", limit, c.importCount)
 	}
 }

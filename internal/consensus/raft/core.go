@@ -27,7 +27,7 @@ type Core struct {
 	election   elector
 }
 
-// New returns a follower. A sole voter campaigns at once and leads as soon as
+// New returns a follower. A single voter campaigns at once and leads as soon as
 // its first write is synced.
 func New(config Config, restored Restored, now time.Duration) *Core {
 	c := &Core{}
@@ -179,8 +179,8 @@ func (c *Core) handleCurrentTermMessage(message *Message) {
 		c.election.handleTail(message)
 	case MessageResign:
 		c.election.handleResign(message)
-	case MessageForeignDisk:
-		c.follower.handleForeignDisk(message)
+	case MessageMismatchedDisk:
+		c.follower.handleMismatchedDisk(message)
 	}
 }
 

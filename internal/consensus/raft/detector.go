@@ -9,9 +9,9 @@ const (
 	gapWindowTimeouts = 15
 	// mistakeWindowTimeouts is the same for a silence that outlasted the timeout, although the leader was alive.
 	mistakeWindowTimeouts = 1500
-	// MaxSilenceTimeouts bounds the silence timeout, in election timeouts. By default that is etcd's timeout.
+	// MaxInactivityTimeouts bounds the silence timeout, in election timeouts. By default that is etcd's timeout.
 	// The bound does not rise with a longer election timeout until that exceeds it.
-	MaxSilenceTimeouts = 5
+	MaxInactivityTimeouts = 5
 )
 
 // connectedClock advances only while messages arrive from some peer. A member that hears
@@ -71,15 +71,15 @@ type failureDetector struct {
 func newFailureDetector(config *Config, clock time.Duration) failureDetector {
 	recent := windowedMax{window: gapWindowTimeouts * config.ElectionTimeout}
 	return failureDetector{
-		minTimeout: config.MinSilenceTimeout, electionTimeout: config.ElectionTimeout,
-		maxTimeout: max(config.ElectionTimeout, MaxSilenceTimeouts*config.getMarginUnit()),
+		minTimeout: config.MinInactivityTimeout, electionTimeout: config.ElectionTimeout,
+		maxTimeout: max(config.ElectionTimeout, MaxInactivityTimeouts*config.getMarginUnit()),
 		// A shorter heartbeat interval does not make the probes more frequent.
 		connected: connectedClock{maxStep: max(config.HeartbeatInterval, defaultHeartbeatInterval) * 3 / 4, now: clock, contactTime: clock},
 		gaps:      recent, elections: recent, mistakes: windowedMax{window: mistakeWindowTimeouts * config.ElectionTimeout},
 	}
 }
 
-func (d *failureDetector) getSilence() time.Duration { return d.connected.now - d.leadingTime }
+func (d *failureDetector) getInactivity() time.Duration { return d.connected.now - d.leadingTime }
 
 func (d *failureDetector) getTimeout(clock time.Duration) time.Duration {
 	return min(max(d.minTimeout, d.gaps.get(clock), d.mistakes.get(clock), d.elections.get(clock)), d.maxTimeout)
@@ -124,8 +124,8 @@ func (d *failureDetector) abandonLeader() {
 func (d *failureDetector) observeProcess(clock time.Duration, incarnation uint64, isLeading bool) {
 	if incarnation == d.suspect.incarnation {
 		// No permitted timeout would have outlasted a longer silence.
-		if silence := d.connected.now - d.suspect.aliveTime; silence < d.maxTimeout {
-			d.mistakes.add(clock, silence*3/2)
+		if inactivity := d.connected.now - d.suspect.aliveTime; inactivity < d.maxTimeout {
+			d.mistakes.add(clock, inactivity*3/2)
 		}
 		d.suspect = suspicion{}
 	}

@@ -23,7 +23,7 @@ type diskState struct {
 	hardStateWriteID uint64
 	// pendingWrites is bounded by MaxUnsyncedBytes and by one write per hard state change.
 	pendingWrites []pendingWrite
-	allowance     appendAllowance
+	budget        appendBudget
 }
 
 func (d *diskState) markHardStateChanged() { d.hardStateWriteID = d.lastWriteID + 1 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxGenerations bounds a disk's list. A dropped generation can only make the disk foreign.
+// maxGenerations bounds a disk's list. A dropped generation can only make the disk mismatched.
 const maxGenerations = 16
 
 // diskReport is what a message says about the process and the disk that sent it.
@@ -29,17 +29,17 @@ func (r diskReport) getNewestGeneration() uint64 {
 	return r.generations[len(r.generations)-1]
 }
 
-// isForeign reports whether namedGeneration belongs to another disk of the member.
+// isMismatched reports whether namedGeneration belongs to another disk of the member.
 // A configuration names 0 until the member's first promotion with a generation.
-func (r diskReport) isForeign(namedGeneration uint64) bool {
+func (r diskReport) isMismatched(namedGeneration uint64) bool {
 	return namedGeneration != 0 && !slices.Contains(r.generations, namedGeneration)
 }
 
 // classifyDisk returns the disk's status under a configuration that names namedGeneration.
 // The list of a stale disk says nothing, because it would continue any generation.
 func (r diskReport) classifyDisk(namedGeneration uint64) DiskStatus {
-	if r.diskStatus != DiskStale && r.isForeign(namedGeneration) {
-		return diskForeign
+	if r.diskStatus != DiskStale && r.isMismatched(namedGeneration) {
+		return diskMismatched
 	}
 	return r.diskStatus
 }
@@ -93,7 +93,7 @@ type diskTrust struct {
 	promotedGeneration uint64
 }
 
-// newDiskTrust combines the persisted status with the marker's verdict. The first
+// newDiskTrust combines the persisted status with the marker's health status. The first
 // output persists the result, without the StopToken, before any other write.
 func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust {
 	state := &restored.HardState
@@ -101,7 +101,7 @@ func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust
 		incarnation: config.Incarnation, random: config.Random, disk: disk, status: max(state.DiskStatus, restored.DiskStatus),
 		generations: state.Generations, heldTokens: state.HeldTokens,
 	}
-	if config.IsFounder {
+	if config.IsInitialMember {
 		t.status, t.isPromoted = DiskVerified, true
 	}
 	if state.StopToken.Value != 0 && t.status != DiskStale {

@@ -12,7 +12,7 @@ const declineTimeouts = 4
 const failedLeaderDeclineTimeouts = declineTimeouts + 2
 
 // congestionTimeouts is for how many more Config.getMarginUnit a leader without CPU
-// headroom may be silent. It delays the replacement of one that fails then.
+// headroom may be unresponsive. It delays the replacement of one that fails then.
 const congestionTimeouts = 2
 
 // SetDegraded makes the member decline leadership, for a limited time per election.
@@ -42,7 +42,7 @@ func (e *elector) canCampaign() bool {
 // hasLiveLeader implements stickiness: a member that hears a leader helps no other to an election.
 func (e *elector) hasLiveLeader() bool {
 	return e.role == RoleLeader ||
-		e.follower.hasHeardLeader && !e.follower.hasLeaderResigned && e.detector.getSilence() < e.getSilenceTimeout()*7/8
+		e.follower.hasContactedLeader && !e.follower.hasLeaderResigned && e.detector.getInactivity() < e.getInactivityTimeout()*7/8
 }
 
 func (e *elector) tickElection() {
@@ -65,15 +65,15 @@ func (e *elector) isElectionDue() bool {
 	if e.isFedLearner() {
 		return e.clock-e.leaderContactTime >= e.getTimeout(fedLeaderTimeouts)
 	}
-	timeout := e.getSilenceTimeout()
-	return e.detector.getSilence() >= timeout && !e.hasDeferred || e.clock >= e.deadline+max(0, timeout-e.config.ElectionTimeout)
+	timeout := e.getInactivityTimeout()
+	return e.detector.getInactivity() >= timeout && !e.hasDeferred || e.clock >= e.deadline+max(0, timeout-e.config.ElectionTimeout)
 }
 
 func (e *elector) handleElectionTimeout() {
 	e.resetTimer()
 	if e.leaderID != 0 {
 		e.config.Logger.Info("leader is silent", "leader", formatID(e.leaderID), "term", e.term,
-			"silence", e.now-e.lastLeaderContact, "timeout", e.getSilenceTimeout())
+			"silence", e.now-e.lastLeaderContact, "timeout", e.getInactivityTimeout())
 		e.leaderID, e.reason = 0, ReasonElectionTimeout
 	}
 	if e.isPolling {
@@ -99,7 +99,7 @@ func (e *elector) handleElectionTimeout() {
 }
 
 func (e *elector) startPoll(isHandoff bool) {
-	// After the operator's command, logs are compared, so only current answers count.
+	// After the operator's command, logs are compared, so only current responses count.
 	e.pollID++
 	if !e.isPolling || e.isHandoff || e.quorum.isAcceptanceActive() {
 		e.firstPollID = e.pollID
@@ -120,7 +120,7 @@ func (e *elector) startPoll(isHandoff bool) {
 // campaign. A handoff's poll is repeated to all, which keeps their logs frozen.
 func (e *elector) sendVoteRequests() {
 	e.nextRequestTime = e.clock + e.config.HeartbeatInterval
-	// The voters find a leader silent a few milliseconds apart.
+	// The voters find a leader unresponsive a few milliseconds apart.
 	if e.isHandoff || e.clock-e.leaderContactTime < e.config.ElectionTimeout {
 		e.nextRequestTime = e.clock + e.config.HeartbeatInterval/4
 	}
@@ -177,7 +177,7 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 		return
 	}
 	// A grant promises a prompt vote, which needs a working disk.
-	canVote := !e.isDiskStalled() && (isHandoff || e.clock >= e.refusalDeadline)
+	canVote := !e.isDiskStalled() && (isHandoff || e.clock >= e.rejectionDeadline)
 	isGranted := !hasLeader && canVote && request.Term >= e.term && e.isAcceptableCandidate(request)
 	if isGranted && !isHandoff && !request.Flags.has(FlagCannotCampaign) {
 		if e.deferToCandidate(request) {
@@ -293,7 +293,7 @@ func (e *elector) releaseVotes() {
 	if e.heldVote != nil {
 		e.outbox.sendStamped(*e.heldVote)
 		e.heldVote = nil
-		e.refusalDeadline = e.clock + e.config.ElectionTimeout/2
+		e.rejectionDeadline = e.clock + e.config.ElectionTimeout/2
 		e.resetTimer()
 	}
 	if e.isCampaigning && !e.isOwnVoteSynced {

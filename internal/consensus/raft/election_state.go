@@ -23,8 +23,8 @@ type elector struct {
 
 	pollState
 	deadline time.Duration
-	// refusalDeadline is the time until which pre-votes are refused.
-	refusalDeadline time.Duration
+	// rejectionDeadline is the time until which pre-votes are rejected.
+	rejectionDeadline time.Duration
 	// hasDeferred is set once the member has postponed its own poll in favor of
 	// another's. It does so once per leader loss, in case the other cannot win.
 	hasDeferred bool
@@ -66,11 +66,11 @@ type pollState struct {
 	pollTime, previousPollTime time.Duration
 }
 
-// voteRecord is a peer's answer to a poll or a campaign.
+// voteRecord is a peer's response to a poll or a campaign.
 type voteRecord struct {
 	diskReport
-	isAnswered bool
-	isGranted  bool
+	hasResponse bool
+	isGranted   bool
 	// clockMicros is the voter's wall clock. It is meaningful only for a campaign.
 	clockMicros uint64
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the recoveryCoordinator methods.
@@ -83,7 +83,7 @@ type voteRecord struct {
 
 func newVoteRecord(response *Message) voteRecord {
 	return voteRecord{
-		diskReport: newDiskReport(response), isAnswered: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
+		diskReport: newDiskReport(response), hasResponse: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
 		clockMicros: response.Round,
 	}
 }

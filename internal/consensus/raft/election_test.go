@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestSoleVoterLeadsAfterItsFirstSync(t *testing.T) {
+func TestSingleVoterLeadsAfterItsFirstSync(t *testing.T) {
 	c := newTestCluster(t, 1, 1, Config{})
 	c.expectLeader(c.nodes[0], 1)
 	c.commitCommand()

@@ -49,9 +49,9 @@ const (
 	DiskUnverified
 	// DiskStale means that the disk is empty, corrupt or known to be old.
 	DiskStale
-	// diskForeign means that the configuration names another disk of the member. It
-	// is the counting member's verdict, and is never sent or stored.
-	diskForeign
+	// diskMismatched means that the configuration names another disk of the member. It
+	// is the counting member's health status, and is never sent or stored.
+	diskMismatched
 )
 
 // String returns "verified", "unverified" or "stale".

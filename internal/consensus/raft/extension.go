@@ -18,16 +18,16 @@ type Extension struct {
 	// Generations is the list of the sender's disk, oldest first. It is immutable.
 	Generations []uint64
 	// Recovery is the sender's in a pre-vote response. MessageType describes the other uses of these fields.
-	Recovery                                  RecoveryAction
-	Token, NamedGeneration, ForeignGeneration uint64
+	Recovery                                     RecoveryAction
+	Token, NamedGeneration, MismatchedGeneration uint64
 	// RecoveryEntry is that of the leader's configuration, in an append with FlagLogStart. In a poll
-	// or its answer, unless zero, it starts a suffix of the sender's log that holds no write.
+	// or its response, unless zero, it starts a suffix of the sender's log that holds no write.
 	RecoveryEntry RecoveryEntry
 	// EarlierRecoveries is that of the leader's configuration, in an append with FlagLogStart. It is immutable.
 	EarlierRecoveries []RecoveryEntry
-	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its answer.
+	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its response.
 	AccessDigest uint64
-	// ImportedEntry is the newest entry of the sender's import in progress, in a poll or its answer.
+	// ImportedEntry is the newest entry of the sender's import in progress, in a poll or its response.
 	ImportedEntry LogEnd
 }
 
@@ -39,7 +39,7 @@ func (e *Extension) getSizeBound() int {
 //
 //	length of the rest uint32 | min version byte | max version byte | release |
 //	generation count uvarint | generations uint64 | recovery action byte |
-//	token uvarint | named generation uvarint | foreign generation uvarint |
+//	token uvarint | named generation uvarint | mismatched generation uvarint |
 //	recovery entry | unless the rest is zero: access digest uvarint | earlier recovery count uvarint | recovery entries |
 //	unless it is zero: imported entry's index uvarint | term uvarint
 func appendExtension(destination []byte, extension *Extension) []byte {
@@ -47,7 +47,7 @@ func appendExtension(destination []byte, extension *Extension) []byte {
 	destination = append(destination, 0, 0, 0, 0, byte(extension.MinVersion), byte(extension.MaxVersion))
 	destination = appendIDs(wire.AppendString(destination, extension.Release), extension.Generations)
 	destination = binary.AppendUvarint(append(destination, byte(extension.Recovery)), extension.Token)
-	destination = binary.AppendUvarint(binary.AppendUvarint(destination, extension.NamedGeneration), extension.ForeignGeneration)
+	destination = binary.AppendUvarint(binary.AppendUvarint(destination, extension.NamedGeneration), extension.MismatchedGeneration)
 	destination = appendRecoveryEntry(destination, extension.RecoveryEntry)
 	if extension.AccessDigest != 0 || len(extension.EarlierRecoveries) > 0 || extension.ImportedEntry != (LogEnd{}) {
 		destination = appendRecoveryEntries(binary.AppendUvarint(destination, extension.AccessDigest), extension.EarlierRecoveries)
@@ -64,7 +64,7 @@ func readExtension(message *wire.Reader) Extension {
 	extension := Extension{
 		MinVersion: version.Cluster(reader.Byte()), MaxVersion: version.Cluster(reader.Byte()),
 		Release: reader.Text(), Generations: readIDs(reader), Recovery: RecoveryAction(reader.Byte()),
-		Token: reader.Uvarint(), NamedGeneration: reader.Uvarint(), ForeignGeneration: reader.Uvarint(),
+		Token: reader.Uvarint(), NamedGeneration: reader.Uvarint(), MismatchedGeneration: reader.Uvarint(),
 		RecoveryEntry: readRecoveryEntry(reader),
 	}
 	if reader.Remaining() > 0 {

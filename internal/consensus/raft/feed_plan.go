@@ -81,7 +81,7 @@ func (c *Configuration) MayFeed(sourceID, learnerID uint64) bool {
 // isNear treats a member without a zone as near to all.
 func isNear(a, b Member) bool { return a.Zone == b.Zone || a.Zone == "" || b.Zone == "" }
 
-// listFollowers returns the voters other than leaderID, or the sole voter.
+// listFollowers returns the voters other than leaderID, or the single voter.
 func (c *Configuration) listFollowers(leaderID uint64) []Member {
 	hasFollower := c.CountVoters() > 1
 	return slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool { return member.IsLearner || member.ID == leaderID && hasFollower })

@@ -8,12 +8,12 @@ import (
 
 // These durations are in margin units, which are 200 ms by default.
 const (
-	// sourceSilenceTimeouts is the silence after which a learner leaves its source.
-	sourceSilenceTimeouts = 0.6
+	// sourceInactivityTimeouts is the silence after which a learner leaves its source.
+	sourceInactivityTimeouts = 0.6
 	// sourceLagTimeouts is for how long a source may lack an entry that another member is known to have committed.
 	sourceLagTimeouts = 0.4
-	// probeSilenceTimeouts is the time without a probe after which a candidate counts as failed.
-	probeSilenceTimeouts = 1.5
+	// probeInactivityTimeouts is the time without a probe after which a candidate counts as failed.
+	probeInactivityTimeouts = 1.5
 	// planSettleTimeouts is how long a learner keeps a ready source after the plan has changed, because joins change it many times.
 	planSettleTimeouts = 5
 	// failurePenaltyTimeouts and slowPenaltyTimeouts are how long a learner avoids a source that it has left.
@@ -141,7 +141,7 @@ func (s *sourceSelector) markSlow(t *timing) {
 
 func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceClass {
 	hasProbe := candidate.probeTime != 0
-	isAbsent := t.clock-candidate.probeTime > t.getDiskTimeout(probeSilenceTimeouts) || !candidate.probe.IsServing
+	isAbsent := t.clock-candidate.probeTime > t.getDiskTimeout(probeInactivityTimeouts) || !candidate.probe.IsServing
 	switch {
 	case t.clock < candidate.failedUntil:
 		return sourceFailed
@@ -159,9 +159,9 @@ func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceC
 
 // detectFaults checks the current source. commitIndex is the learner's.
 func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64) {
-	if t.clock-s.contactTime > s.getTimeout(t, sourceSilenceTimeouts) {
+	if t.clock-s.contactTime > s.getTimeout(t, sourceInactivityTimeouts) {
 		// A source that probes on schedule may be sending a large entry, which the next one would have to send too.
-		if t.clock-s.current.probeTime < t.getDiskTimeout(sourceSilenceTimeouts) {
+		if t.clock-s.current.probeTime < t.getDiskTimeout(sourceInactivityTimeouts) {
 			s.doublingCount = min(s.doublingCount+1, maxTimeoutDoublings)
 		}
 		s.markFailed(t)

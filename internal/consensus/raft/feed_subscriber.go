@@ -35,10 +35,10 @@ func (f *feedSubscriber) restartStream() { f.epoch, f.requestTime = f.epoch+1, 0
 // SetApplierFull closes a fed learner's window while the caller takes no further entries.
 func (c *Core) SetApplierFull(isFull bool) { c.subscriber.isApplierFull = isFull }
 
-// ReportUnansweredQuery says that this learner's source has not answered a query for age.
-func (c *Core) ReportUnansweredQuery(age time.Duration) {
-	// An answer also takes a round trip to the leader, and one from there to a quorum.
-	if selector := &c.subscriber.selector; selector.current != nil && age > selector.getTimeout(&c.timing, sourceSilenceTimeouts)+c.getTimeout(0) {
+// ReportQueryTimeout says that this learner's source has not answered a query for age.
+func (c *Core) ReportQueryTimeout(age time.Duration) {
+	// A response also takes a round trip to the leader, and one from there to a quorum.
+	if selector := &c.subscriber.selector; selector.current != nil && age > selector.getTimeout(&c.timing, sourceInactivityTimeouts)+c.getTimeout(0) {
 		selector.markSlow(&c.timing)
 	}
 }

@@ -136,7 +136,7 @@ func TestOnlyRunningLearnerHoldsVersionDown(t *testing.T) {
 	c.expectBlocker(c.getLeader(), learner, BlockerHeld)
 	c.crash(learner)
 	c.runFor(2 * time.Second)
-	c.expectBlocker(c.getLeader(), learner, BlockerSilent)
+	c.expectBlocker(c.getLeader(), learner, BlockerUnresponsive)
 	c.runUntil("the version rises", 5*time.Second, func() bool {
 		return c.getLeader().core.Status().CommittedConfiguration.GetVersion() == version.MaxCluster
 	})

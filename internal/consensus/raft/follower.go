@@ -32,8 +32,8 @@ type followerState struct {
 	// receivedIndex ends the prefix that is known to match the leader's log.
 	receivedIndex uint64
 	round         uint64
-	// hasHeardLeader stays set when the leader times out.
-	hasHeardLeader, hasLeaderResigned bool
+	// hasContactedLeader stays set when the leader times out.
+	hasContactedLeader, hasLeaderResigned bool
 	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
 	conflictIndex uint64
 	// leaderRecoveries has the recovery entries of the latest append with FlagLogStart.
@@ -51,7 +51,7 @@ type followerState struct {
 	rejection            rejection
 }
 
-// rejection describes a refused append. Its epoch is 0 if there is none.
+// rejection describes a rejected append. Its epoch is 0 if there is none.
 type rejection struct {
 	epoch     uint64
 	hintIndex uint64
@@ -107,7 +107,7 @@ func (c *Core) followLeader(message *Message) bool {
 		c.config.Logger.Info("following leader", "leader", formatID(c.leaderID), "term", message.Term, "reason", message.Reason.String())
 	}
 	c.lastLeaderContact, c.leaderContactTime = c.now, c.clock
-	c.follower.hasHeardLeader, c.election.hasDeferred = true, false
+	c.follower.hasContactedLeader, c.election.hasDeferred = true, false
 	// This leader's log may lack the recovery entries of an earlier one.
 	c.follower.importRecoveries = c.follower.leaderRecoveries
 	c.detector.observeLeader(c.clock, message.Incarnation)
@@ -183,14 +183,14 @@ func (f *followerRole) acceptEntries(message *Message) bool {
 				f.detectConflict(entry.Index, entry.Term)
 				return false
 			}
-			if isFull || f.log.disk.allowance.isExhausted() {
+			if isFull || f.log.disk.budget.isExhausted() {
 				break
 			}
 			if entry.Index <= f.log.getLastIndex() {
 				f.truncateAfter(entry.Index - 1)
 			}
 			f.appendToLog(entry)
-			f.log.disk.allowance.countEntry(entry.Data)
+			f.log.disk.budget.countEntry(entry.Data)
 		}
 		f.receivedIndex = entry.Index
 		f.unreportedBytes += len(entry.Data) + entryOverheadBytes
@@ -210,7 +210,7 @@ func (f *followerRole) rejectAppend(message *Message) {
 	}
 }
 
-// compareUnmatchedAppend detects conflicts with message, which acceptEntries has refused. It reports whether its sender has trimmed the next entry.
+// compareUnmatchedAppend detects conflicts with message, which acceptEntries has rejected. It reports whether its sender has trimmed the next entry.
 func (f *followerRole) compareUnmatchedAppend(message *Message) (isTrimmed bool) {
 	f.detectConflict(message.Index, message.LogTerm)
 	f.compareRecoveries(message)

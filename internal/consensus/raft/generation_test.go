@@ -67,7 +67,7 @@ func TestReplacedLeaderThatKeepsRunningCommitsNothing(t *testing.T) {
 func TestReplacedMachineHelpsNoLeader(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	old, replacement := c.promoteReplacement(leader)
-	c.block(func(m *Message) bool { return m.Type == MessageForeignDisk })
+	c.block(func(m *Message) bool { return m.Type == MessageMismatchedDisk })
 	c.assignAddress(old)
 	c.runFor(time.Second)
 	c.crash(replacement, c.getOtherNodes(leader, old)[0])
@@ -80,11 +80,11 @@ func TestReplacedMachineHelpsNoLeader(t *testing.T) {
 	c.expectNoLeader()
 }
 
-func TestDelayedForeignDiskMessageIsIgnored(t *testing.T) {
+func TestDelayedMismatchedDiskMessageIsIgnored(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	var delayed Message
 	c.block(func(m *Message) bool {
-		if m.Type == MessageForeignDisk {
+		if m.Type == MessageMismatchedDisk {
 			delayed = *m
 		}
 		return false
@@ -108,7 +108,7 @@ func TestPromotionNamesOnlySyncedGeneration(t *testing.T) {
 	c.waitUntilPromoted(c.nodes...)
 }
 
-func TestCopyFromBeforeRebootIsForeign(t *testing.T) {
+func TestCopyFromBeforeRebootIsMismatched(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
 	c.setCopyLimit(NewCopyLimit(1))
 	follower := c.getOtherNodes(leader)[0]

@@ -98,7 +98,7 @@ func (h *leaderHandoff) startHandoff(successors []uint64, reason LeaderChangeRea
 }
 
 // mayBecomeSuccessor is canSucceed for a peer that may be nil. If a quorum's disks are slow, every peer
-// seems stalled until it has synced the leader's last entry, and the successor is silent while it syncs its vote.
+// seems stalled until it has synced the leader's last entry, and the successor is unresponsive while it syncs its vote.
 func (h *leaderHandoff) mayBecomeSuccessor(peer *peer) bool {
 	switch {
 	case peer == nil:

@@ -91,7 +91,7 @@ func TestLeaderResumesAfterFailedHandoff(t *testing.T) {
 	c.expectLeader(leader, term)
 }
 
-// A verdict outlasts its fault by 10 s, so the followers may well be able to commit.
+// A health status outlasts its fault by 10 s, so the followers may well be able to commit.
 func TestDegradedFollowersDoNotKeepStuckLeader(t *testing.T) {
 	for seed := range uint64(20) {
 		for _, voterCount := range []int{3, 5} {

@@ -212,7 +212,7 @@ func (c *testCluster) start(nodes ...*testNode) {
 	}
 }
 
-func (c *testCluster) startCore(node *testNode, isFounder bool) {
+func (c *testCluster) startCore(node *testNode, isInitialMember bool) {
 	disk := &node.disk
 	node.appliedIndex = max(disk.baseIndex, min(disk.commitHint, disk.getLastIndex()))
 	restored := Restored{HardState: disk.hardState, Applied: c.getPosition(node.appliedIndex), IsImporting: disk.isImporting, Recoveries: disk.recoveries, ImportRecoveries: disk.importRecoveries}
@@ -231,7 +231,7 @@ func (c *testCluster) startCore(node *testNode, isFounder bool) {
 		config.MaxVersion = version.MinCluster
 	}
 	config.ID, config.Incarnation, config.Random = node.id, c.random.Uint64()|1, c.random
-	config.InitialConfiguration, config.IsFounder = node.initialConfiguration, isFounder
+	config.InitialConfiguration, config.IsInitialMember = node.initialConfiguration, isInitialMember
 	node.core = New(config, restored, c.now)
 	c.flush(node)
 }
@@ -250,7 +250,7 @@ func (c *testCluster) cutPower(nodes ...*testNode) {
 	}
 }
 
-func (c *testCluster) wipe(node *testNode) {
+func (c *testCluster) erase(node *testNode) {
 	c.crash(node)
 	node.disk = testDisk{}
 }

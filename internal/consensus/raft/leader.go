@@ -52,10 +52,10 @@ func (l *leaderRole) endTerm() {
 func (c *Core) Propose(data []byte) error {
 	if err := c.leader.checkCanAppend(); err != nil {
 		return err
-	} else if c.log.disk.allowance.isExhausted() {
+	} else if c.log.disk.budget.isExhausted() {
 		return ErrBusy
 	}
-	c.log.disk.allowance.countEntry(data)
+	c.log.disk.budget.countEntry(data)
 	c.appendEntry(EntryCommand, data)
 	return nil
 }

@@ -4,7 +4,7 @@ import "time"
 
 // leaderMonitor decides when a leader must step down. It affects availability, and never which entries commit. The invariants are:
 //
-//   - A leader resigns if no quorum answers it. If it hears no peer at all, it first falls silent.
+//   - A leader resigns if no quorum answers it. If it hears no peer at all, it first falls unresponsive.
 //   - It steps down for lack of progress only while the voters that could replace it are a majority.
 type leaderMonitor struct {
 	*memberState
@@ -28,7 +28,7 @@ type leaderTimers struct {
 	backlogTime  time.Duration
 	// voterChangeTime is when the voters last changed. The new quorum has a full timeout from then.
 	voterChangeTime time.Duration
-	// quorumTime is when checkQuorum last had a quorum's answers. quorumConnectedTime is the same on the connectedClock.
+	// quorumTime is when checkQuorum last had a quorum's responses. quorumConnectedTime is the same on the connectedClock.
 	quorumTime, quorumConnectedTime time.Duration
 }
 
@@ -64,7 +64,7 @@ func (m *leaderMonitor) findDemotionReason() LeaderChangeReason {
 		}
 	}
 	switch {
-	case m.isBlockedByAllowance():
+	case m.isBlockedByBudget():
 		return ReasonBufferFull
 	case replacementCount <= m.members.voterCount/2:
 		m.progressTime = m.clock
@@ -86,7 +86,7 @@ func (m *leaderMonitor) hasFreeBuffer(peer *peer) bool {
 	if peer.flags.has(FlagHasFreeBuffer) {
 		return true
 	}
-	// Only responses to appends and heartbeats have that flag, and an allowance can clear it, so the limit is also estimated.
+	// Only responses to appends and heartbeats have that flag, and a budget can clear it, so the limit is also estimated.
 	unsyncedBytes := m.log.getBytesAfter(max(peer.durableIndex, m.log.baseIndex)) - m.log.getBytesAfter(max(peer.receivedIndex, m.log.baseIndex))
 	return peer.freeBufferBytes > min(m.config.MaxUnsyncedBytes*3/4, max(m.config.getUnrestrictedBytes(), 3*unsyncedBytes))
 }

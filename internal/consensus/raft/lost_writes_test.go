@@ -85,22 +85,22 @@ func TestSecondRestoreOfColdCopySupersedesFirst(t *testing.T) {
 	}
 }
 
-// The copy dates from a time when its member and the wiped one were the two voters.
+// The copy dates from a time when its member and the erased one were the two voters.
 func TestEmptyDiskDoesNotElectOldCopyOfRemovedMember(t *testing.T) {
-	c, wiped := newRunningCluster(t, 2, 1, Config{})
-	restore, removed := c.copyDisks(), c.getOtherNodes(wiped)[0]
+	c, erased := newRunningCluster(t, 2, 1, Config{})
+	restore, removed := c.copyDisks(), c.getOtherNodes(erased)[0]
 	current := c.addMember(true)
 	c.start(current)
 	c.waitUntilPromoted(current)
 	c.expectChange(ChangePromote, Member{ID: current.id}, nil)
 	c.expectChange(ChangeRemove, Member{ID: removed.id}, nil)
 	c.commitCommand()
-	wiped.initialConfiguration = wiped.core.members.getLatest()
+	erased.initialConfiguration = erased.core.members.getLatest()
 	c.cutPower(c.nodes...)
-	c.wipe(wiped)
+	c.erase(erased)
 	restore(removed)
 	c.runFor(time.Second)
-	c.start(wiped, removed)
+	c.start(erased, removed)
 	c.expectNoLeader()
 	removed.core.AcceptUnverifiedDisks()
 	c.expectNoLeader()
@@ -143,7 +143,7 @@ func TestMemberWithLostWritesStopsUnderLeaderThatImported(t *testing.T) {
 		current, others := c.detachFollower()
 		c.acceptColdCopy(restore, commitCount, others...)
 		importer := others[0]
-		c.wipe(importer)
+		c.erase(importer)
 		c.commitCommand()
 		c.runWithLoad(300*time.Millisecond, 100)
 		c.start(importer)

@@ -144,7 +144,7 @@ func (m *memberState) truncateAfter(index uint64) {
 }
 
 func (m *memberState) getOwnQuorumStatus() DiskStatus {
-	if m.trust.isPromoted && !m.trust.getReport().isForeign(m.members.namedGeneration) {
+	if m.trust.isPromoted && !m.trust.getReport().isMismatched(m.members.namedGeneration) {
 		return DiskVerified
 	}
 	return m.getOwnVoteStatus()

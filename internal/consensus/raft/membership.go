@@ -73,7 +73,7 @@ func (m *membership) updateDerivedFields() {
 // hasQuorum is the only quorum rule. Elections, commits, confirmation rounds and check-quorum all use it.
 // isAccepted says that the operator's command is in effect. The invariants are:
 //
-//   - Stale and foreign disks count for nothing.
+//   - Stale and mismatched disks count for nothing.
 //   - A quorum shares more than maxCopyCount members with each majority, also of a configuration with one voter
 //     more or less, unless it has a majority of verified disks or every voter.
 //   - Every voter together has each committed entry that any of their disks still has. They also share

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// requestChange repeats change like a requester until it is committed or refused.
+// requestChange repeats change like a requester until it is committed or rejected.
 func (c *testCluster) requestChange(change Change) (err error) {
 	c.t.Helper()
 	c.runUntil("the change is committed or refused", 5*time.Second, func() bool {
@@ -67,7 +67,7 @@ func TestAddedVoterCountsOnlyOnceItHasData(t *testing.T) {
 		added := c.addMember(false)
 		c.commitCommand()
 		if voterCount > 1 {
-			c.wipe(leader)
+			c.erase(leader)
 			c.start(leader)
 			c.acceptStaleSecondVoter(c.getOtherNodes(leader)[0])
 			c.waitUntilPromoted(leader)
@@ -109,7 +109,7 @@ func TestLearnersReplicateButCountInNoQuorum(t *testing.T) {
 	}
 }
 
-func TestChangeThatLosesActiveQuorumIsRefused(t *testing.T) {
+func TestChangeThatLosesActiveQuorumIsRejected(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	dead, alive := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
 	c.crash(dead)
@@ -140,7 +140,7 @@ func TestVotersChangeOneAtATime(t *testing.T) {
 	}
 }
 
-// A voter that missed the change from two to three voters must not trust a wiped partner's vote.
+// A voter that missed the change from two to three voters must not trust an erased partner's vote.
 func TestTwoVoterExceptionEndsBeforeThirdVoterCounts(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	partner, third := c.nodes[2-leader.id], c.addMember(true)
@@ -150,7 +150,7 @@ func TestTwoVoterExceptionEndsBeforeThirdVoterCounts(t *testing.T) {
 	c.expectChange(ChangePromote, Member{ID: third.id}, nil)
 	c.commitCommand()
 	c.crash(third)
-	c.wipe(leader)
+	c.erase(leader)
 	c.heal()
 	c.start(leader)
 	c.expectNoLeader()
@@ -165,7 +165,7 @@ func TestTwoVoterExceptionWaitsForCommitOfThirdVotersRemoval(t *testing.T) {
 	}
 	c.commitCommand()
 	c.crash(third)
-	c.wipe(partner)
+	c.erase(partner)
 	c.heal()
 	c.start(partner)
 	c.expectNoLeader()
@@ -212,7 +212,7 @@ func TestEmptyMemberReportsNoRemovalFromItsInitialConfiguration(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	config := leader.core.config
 	others := c.getOtherNodes(leader)
-	config.ID, config.IsFounder = others[0].id, false
+	config.ID, config.IsInitialMember = others[0].id, false
 	config.InitialConfiguration = Change{Type: ChangeRemove, Member: Member{ID: others[1].id}}.applyTo(leader.core.members.getLatest())
 	empty := New(config, Restored{DiskStatus: DiskStale}, 0)
 	for _, messageType := range []MessageType{MessagePreVoteRequest, MessageVoteRequest, MessageMembershipQuery} {

@@ -31,7 +31,7 @@ const (
 	MessagePreVoteResponse
 	// MessageVoteRequest asks for a vote. (Index, LogTerm) is the sender's last entry.
 	MessageVoteRequest
-	// MessageVoteResponse grants a vote. Round is the sender's Unix time in microseconds, or 0 from release 0.4.0. A refusal is not sent.
+	// MessageVoteResponse grants a vote. Round is the sender's Unix time in microseconds, or 0 from release 0.4.0. A rejection is not sent.
 	MessageVoteResponse
 	// MessageHandoff asks the receiver to succeed the leader, whose log ends at Index.
 	MessageHandoff
@@ -44,9 +44,9 @@ const (
 	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery. Round is its age
 	// in nanoseconds, and (Index, LogTerm) ends the shortest log that the accepted disk may elect.
 	MessageAcceptDisk
-	// MessageForeignDisk tells the disk whose newest generation is Extension.ForeignGeneration
+	// MessageMismatchedDisk tells the disk whose newest generation is Extension.MismatchedGeneration
 	// to become stale and to continue Extension.NamedGeneration.
-	MessageForeignDisk
+	MessageMismatchedDisk
 	// MessageStopRequest says that the sender is stopping, and asks whether the receiver can hold a token.
 	MessageStopRequest
 	// MessageStopResponse has FlagRejected if it cannot. Extension.Token, unless 0, is a durable token.
@@ -58,7 +58,7 @@ const (
 	// MessageFeedRequest subscribes to the committed entries after Index, or ends the subscription with FlagRejected. It needs cluster version 4.
 	MessageFeedRequest
 	// MessageFeed is a source's MessageAppend on behalf of LeaderID, and is no datagram. Round counts the resets of the source's
-	// route to the leader. With FlagRejected it refuses a subscription.
+	// route to the leader. With FlagRejected it rejects a subscription.
 	MessageFeed
 	messageTypeCount
 )
@@ -76,7 +76,7 @@ const (
 	// FlagUnhealthy says that the sender is degraded or that its disk is stalled. A pre-vote
 	// response omits it for a member that is only degraded, because that one votes and can lead.
 	FlagUnhealthy
-	// FlagRejected marks a refused append, pre-vote or stop request.
+	// FlagRejected marks a rejected append, pre-vote or stop request.
 	FlagRejected
 	// FlagHasLeader marks a pre-vote response from a member that hears a leader.
 	FlagHasLeader
@@ -91,7 +91,7 @@ const (
 	FlagLogStart
 	// FlagLacksGeneration says that the sender has yet to sync the generation that its promotion must name.
 	FlagLacksGeneration
-	// FlagAccepted says that the operator makes the sender's disk count as verified, even if it is stale or foreign.
+	// FlagAccepted says that the operator makes the sender's disk count as verified, even if it is stale or mismatched.
 	FlagAccepted
 	// FlagCannotCampaign marks a pre-vote request that only serves Status.Recovery.
 	FlagCannotCampaign
@@ -104,7 +104,7 @@ const (
 	// FlagReadsExtension is always set. Release 0.4.0 requires it.
 	FlagReadsExtension MessageFlags = 1 << 15
 	// FlagUnverifiedAccepted says that the operator makes the sender's unverified disk count as
-	// verified, unless it is foreign. It overrides FlagAccepted.
+	// verified, unless it is mismatched. It overrides FlagAccepted.
 	FlagUnverifiedAccepted MessageFlags = 1 << 16
 	// FlagHasFreeBuffer says that WindowBytes exceeds three quarters of the sender's MaxUnsyncedBytes.
 	FlagHasFreeBuffer MessageFlags = 1 << 17

@@ -17,7 +17,7 @@ import (
 // distrustUnnamedDisk treats a start at cluster version 1 like one after a power loss. That version names no generations, so the marker
 // may verify a disk that another has replaced. With one or two voters, each of them takes part in every election anyway.
 func (c *Core) distrustUnnamedDisk() {
-	if c.members.getLatest().GetVersion() == version.Cluster1 && c.members.voterCount > 2 && !c.config.IsFounder {
+	if c.members.getLatest().GetVersion() == version.Cluster1 && c.members.voterCount > 2 && !c.config.IsInitialMember {
 		c.trust.status = max(c.trust.status, DiskUnverified)
 	}
 }

@@ -13,11 +13,11 @@ type peer struct {
 	// namedDiskContactTime is when this member, as leader, last heard a disk of the peer that counts.
 	namedDiskContactTime       time.Duration
 	link                       peerLink
-	stopAnswer                 stopAnswer
+	stopResponse               stopResponse
 	issuedToken, redeemedToken tokenReceipt
 	preVote, vote              voteRecord
 	logReport                  logReport
-	// cannotCampaign is FlagCannotCampaign of the peer's latest poll. Its answers to polls lack that flag.
+	// cannotCampaign is FlagCannotCampaign of the peer's latest poll. Its responses to polls lack that flag.
 	cannotCampaign bool
 	// highestDurableIndex is the maximum of durableIndex over the peer's incarnations that counted in this term.
 	highestDurableIndex uint64

@@ -10,24 +10,24 @@ func (f *followerRole) detectLostEntries(acknowledgedIndex uint64) {
 	}
 }
 
-// notifyIfForeign tells a peer whose disk is empty or was replaced to become stale. Until the
+// notifyIfMismatched tells a peer whose disk is empty or was replaced to become stale. Until the
 // leader has committed in its term, its committed configuration may be older than the peer's.
 // An accepted disk is promoted with its current list, so a delayed message would undo that promotion.
-func (r *replicator) notifyIfForeign(peer *peer) {
+func (r *replicator) notifyIfMismatched(peer *peer) {
 	committed := peer.committedMember
-	if committed == nil || !peer.isForeign(committed.Generation) || !peer.isForeign(peer.namedGeneration) ||
+	if committed == nil || !peer.isMismatched(committed.Generation) || !peer.isMismatched(peer.namedGeneration) ||
 		r.log.commitIndex < r.leadership.firstIndex || !r.isPeerActive(peer) || len(peer.generations) == 0 || peer.flags.has(FlagAccepted) {
 		return
 	}
 	r.outbox.send(Message{
-		Type: MessageForeignDisk, To: peer.id, ToIncarnation: peer.incarnation,
-		Extension: Extension{NamedGeneration: committed.Generation, ForeignGeneration: peer.getNewestGeneration()},
+		Type: MessageMismatchedDisk, To: peer.id, ToIncarnation: peer.incarnation,
+		Extension: Extension{NamedGeneration: committed.Generation, MismatchedGeneration: peer.getNewestGeneration()},
 	})
 }
 
-func (f *followerRole) handleForeignDisk(message *Message) {
+func (f *followerRole) handleMismatchedDisk(message *Message) {
 	own, named := f.trust.getReport(), message.Extension.NamedGeneration
-	if own.getNewestGeneration() != message.Extension.ForeignGeneration || !own.isForeign(named) || f.trust.isAccepted {
+	if own.getNewestGeneration() != message.Extension.MismatchedGeneration || !own.isMismatched(named) || f.trust.isAccepted {
 		return
 	}
 	if own.diskStatus != DiskStale {
@@ -58,7 +58,7 @@ func (r *reconfigurer) buildPromotion(isEligible func(*peer) bool) *Configuratio
 			return
 		}
 		member := current.FindMember(id)
-		if member == nil || report.isNamedBy(member) || report.isForeign(member.Generation) && !isAccepted || report.flags.has(FlagLacksGeneration) {
+		if member == nil || report.isNamedBy(member) || report.isMismatched(member.Generation) && !isAccepted || report.flags.has(FlagLacksGeneration) {
 			return
 		}
 		if next == nil {

@@ -1,7 +1,7 @@
 package raft
 
 // tally counts voters by DiskStatus.
-type tally [diskForeign + 1]int
+type tally [diskMismatched + 1]int
 
 // ballot is one voter's contribution to a quorum: an index, a round or a time.
 type ballot struct {
@@ -73,7 +73,7 @@ func (q *quorumCounter) getQuorumValue(ownValue uint64, getValue func(*peer) uin
 // getQuorumStatus returns how peer's acknowledgements count. A committed
 // promotion has cancelled whatever its earlier incarnations forgot.
 func (p *peer) getQuorumStatus() DiskStatus {
-	if p.isPromoted() && !p.isForeign(p.namedGeneration) {
+	if p.isPromoted() && !p.isMismatched(p.namedGeneration) {
 		return DiskVerified
 	}
 	return p.getCountedStatus(p.namedGeneration)

@@ -34,7 +34,7 @@ func (r *faultRun) listConfigurations(disk testDisk) []*Configuration {
 func (r *faultRun) canRestoreCopy(node *testNode) bool {
 	backup := r.backups[node.id]
 	// A disk from a time with one voter would elect itself, which no protocol can prevent.
-	if backup.sequence == 0 || r.wasEverSoleVoter(node) {
+	if backup.sequence == 0 || r.wasEverSingleVoter(node) {
 		return false
 	}
 	copyCount := len(r.oldNodes)

@@ -63,9 +63,9 @@ func (r *faultRun) destroyReplacedMachines() {
 	}
 }
 
-// mayBeForeign reports whether the latest configuration of any member names another disk than that of node.
-func (r *faultRun) mayBeForeign(node *testNode) bool {
+// mayBeMismatched reports whether the latest configuration of any member names another disk than that of node.
+func (r *faultRun) mayBeMismatched(node *testNode) bool {
 	return slices.ContainsFunc(r.nodes, func(other *testNode) bool {
-		return other.core != nil && node.core.trust.getReport().isForeign(other.core.members.getLatest().getGeneration(node.id))
+		return other.core != nil && node.core.trust.getReport().isMismatched(other.core.members.getLatest().getGeneration(node.id))
 	})
 }

@@ -16,8 +16,8 @@ var (
 	seedCount = flag.Uint64("seeds", 280, "number of seeds of TestRandomFaults")
 )
 
-// faultRun injects random faults into a cluster. A recoverable run damages one
-// disk at a time and must become live again. Any other run damages disks without
+// faultRun injects random faults into a cluster. A recoverable run corrupts one
+// disk at a time and must become live again. Any other run corrupts disks without
 // limit and checks safety only. Both have at most as many undetected old disks as canRestoreCopy allows.
 type faultRun struct {
 	*testCluster
@@ -132,8 +132,8 @@ func (r *faultRun) listActions() []func(*testNode) {
 			}
 		},
 		func(node *testNode) { r.backups[node.id] = node.disk.clone() },
-		r.damageDisk,
-		r.damageDisk,
+		r.corruptDisk,
+		r.corruptDisk,
 		func(node *testNode) { node.isPaused = node.core != nil },
 		func(node *testNode) { node.isDiskHung = true },
 		func(node *testNode) { node.syncLatency = r.drawDuration(300 * time.Millisecond) },
@@ -204,15 +204,15 @@ func (r *faultRun) isIntact() bool {
 		node := r.getNode(member.ID)
 		isComplete := node.disk.sequence != 0 && node.disk.sequence >= node.marker && node.disk.hardState.DiskStatus != DiskStale
 		if !isComplete || member.IsJoining || len(r.replacedNodes) > 0 || r.oldNodes[node] || node.core == nil || node.core.trust.status == DiskStale ||
-			node.core.members.voterCount != configuration.CountVoters() || r.mayBeForeign(node) {
+			node.core.members.voterCount != configuration.CountVoters() || r.mayBeMismatched(node) {
 			return false
 		}
 	}
 	return true
 }
 
-// damageDisk wipes or rolls back a disk, with or without its marker.
-func (r *faultRun) damageDisk(node *testNode) {
+// corruptDisk erases or rolls back a disk, with or without its marker.
+func (r *faultRun) corruptDisk(node *testNode) {
 	configuration := r.getCommittedConfiguration()
 	if r.isRecoverable && (r.change != nil || !r.isIntact() || configuration.CountVoters() == 1) {
 		return
@@ -231,14 +231,14 @@ func (r *faultRun) damageDisk(node *testNode) {
 	}
 }
 
-func (r *faultRun) wasEverSoleVoter(node *testNode) bool {
-	isSoleVoter := func(c *Configuration) bool { return c.CountVoters() == 1 && c.IsVoter(node.id) }
-	return isSoleVoter(node.initialConfiguration) || slices.ContainsFunc(slices.Concat(r.committed, r.backups[node.id].entries), func(entry *Entry) bool {
+func (r *faultRun) wasEverSingleVoter(node *testNode) bool {
+	isSingleVoter := func(c *Configuration) bool { return c.CountVoters() == 1 && c.IsVoter(node.id) }
+	return isSingleVoter(node.initialConfiguration) || slices.ContainsFunc(slices.Concat(r.committed, r.backups[node.id].entries), func(entry *Entry) bool {
 		if entry.Type != EntryConfiguration {
 			return false
 		}
 		configuration, _ := DecodeConfiguration(entry.Data)
-		return isSoleVoter(configuration)
+		return isSingleVoter(configuration)
 	})
 }
 
@@ -275,7 +275,7 @@ func (r *faultRun) stepWorkload() {
 			r.requestRead(node)
 		}
 		if r.change != nil && r.random.IntN(4) == 0 {
-			_ = node.core.ProposeChange(*r.change) // A refused change is retried.
+			_ = node.core.ProposeChange(*r.change) // A rejected change is retried.
 			if r.change.IsReflectedIn(node.core.members.getCommitted()) {
 				r.change = nil
 			}

@@ -131,7 +131,7 @@ func (r *reconfigurer) appendResizing(isResizing bool) {
 	r.appendConfiguration(next)
 }
 
-// checkVoterChange refuses a change after which the active voters that have synced minDurableIndex are no quorum.
+// checkVoterChange rejects a change after which the active voters that have synced minDurableIndex are no quorum.
 func (r *reconfigurer) checkVoterChange(change Change, next *Configuration, minDurableIndex uint64) error {
 	isReady := func(p *peer) bool {
 		return r.isPeerActive(p) && p.getQuorumStatus() == DiskVerified && !p.flags.has(FlagImporting|FlagNeedsSnapshot) && p.durableIndex >= minDurableIndex

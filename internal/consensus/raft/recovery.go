@@ -30,7 +30,7 @@ const (
 	// RecoveryAcceptUnverified means that a majority answers, but is no quorum because of its unverified disks.
 	// AcceptUnverifiedDisks loses nothing, unless one of them is an old copy.
 	RecoveryAcceptUnverified
-	// RecoveryAcceptOld means that a majority has data, but only with stale or foreign
+	// RecoveryAcceptOld means that a majority has data, but only with stale or mismatched
 	// disks. AcceptUnverifiedDisks loses the writes that none of these members has.
 	RecoveryAcceptOld
 	// RecoveryRestore means that a majority answers, but too few of its disks have data.
@@ -102,17 +102,17 @@ func (r *recoveryCoordinator) hasData() bool {
 	return r.log.getLastIndex() > 0 || r.trust.status != DiskStale
 }
 
-// findRecoveryAction evaluates the answers to a poll that has run for an election timeout.
+// findRecoveryAction evaluates the responses to a poll that has run for an election timeout.
 func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 	// An earlier command is left out, because it has not had its effect yet and may have to be repeated.
 	ownStatus := r.trust.getReport().classifyDisk(r.members.namedGeneration)
-	// A voter whose import is beyond every candidate votes for none, so it counts like a foreign disk, even if it is accepted.
+	// A voter whose import is beyond every candidate votes for none, so it counts like a mismatched disk, even if it is accepted.
 	if r.isBeyondCandidates(r.importedEntry) {
-		ownStatus = diskForeign
+		ownStatus = diskMismatched
 	}
 	getStatus := func(p *peer) DiskStatus {
 		if r.isBeyondCandidates(p.logReport.importedEntry) {
-			return diskForeign
+			return diskMismatched
 		}
 		if p.preVote.hasLongerLog {
 			// This member's configuration may name an outdated generation.
@@ -122,24 +122,24 @@ func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 	}
 	getAcceptedStatus := func(hasData bool, importedEntry LogEnd) DiskStatus {
 		if r.isBeyondCandidates(importedEntry) {
-			return diskForeign
+			return diskMismatched
 		}
 		if hasData {
 			return DiskVerified
 		}
 		return DiskStale
 	}
-	// A member with a stalled disk answers, but refuses every vote.
+	// A member with a stalled disk answers, but rejects every vote.
 	canVote := func(p *peer) bool {
-		return p.preVote.isGranted || p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy)
+		return p.preVote.isGranted || p.preVote.hasResponse && !p.preVote.flags.has(FlagUnhealthy)
 	}
-	answered := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.isAnswered })
+	responded := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.hasResponse })
 	votes := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
 	informedAction, hasLeader, isLongest := RecoveryNone, false, true
 	// If this disk is old and alone has the longest log, it must be accepted too.
 	isOnlyCopyOld := ownStatus >= DiskStale && !r.isImporting
 	for _, peer := range r.peers {
-		if answer := &peer.preVote; answer.isAnswered && (answer.hasLongerLog || !answer.hasShorterLog && getStatus(peer) < DiskStale) {
+		if response := &peer.preVote; response.hasResponse && (response.hasLongerLog || !response.hasShorterLog && getStatus(peer) < DiskStale) {
 			isOnlyCopyOld = false
 		}
 		hasLeader, isLongest = hasLeader || peer.preVote.flags.has(FlagHasLeader), isLongest && !peer.preVote.hasLongerLog
@@ -153,7 +153,7 @@ func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 	})
 	switch {
 	case r.members.hasQuorum(votes, false), informedAction == RecoveryAcceptOld:
-		// A longer log may show that one of these disks is foreign.
+		// A longer log may show that one of these disks is mismatched.
 		return informedAction
 	case r.members.hasAcceptableQuorum(votes) && isOnlyCopyOld:
 		return RecoveryAcceptOld
@@ -161,7 +161,7 @@ func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 		return RecoveryAcceptUnverified
 	case hasLeader:
 		return RecoveryNone
-	case r.members.hasAcceptableQuorum(answered), withData[DiskVerified]+withData[DiskStale]+withData[diskForeign] <= r.members.voterCount/2:
+	case r.members.hasAcceptableQuorum(responded), withData[DiskVerified]+withData[DiskStale]+withData[diskMismatched] <= r.members.voterCount/2:
 		return RecoveryStartMembers
 	case r.members.hasQuorum(withData, true):
 		return RecoveryAcceptOld
@@ -209,7 +209,7 @@ func (r *recoveryCoordinator) handleAcceptDisk(message *Message) {
 }
 
 // acceptOwnDisk lets the disk count until its promotion, and only in this process. The new
-// generation of an old disk makes every other disk of this member foreign.
+// generation of an old disk makes every other disk of this member mismatched.
 func (r *recoveryCoordinator) acceptOwnDisk(action RecoveryAction, required requiredLog) {
 	r.commandTime = max(r.commandTime, required.commandTime)
 	r.requiredLog.merge(required, r.getReportLifetime())
@@ -249,8 +249,8 @@ func (r *recoveryCoordinator) tickAcceptance() {
 func (r *recoveryCoordinator) endBlockingAcceptance() {
 	required := r.requiredLog.end
 	if r.action == RecoveryNone && r.log.getEnd().Compare(required) < 0 && !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		// A stale or foreign disk without the command may have the log, and can never win with it.
-		canLead := p.preVote.isAnswered && !p.preVote.flags.has(FlagUnhealthy|FlagImporting) && !p.cannotCampaign
+		// A stale or mismatched disk without the command may have the log, and can never win with it.
+		canLead := p.preVote.hasResponse && !p.preVote.flags.has(FlagUnhealthy|FlagImporting) && !p.cannotCampaign
 		return p.preVote.flags.has(FlagHasLeader) || canLead && p.logReport.writeEnd.Compare(required) >= 0
 	}) {
 		r.endAcceptance()
@@ -267,7 +267,7 @@ type observedLog struct {
 	reportTime          time.Duration
 }
 
-// blocksOldDisks reports whether the log in message, a poll or its answer, forbids this member to win
+// blocksOldDisks reports whether the log in message, a poll or its response, forbids this member to win
 // with old disks. A longer one does, unless this member has every entry of it that can hold a write.
 func (r *recoveryCoordinator) blocksOldDisks(message *Message) bool {
 	entry := message.Extension.RecoveryEntry
@@ -275,7 +275,7 @@ func (r *recoveryCoordinator) blocksOldDisks(message *Message) bool {
 	return r.log.compareWith(message) > 0 && !message.Flags.has(FlagImporting) && !hasAllWrites
 }
 
-// observeLog takes a poll or its answer. The sender need not be in this member's configuration.
+// observeLog takes a poll or its response. The sender need not be in this member's configuration.
 func (r *recoveryCoordinator) observeLog(message *Message) {
 	if peer := r.findPeer(message.From); peer != nil {
 		peer.logReport = newLogReport(message, r.clock)
@@ -300,7 +300,7 @@ func (r *recoveryCoordinator) knowsLongerLog() bool {
 // committed entry, so only the longest reachable log may. Until isFinal, a voter that has not answered may still have a longer one.
 func (r *recoveryCoordinator) hasLongestLog(isFinal bool) bool {
 	return !r.knowsLongerLog() && r.hasRequiredLog(r.log.getEnd()) && !slices.ContainsFunc(r.peers, func(p *peer) bool {
-		return p.isVoter && (!p.preVote.isAnswered && !isFinal || p.preVote.blocksOldDisks)
+		return p.isVoter && (!p.preVote.hasResponse && !isFinal || p.preVote.blocksOldDisks)
 	})
 }
 

@@ -132,13 +132,13 @@ func (r *recoveryCoordinator) findBlockingMember() uint64 {
 		}
 		// A degraded member can lead, unless it only polls and hears nobody.
 		flags := peer.logReport.flags
-		if peer.preVote.isAnswered {
+		if peer.preVote.hasResponse {
 			flags = peer.preVote.flags
 		}
 		if flags.has(FlagUnhealthy | FlagImporting) {
 			return peer.id
 		}
-		// A stale or foreign disk can lead only after RecoveryAcceptOld. Otherwise the next voter with this log decides.
+		// A stale or mismatched disk can lead only after RecoveryAcceptOld. Otherwise the next voter with this log decides.
 		if !peer.cannotCampaign || r.action == RecoveryAcceptOld {
 			return 0
 		}
@@ -203,6 +203,6 @@ func (e *elector) mayLackCommits(isFinal bool) bool {
 	// Waiting for the end of the poll would let the polls of a faulty member postpone it for ever.
 	isWaiting := !isFinal && !e.isHandoff && e.clock-e.pollTime < e.getTimeout(0.25)
 	return votes[DiskVerified] <= e.members.voterCount/2 && slices.ContainsFunc(e.peers, func(p *peer) bool {
-		return p.isVoter && (p.preVote.hasLaterCommit || !p.preVote.isAnswered && isWaiting)
+		return p.isVoter && (p.preVote.hasLaterCommit || !p.preVote.hasResponse && isWaiting)
 	})
 }

@@ -139,8 +139,8 @@ func TestOperatorRecoversBareMajorityWithoutTokenHolder(t *testing.T) {
 	c.waitUntilPromoted(started...)
 }
 
-// The copy's own configuration does not show that it is foreign.
-func TestForeignCopyReportsThatAcceptanceCanLoseWrites(t *testing.T) {
+// The copy's own configuration does not show that it is mismatched.
+func TestMismatchedCopyReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	restore, copied := c.copyDisks(), c.getOtherNodes(leader)[0]
 	c.cutPower(copied)
@@ -213,13 +213,13 @@ func TestAcceptedOldDiskYieldsToLongerLogOutsideItsConfiguration(t *testing.T) {
 	c.waitUntilPromoted(c.nodes...)
 }
 
-func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
+func TestErasureDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 	c, leader := newRunningCluster(t, 2, 1, Config{})
 	leader.core.leader.reconfigurer.resizeDeadline = leader.core.clock + time.Second
 	leader.core.leader.reconfigurer.appendResizing(true)
 	c.runFor(20 * time.Millisecond)
 	c.crash(leader)
-	c.wipe(c.getOtherNodes(leader)[0])
+	c.erase(c.getOtherNodes(leader)[0])
 	c.start(c.nodes...)
 	c.expectNoLeader()
 	c.expectRecovery(RecoveryAcceptOld, c.nodes...)
@@ -230,7 +230,7 @@ func TestWipeDuringResizeReportsThatAcceptanceCanLoseWrites(t *testing.T) {
 func TestCommandHasNoEffectUnlessStatusNamesIt(t *testing.T) {
 	c, _ := newRunningCluster(t, 3, 1, Config{})
 	c.cutPower(c.nodes...)
-	c.wipe(c.nodes[1])
+	c.erase(c.nodes[1])
 	for index, expected := range []RecoveryAction{RecoveryStartMembers, RecoveryRestore} {
 		c.start(c.nodes[index])
 		c.expectNoLeader()
@@ -288,8 +288,8 @@ func TestLossOfLongestLogAfterCommandNeedsAnotherCommand(t *testing.T) {
 	}
 }
 
-// The promotion of an accepted disk names a generation that the leader regarded as foreign until then.
-func TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted(t *testing.T) {
+// The promotion of an accepted disk names a generation that the leader regarded as mismatched until then.
+func TestDelayedMismatchedDiskMessageKeepsAcceptedDiskPromoted(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	restore, others := c.copyDisks(), c.getOtherNodes(leader)
 	copied, absent := others[0], others[1]
@@ -307,7 +307,7 @@ func TestDelayedForeignDiskMessageKeepsAcceptedDiskPromoted(t *testing.T) {
 	c.start(absent)
 	c.commitCommand()
 	c.route = func(m *Message) time.Duration {
-		return map[MessageType]time.Duration{MessageAppend: 50 * time.Millisecond, MessageForeignDisk: time.Second}[m.Type]
+		return map[MessageType]time.Duration{MessageAppend: 50 * time.Millisecond, MessageMismatchedDisk: time.Second}[m.Type]
 	}
 	c.waitUntilPromoted(copied)
 	for end := c.now + 2*time.Second; c.now < end; c.step() {

@@ -15,7 +15,7 @@ func newEntryData(term uint64) []byte { return fmt.Append(nil, "entry of term ",
 // newTrimmingFollower returns a core that keeps no entry that it may trim.
 func newTrimmingFollower() *Core {
 	return New(Config{
-		ID: 1, Incarnation: 1, IsFounder: true, MaxLogBytes: 1, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+		ID: 1, Incarnation: 1, IsInitialMember: true, MaxLogBytes: 1, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 		InitialConfiguration: NewConfiguration([]Member{{ID: 1}, {ID: 2}, {ID: 3}}),
 	}, Restored{}, 0)
 }

@@ -32,7 +32,7 @@ func (c *Core) ReportLinkReset(peer uint64) {
 	if c.role != RoleLeader {
 		c.follower.needsResponse = c.follower.needsResponse || peer == c.leaderID
 	} else if target := c.findPeer(peer); target != nil {
-		// The next tick probes. Probing now would loop while the link refuses messages.
+		// The next tick probes. Probing now would loop while the link rejects messages.
 		target.isProbing, target.advanceTime = true, 0
 	}
 }
@@ -75,7 +75,7 @@ func (r *replicator) recordResponse(response *Message) *peer {
 		peer.isProbing, peer.needsProbe = true, true
 	}
 	if response.CommitIndex != 0 {
-		// The answer to a heartbeat of an earlier term has no commit index.
+		// The response to a heartbeat of an earlier term has no commit index.
 		r.stall.observeFormerLeader(response)
 	}
 	peer.diskReport = newDiskReport(response)
@@ -180,7 +180,7 @@ func (r *replicator) sendHeartbeats() {
 			continue
 		}
 		r.outbox.send(r.newLeaderMessage(MessageHeartbeat, peer))
-		r.notifyIfForeign(peer)
+		r.notifyIfMismatched(peer)
 		r.sendRecoveriesToImporter(peer)
 	}
 }

@@ -14,7 +14,7 @@ func TestRestartedFollowerIsPromotedWithoutLeaderChange(t *testing.T) {
 	}{
 		{"process restart", func(c *testCluster, node *testNode) { c.crash(node) }, DiskVerified},
 		{"reboot", func(c *testCluster, node *testNode) { c.cutPower(node) }, DiskUnverified},
-		{"wipe", (*testCluster).wipe, DiskStale},
+		{"wipe", (*testCluster).erase, DiskStale},
 	}
 	for _, test := range cases {
 		t.Run(test.name, func(t *testing.T) {
@@ -41,27 +41,27 @@ func TestRestartedFollowerIsPromotedWithoutLeaderChange(t *testing.T) {
 }
 
 func TestLostDiskCannotLoseAcknowledgedWrite(t *testing.T) {
-	for _, isWiped := range []bool{true, false} {
+	for _, isErased := range []bool{true, false} {
 		for _, voterCount := range []int{3, 5} {
 			c, leader := newRunningCluster(t, voterCount, 1, Config{})
 			others := c.getOtherNodes(leader)
-			victim, laggards := others[0], others[len(others)/2:]
-			holders := c.getOtherNodes(append(laggards, victim)...)
-			backup := victim.disk.clone()
+			faultTarget, laggards := others[0], others[len(others)/2:]
+			holders := c.getOtherNodes(append(laggards, faultTarget)...)
+			backup := faultTarget.disk.clone()
 			c.isolate(laggards...)
 			c.commitCommand()
 
 			c.crash(holders...)
-			c.cutPower(victim)
-			victim.disk = backup
-			if isWiped {
-				c.wipe(victim)
+			c.cutPower(faultTarget)
+			faultTarget.disk = backup
+			if isErased {
+				c.erase(faultTarget)
 			}
 			c.heal()
 			// A second restart finds a marker, which must not make the disk verified.
 			for range 2 {
-				c.crash(victim)
-				c.start(victim)
+				c.crash(faultTarget)
+				c.start(faultTarget)
 				c.expectNoLeader()
 			}
 			c.start(holders...)
@@ -72,48 +72,48 @@ func TestLostDiskCannotLoseAcknowledgedWrite(t *testing.T) {
 
 func TestPromotionCommitsWithoutThePromotedMember(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
-	wiped, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	erased, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
 	other.isDiskHung = true
-	c.wipe(wiped)
-	c.start(wiped)
+	c.erase(erased)
+	c.start(erased)
 	commitCount := len(c.committed)
 	c.runWithLoad(time.Second, 0)
-	if len(c.committed) != commitCount || wiped.core.Status().IsPromoted {
+	if len(c.committed) != commitCount || erased.core.Status().IsPromoted {
 		c.failf("a stale member's acknowledgements counted")
 	}
 	other.isDiskHung = false
-	c.waitUntilPromoted(wiped)
+	c.waitUntilPromoted(erased)
 }
 
 func TestDiskIsVerifiedOnlyOnceItsPromotionIsDurable(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
-	wiped := c.getOtherNodes(leader)[0]
-	c.wipe(wiped)
-	c.start(wiped)
+	erased := c.getOtherNodes(leader)[0]
+	c.erase(erased)
+	c.start(erased)
 	c.runUntil("the member has synced its generation", time.Second, func() bool {
-		return !wiped.core.trust.getReport().isForeign(leader.core.findPeer(wiped.id).namedGeneration) && wiped.core.log.disk.isHardStateSynced()
+		return !erased.core.trust.getReport().isMismatched(leader.core.findPeer(erased.id).namedGeneration) && erased.core.log.disk.isHardStateSynced()
 	})
-	wiped.isDiskHung = true
-	c.runUntil("the member is promoted", time.Second, func() bool { return wiped.core.Status().IsPromoted })
+	erased.isDiskHung = true
+	c.runUntil("the member is promoted", time.Second, func() bool { return erased.core.Status().IsPromoted })
 	c.runFor(time.Second)
-	if wiped.core.Status().DiskStatus != DiskStale {
+	if erased.core.Status().DiskStatus != DiskStale {
 		c.failf("an empty disk became verified")
 	}
-	wiped.isDiskHung = false
-	c.waitUntilPromoted(wiped)
+	erased.isDiskHung = false
+	c.waitUntilPromoted(erased)
 }
 
 func TestPromotionOfEarlierIncarnationDoesNotCount(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
-	wiped, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
-	c.crash(wiped)
-	c.start(wiped)
-	c.waitUntilPromoted(wiped)
+	erased, other := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
+	c.crash(erased)
+	c.start(erased)
+	c.waitUntilPromoted(erased)
 	other.isDiskHung = true
-	c.wipe(wiped)
-	c.start(wiped)
+	c.erase(erased)
+	c.start(erased)
 	c.runFor(time.Second)
-	if wiped.appliedIndex != leader.appliedIndex || wiped.core.Status().IsPromoted {
+	if erased.appliedIndex != leader.appliedIndex || erased.core.Status().IsPromoted {
 		c.failf("expected the member to replay its earlier promotion and stay unpromoted")
 	}
 }
@@ -159,7 +159,7 @@ func TestDelayedMessagesOfOldIncarnationAreHarmless(t *testing.T) {
 	})
 	c.runWithLoad(100*time.Millisecond, 0)
 	c.heal()
-	c.wipe(follower)
+	c.erase(follower)
 	c.start(follower)
 	for _, message := range recorded {
 		leader.core.Step(c.now, message)
@@ -198,25 +198,25 @@ func TestFullPowerLossRecoversByItself(t *testing.T) {
 
 func TestBareMajorityOfUnverifiedDisksNeedsOperator(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
-	survivors := append(c.getOtherNodes(leader)[:2], leader)
-	c.isolate(survivors[0])
+	remainingMembers := append(c.getOtherNodes(leader)[:2], leader)
+	c.isolate(remainingMembers[0])
 	c.commitCommand()
 	c.heal()
 	c.cutPower(c.nodes...)
-	c.start(survivors[:2]...)
+	c.start(remainingMembers[:2]...)
 	c.expectNoLeader()
-	if survivors[0].core.Status().Recovery.NeedsOperator() {
+	if remainingMembers[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("a minority asks for the operator's command")
 	}
-	c.start(survivors[2])
+	c.start(remainingMembers[2])
 	c.expectNoLeader()
-	if !survivors[0].core.Status().Recovery.NeedsOperator() {
+	if !remainingMembers[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("a bare majority does not ask for the operator's command")
 	}
 	// The command works on a member whose own log is too short to win.
-	survivors[0].core.AcceptUnverifiedDisks()
-	c.waitUntilPromoted(survivors...)
-	if survivors[0].core.Status().Recovery.NeedsOperator() {
+	remainingMembers[0].core.AcceptUnverifiedDisks()
+	c.waitUntilPromoted(remainingMembers...)
+	if remainingMembers[0].core.Status().Recovery.NeedsOperator() {
 		c.failf("the request for the operator's command was not cleared")
 	}
 }
@@ -293,17 +293,17 @@ func TestVerifiedBareMajorityRecoversByItself(t *testing.T) {
 	c.waitUntilPromoted(c.nodes[:3]...)
 }
 
-func TestTwoVotersSurviveEitherWipeButNotBoth(t *testing.T) {
+func TestTwoVotersSurviveEitherErasureButNotBoth(t *testing.T) {
 	c, _ := newRunningCluster(t, 2, 1, Config{})
 	for range 2 {
 		leader := c.getLeader()
-		c.wipe(leader)
+		c.erase(leader)
 		c.start(leader)
 		c.acceptStaleSecondVoter(c.getOtherNodes(leader)[0])
 		c.waitUntilPromoted(c.nodes...)
 	}
 	for _, node := range c.nodes {
-		c.wipe(node)
+		c.erase(node)
 	}
 	c.start(c.nodes...)
 	c.expectNoLeader()

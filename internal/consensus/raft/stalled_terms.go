@@ -69,6 +69,6 @@ func (s *stallTracker) blocksAcceptedDisks() bool {
 	}
 	index := s.findLastPossibleCommit()
 	return !slices.ContainsFunc(s.peers, func(p *peer) bool {
-		return p.preVote.isAnswered && p.logReport.writeEnd.Compare(LogEnd{index, s.log.getTerm(index)}) >= 0
+		return p.preVote.hasResponse && p.logReport.writeEnd.Compare(LogEnd{index, s.log.getTerm(index)}) >= 0
 	})
 }

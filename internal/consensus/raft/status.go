@@ -75,7 +75,7 @@ type Status struct {
 	// FeedSource is the member to which it subscribes, or 0. FeedRoute rises when a new source answers, or when its route to the leader is reset.
 	FeedSource, FeedRoute uint64
 
-	// IsPromoted is true once this incarnation is a founder or is named by a
+	// IsPromoted is true once this incarnation is an initial member or is named by a
 	// committed promotion entry. Permanent learners are promoted in this sense too.
 	IsPromoted bool
 	DiskStatus DiskStatus

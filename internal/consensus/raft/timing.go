@@ -116,8 +116,8 @@ func (c *Core) updateRoundTrip() {
 	c.roundTrip = roundTrips[min(c.members.voterCount/2+1, len(roundTrips)-1)]
 }
 
-// getSilenceTimeout returns the silence after which this member helps to replace its leader.
-func (e *elector) getSilenceTimeout() time.Duration {
+// getInactivityTimeout returns the silence after which this member helps to replace its leader.
+func (e *elector) getInactivityTimeout() time.Duration {
 	timeout := e.detector.getTimeout(e.clock)
 	if margin := e.getCongestionMargin(); margin > 0 {
 		timeout = max(timeout, e.config.ElectionTimeout+margin)

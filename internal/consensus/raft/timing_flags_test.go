@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// The refusal must precede etcdctl's timeout of 5 s.
-func TestUnsafeRemovalIsRefusedInTimeWithAnyElectionTimeout(t *testing.T) {
+// The rejection must precede etcdctl's timeout of 5 s.
+func TestUnsafeRemovalIsRejectedInTimeWithAnyElectionTimeout(t *testing.T) {
 	for _, electionTimeout := range []time.Duration{0, time.Second, 5 * time.Second} {
 		c := newTestCluster(t, 3, 1, Config{ElectionTimeout: electionTimeout})
 		c.runUntil("a leader is elected", time.Minute, func() bool { return c.getLeader() != nil })
@@ -61,16 +61,16 @@ func runWithElectionTimeouts(t *testing.T, test func(c *testCluster, leader *tes
 	}
 }
 
-func TestLeaderWithoutAllowanceHandsOffInTimeWithAnyElectionTimeout(t *testing.T) {
-	for followerAllowance, maxPause := range map[int64]time.Duration{1 << 40: 300 * time.Millisecond, 1 << 20: 1500 * time.Millisecond} {
+func TestLeaderWithoutBudgetHandsOffInTimeWithAnyElectionTimeout(t *testing.T) {
+	for followerBudget, maxPause := range map[int64]time.Duration{1 << 40: 300 * time.Millisecond, 1 << 20: 1500 * time.Millisecond} {
 		runWithElectionTimeouts(t, func(c *testCluster, leader *testNode) {
 			for _, follower := range c.getOtherNodes(leader) {
-				follower.core.SetAppendAllowance(followerAllowance)
+				follower.core.SetAppendBudget(followerBudget)
 			}
-			leader.core.SetAppendAllowance(1)
+			leader.core.SetAppendBudget(1)
 			c.commitCommand()
 			if pause := c.commitCommand(); pause > maxPause {
-				c.failf("followerAllowance=%d: commits paused for %v, expected at most %v", followerAllowance, pause, maxPause)
+				c.failf("followerAllowance=%d: commits paused for %v, expected at most %v", followerBudget, pause, maxPause)
 			}
 		})
 	}
@@ -92,7 +92,7 @@ func TestBlockedLeaderAsksForOperatorInTimeWithAnyElectionTimeout(t *testing.T) 
 	})
 }
 
-// A raised timeout keeps such a leader in office, although the silent voter may have entries of a later term.
+// A raised timeout keeps such a leader in office, although the unresponsive voter may have entries of a later term.
 func TestLeaderWithoutQuorumDoesNotAskForOperator(t *testing.T) {
 	runWithElectionTimeouts(t, func(c *testCluster, leader *testNode) {
 		followers := c.getOtherNodes(leader)

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxStopPollTimeout limits the wait for a silent peer, which is otherwise an election
+	// maxStopPollTimeout limits the wait for an unresponsive peer, which is otherwise an election
 	// timeout. A stop has only seconds, however long that timeout is.
 	maxStopPollTimeout = 400 * time.Millisecond
 	// stopTimeouts is how many such timeouts a stopping member tries to get a token.
@@ -36,8 +36,8 @@ type stopState struct {
 	token     Token
 }
 
-// stopAnswer is a peer's latest MessageStopResponse.
-type stopAnswer struct {
+// stopResponse is a peer's latest MessageStopResponse.
+type stopResponse struct {
 	time time.Duration
 	// canHold is true for a verified disk whose member is not stopping.
 	canHold                    bool
@@ -45,14 +45,14 @@ type stopAnswer struct {
 }
 
 // isBetterHolderThan prefers a disk that can sync a token, and then a healthy member.
-func (a stopAnswer) isBetterHolderThan(other stopAnswer) bool {
+func (a stopResponse) isBetterHolderThan(other stopResponse) bool {
 	if a.isDiskStalled != other.isDiskStalled {
 		return other.isDiskStalled
 	}
 	return other.isUnhealthy && !a.isUnhealthy
 }
 
-// tokenReceipt lets a holder repeat an answer, to the same process only.
+// tokenReceipt lets a holder repeat a response, to the same process only.
 type tokenReceipt struct{ incarnation, value uint64 }
 
 // AnnounceStop says that this member will stop soon, so that no peer relies on it.
@@ -84,26 +84,26 @@ func (s *cleanStop) isStopped() bool {
 	return s.isDecided && (s.token.Value == 0 || s.log.disk.isHardStateSynced())
 }
 
-// tickStop polls the voters, and asks one of them for a token once the answers show the need.
+// tickStop polls the voters, and asks one of them for a token once the responses show the need.
 func (s *cleanStop) tickStop() {
 	var holder *peer
 	timeout := min(s.getTimeout(1), maxStopPollTimeout)
-	elapsed, workingCount, silentCount := s.clock-s.startTime, 0, 0
+	elapsed, workingCount, unresponsiveCount := s.clock-s.startTime, 0, 0
 	for _, peer := range s.peers {
-		switch answer := peer.stopAnswer; {
+		switch response := peer.stopResponse; {
 		case !peer.isVoter:
-		case s.clock-answer.time > timeout:
-			silentCount++
-		case answer.canHold:
-			if !answer.isDiskStalled {
+		case s.clock-response.time > timeout:
+			unresponsiveCount++
+		case response.canHold:
+			if !response.isDiskStalled {
 				workingCount++
 			}
-			if holder == nil || answer.isBetterHolderThan(holder.stopAnswer) {
+			if holder == nil || response.isBetterHolderThan(holder.stopResponse) {
 				holder = peer
 			}
 		}
 	}
-	isPollComplete := silentCount == 0 || elapsed >= timeout
+	isPollComplete := unresponsiveCount == 0 || elapsed >= timeout
 	s.isDecided = s.isDecided || workingCount > s.members.voterCount/2 || isPollComplete && holder == nil ||
 		elapsed > stopTimeouts*timeout
 	for _, peer := range s.peers {
@@ -135,8 +135,8 @@ func (s *cleanStop) handleStopResponse(response *Message) {
 	if peer == nil || !s.isActive || s.isDecided {
 		return
 	}
-	canHold := !response.Flags.has(FlagRejected) && !newDiskReport(response).isForeign(peer.namedGeneration)
-	peer.stopAnswer = stopAnswer{s.clock, canHold, response.Flags.has(FlagUnhealthy), response.Flags.has(FlagNeedsToken)}
+	canHold := !response.Flags.has(FlagRejected) && !newDiskReport(response).isMismatched(peer.namedGeneration)
+	peer.stopResponse = stopResponse{s.clock, canHold, response.Flags.has(FlagUnhealthy), response.Flags.has(FlagNeedsToken)}
 	if value := response.Extension.Token; value != 0 && canHold {
 		s.config.Logger.Info("the other members have no quorum without this one; leaving a token that verifies its disk at the next start",
 			"holder", formatID(peer.id))

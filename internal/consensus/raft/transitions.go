@@ -6,7 +6,7 @@ func (e *elector) start() {
 	e.leaderContactTime = e.clock
 	if !e.trust.isPromoted {
 		// A running leader gets time to make itself known.
-		e.refusalDeadline = e.clock + e.config.ElectionTimeout/2
+		e.rejectionDeadline = e.clock + e.config.ElectionTimeout/2
 	}
 	e.resetTimer()
 	if e.members.voterCount == 1 && e.members.isVoter && e.canCampaign() {
@@ -52,7 +52,7 @@ func (e *elector) reconcileTerm(message *Message) bool {
 
 // enterTerm makes this member a follower with no leader and no vote in term.
 func (e *elector) enterTerm(term uint64) {
-	if e.follower.hasHeardLeader {
+	if e.follower.hasContactedLeader {
 		e.detector.abandonLeader()
 	}
 	e.becomeFollower()

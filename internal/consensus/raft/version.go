@@ -85,8 +85,8 @@ func (v *versionTracker) observeSender(message *Message) bool {
 type RiseBlocker string
 
 const (
-	// BlockerSilent is a member that does not answer the leader.
-	BlockerSilent RiseBlocker = "silent"
+	// BlockerUnresponsive is a member that does not answer the leader.
+	BlockerUnresponsive RiseBlocker = "silent"
 	// BlockerOldRelease is a member whose release lacks the next version.
 	BlockerOldRelease RiseBlocker = "old_release"
 	// BlockerHeld is a member whose Config.MaxVersion is below the next version.
@@ -154,7 +154,7 @@ func (v *versionTracker) findRiseBlocker(member *Member, target version.Cluster)
 		return ""
 	}
 	if peer := v.findPeer(member.ID); peer != nil && !v.isPeerActive(peer) {
-		return BlockerSilent
+		return BlockerUnresponsive
 	}
 	process, disk := v.describeProcess(member.ID), v.describeDisk(member.ID)
 	isPromoted := disk.incarnation == process.incarnation && disk.flags.has(FlagPromoted)

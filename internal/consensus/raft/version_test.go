@@ -52,7 +52,7 @@ func TestVersionRisesOnceEveryMemberIsReady(t *testing.T) {
 	c.crash(last)
 	c.commitCommand()
 	c.runFor(time.Second)
-	c.expectBlocker(leader, last, BlockerSilent)
+	c.expectBlocker(leader, last, BlockerUnresponsive)
 	c.block(func(message *Message) bool { return message.To == last.id && !message.IsDatagram() })
 	c.start(last)
 	c.runFor(time.Second)

@@ -6,7 +6,7 @@ import (
 )
 
 // probeTimeouts is how many margin units the voters have to sync the entry of a VoterProbe after the leader.
-// By default that covers two syncs of 2 s, and the refusal precedes etcdctl's timeout of 5 s.
+// By default that covers two syncs of 2 s, and the rejection precedes etcdctl's timeout of 5 s.
 const probeTimeouts = 21
 
 // VoterProbe is the state of one request to ProposeProbedChange. Its zero value has appended nothing.

@@ -16,7 +16,7 @@ const (
 
 // condition is what the policy has concluded about its own member.
 type condition struct {
-	// hasSymptom means that it lags or is slow now. Modes and verdicts outlast their symptoms.
+	// hasSymptom means that it lags or is slow now. Modes and health statuses outlast their symptoms.
 	hasSymptom bool
 	// isCutOff means that it receives no entries whatever the load: it hears
 	// no quorum, no quorum hears it, or its disk is too far behind.
@@ -26,7 +26,7 @@ type condition struct {
 
 // budget is what a member may do if its mode or its drain sends clients elsewhere.
 type budget struct {
-	mayRedirect, mayMoveStreams, mayDrain, mayStayDrained, mayRefuse, mustPaceArrivals bool
+	mayRedirect, mayMoveStreams, mayDrain, mayStayDrained, mayReject, mustPaceArrivals bool
 	// moveRate is the member's share of ClusterMoveRate.
 	moveRate float64
 }
@@ -36,15 +36,15 @@ type budget struct {
 func computeBudget(s *Signals, own condition) budget {
 	// The counts include this member.
 	presentCount, affectedCount, movingCount, drainedCount := 1, 1, 1, 1
-	isOnlySlowMember, isFurthestBehind, mayRefuse := true, s.Lag >= redirectCallsLag, true
+	isOnlySlowMember, isFurthestBehind, mayReject := true, s.Lag >= redirectCallsLag, true
 	for i := range s.Peers {
 		peer, report := &s.Peers[i], &s.Peers[i].Report
-		isAbsent := !peer.IsHeard || !report.IsPromoted
+		isAbsent := !peer.IsReachable || !report.IsPromoted
 		if isAbsent || report.RequestsDrain && peer.ID < s.Self.ID {
 			drainedCount++
 		}
 		if peer.ID < s.Self.ID && maySoonDrain(peer) {
-			mayRefuse = false
+			mayReject = false
 		}
 		if isAbsent {
 			continue
@@ -54,7 +54,7 @@ func computeBudget(s *Signals, own condition) budget {
 		if isMoving {
 			movingCount++
 		}
-		if isMoving || peer.Verdict.HasLinkFault() {
+		if isMoving || peer.HealthStatus.HasLinkFault() {
 			affectedCount++
 		}
 		isOnlySlowMember = isOnlySlowMember && affectedCount == 1 && Mode(report.Mode) == ModeServe
@@ -73,7 +73,7 @@ func computeBudget(s *Signals, own condition) budget {
 		mayMoveStreams:   own.isCutOff || isOverdue || isOwnFault && !isDeferred,
 		mayDrain:         mayStayDrained && (!isDeferred || isOnlySlowMember),
 		mayStayDrained:   mayStayDrained,
-		mayRefuse:        mayRefuse,
+		mayReject:        mayReject,
 		mustPaceArrivals: own.isSurging && (own.hasSymptom || !isOnlySlowMember),
 		moveRate:         ClusterMoveRate / float64(movingCount),
 	}
@@ -81,6 +81,6 @@ func computeBudget(s *Signals, own condition) budget {
 
 // maySoonDrain accepts a peer with any symptom, because its probes are late when it or this member is slow.
 func maySoonDrain(peer *health.MemberStatus) bool {
-	hasSymptom := peer.Silence > MaxQuorumSilence || Mode(peer.Report.Mode) != ModeServe || scaleDuration(slowTimePeriod, peer.SlowShare) >= minSlowTime
-	return hasSymptom && peer.Silence < maxUnavailableDuration
+	hasSymptom := peer.Inactivity > MaxQuorumInactivity || Mode(peer.Report.Mode) != ModeServe || scaleDuration(slowTimePeriod, peer.SlowShare) >= minSlowTime
+	return hasSymptom && peer.Inactivity < maxUnavailableDuration
 }

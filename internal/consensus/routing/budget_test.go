@@ -10,7 +10,7 @@ import (
 
 func newPeer(report health.Report, code health.Code) health.MemberStatus {
 	report.IsPromoted, report.AppliedIndex = true, 1
-	return health.MemberStatus{IsHeard: true, Report: report, Verdict: health.Verdict{}.AddSlowness(health.Slowness{Code: code})}
+	return health.MemberStatus{IsReachable: true, Report: report, HealthStatus: health.HealthStatus{}.AddSlowness(health.Slowness{Code: code})}
 }
 
 var (
@@ -20,7 +20,7 @@ var (
 	redirectingPeer = newPeer(health.Report{IsServing: true, Mode: uint8(ModeRedirectCalls)}, health.CodeHealthy)
 	laggingPeer     = newPeer(health.Report{}, health.CodeHealthy)
 	absentPeer      = health.MemberStatus{Report: health.Report{IsPromoted: true}}
-	importingPeer   = health.MemberStatus{IsHeard: true}
+	importingPeer   = health.MemberStatus{IsReachable: true}
 
 	symptom, surge = condition{hasSymptom: true}, condition{hasSymptom: true, isSurging: true}
 )
@@ -89,7 +89,7 @@ func TestEveryStateOfFiveMembersKeepsTheClusterBudget(t *testing.T) {
 		for i, state := range members {
 			signals := newView(i, members[:]...)
 			switch budget := computeBudget(&signals, symptom); {
-			case !state.IsHeard:
+			case !state.IsReachable:
 				absentCount++
 			case state.Report.RequestsDrain && budget.mayDrain:
 				totalRate, drainedCount = totalRate+budget.moveRate, drainedCount+1

@@ -61,9 +61,9 @@ type simulatedMember struct {
 	writeID                   uint64
 	inbox                     map[time.Duration][]packet // by arrival time
 	readAt                    time.Duration
-	// alarmAt is the time of the first verdict that was not healthy.
+	// alarmAt is the time of the first health status that was not healthy.
 	alarmAt time.Duration
-	alarm   health.Verdict
+	alarm   health.HealthStatus
 }
 
 // cluster runs monitors and policies under seeded faults. Member 1 leads at first, and a
@@ -187,8 +187,8 @@ func (c *cluster) tickMember(m *simulatedMember) {
 			receiver.inbox[arrival] = append(receiver.inbox[arrival], packet{m.id, bytes.Clone(probe)})
 		}
 	})
-	if verdict := m.monitor.GetVerdict(); !verdict.IsHealthy() && m.alarm.IsHealthy() {
-		m.alarm, m.alarmAt = verdict, c.now
+	if healthStatus := m.monitor.GetHealthStatus(); !healthStatus.IsHealthy() && m.alarm.IsHealthy() {
+		m.alarm, m.alarmAt = healthStatus, c.now
 	}
 	if handoff := m.output.Handoff; len(handoff.Successors) > 0 {
 		m.monitor.SetLastHandoff(handoff.Record)
@@ -205,9 +205,9 @@ func (c *cluster) tickMember(m *simulatedMember) {
 
 func (c *cluster) updatePolicy(m *simulatedMember) {
 	s, previous := &m.signals, m.output.Decision
-	s.Now, s.Pause, s.Lateness = c.now, max(c.now-m.tickAt, 0), max(c.now-m.tickAt, 0)
+	s.Now, s.Pause, s.Delay = c.now, max(c.now-m.tickAt, 0), max(c.now-m.tickAt, 0)
 	m.monitor.ObservePause(s.Pause)
-	s.Delays, s.CurrentVerdict, s.LastHandoff = m.monitor.MeasureDelays(c.now), m.monitor.GetCurrentVerdict(), m.monitor.GetLastHandoff()
+	s.Delays, s.CurrentHealthStatus, s.LastHandoff = m.monitor.MeasureDelays(c.now), m.monitor.GetCurrentHealthStatus(), m.monitor.GetLastHandoff()
 	s.Self, s.Peers = m.monitor.GetSelf(), m.monitor.ListPeers(c.now, s.Peers)
 	s.Clients.ConnectionCount, s.Clients.SampledCount, s.Clients.SlowShare, s.Clients.RoundTrip = 1000, 64, m.fault.slowClientShare, m.fault.clientDelay
 	s.Self.Report = health.Report{
@@ -215,18 +215,18 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, IsCPUCongested: m.fault.isCPUCongested, RequestsDrain: m.output.RequestsDrain,
 		Clients: health.ClientReport{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount, RoundTrip: s.Clients.RoundTrip},
 	}
-	isQuorum := func(maxSilence time.Duration) bool {
-		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Silence < maxSilence && !peer.IsLearner })+2 > c.voterCount
+	isQuorum := func(maxInactivity time.Duration) bool {
+		return 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Inactivity < maxInactivity && !peer.IsLearner })+2 > c.voterCount
 	}
-	s.QuorumSilence += health.DefaultProbeInterval
+	s.QuorumInactivity += health.DefaultProbeInterval
 	if isQuorum(2 * health.DefaultProbeInterval) {
-		s.QuorumSilence = 0
+		s.QuorumInactivity = 0
 	}
 	s.HasQuorum, s.Lag, s.CommittedBytes, s.IsDiskBehindQuorum = isQuorum(time.Hour), m.fault.lag, c.committedBytes, !m.fault.isDiskCurrent
 	s.Configuration, s.HasOverdueLease = &c.placements, c.hasOverdueLease
 	s.IsSendingLargeWrite, s.PauseHasLargeCopy = m.fault.isSendingLargeWrite, m.fault.pauseHasLargeCopy
 	if s.PauseHasLargeCopy {
-		s.Lateness = 0 // A member reports none for a tick that becomes due during a Step.
+		s.Delay = 0 // A member reports none for a tick that becomes due during a Step.
 	}
 	s.Successors = s.Successors[:0]
 	if m.id == c.leaderID {

@@ -55,8 +55,8 @@ type Decision struct {
 	IsDrained bool
 	// ExpectsDrain means that a drain follows within a second if the present symptom lasts.
 	ExpectsDrain bool
-	// MayRefuse lets a GOAWAY exclude calls in transit. gRPC repeats a call only once, so of several slow members only one may.
-	MayRefuse bool
+	// MayReject lets a GOAWAY exclude calls in transit. gRPC repeats a call only once, so of several slow members only one may.
+	MayReject bool
 	// IsLightlyLoaded means that the member is slow, and would lose more by suspending its requests and replication than their backlog would cost.
 	IsLightlyLoaded bool
 	// HasResumed means that pauses of the process caused the drain, and have ended.

@@ -37,18 +37,18 @@ type Handoff struct {
 	// Successors lists the eligible voters, best first. It shares the array of Signals.Successors.
 	Successors []uint64
 	// Either Reason is a fault, or Cause is set.
-	Reason health.Verdict
+	Reason health.HealthStatus
 	Cause  string
 	// Record is the next Signals.LastHandoff.
 	Record health.HandoffRecord
 }
 
-// getFaultKinds returns the bits of health.HandoffRecord.FaultKinds for verdict. A fault that
+// getFaultKinds returns the bits of health.HandoffRecord.FaultKinds for health status. A fault that
 // follows the leadership, as the effects of overload do, has the same kind on each leader.
-func getFaultKinds(verdict health.Verdict) (kinds uint8) {
+func getFaultKinds(healthStatus health.HealthStatus) (kinds uint8) {
 	for bit, hasKind := range [...]bool{
-		verdict.HasDiskFault(), verdict.Has(health.CodeCPUStarved), verdict.HasLoss(), verdict.HasSlowLinks(),
-		verdict.Has(health.CodeIsolated) || verdict.Has(health.CodeSendBlocked),
+		healthStatus.HasDiskFault(), healthStatus.Has(health.CodeCPUStarved), healthStatus.HasLoss(), healthStatus.HasSlowLinks(),
+		healthStatus.Has(health.CodeIsolated) || healthStatus.Has(health.CodeSendBlocked),
 	} {
 		if hasKind {
 			kinds |= 1 << bit
@@ -106,12 +106,12 @@ func (p *Policy) decidePlannedHandoff(s *Signals) Handoff {
 
 // decideFaultHandoff hands off for a current fault, at most once per hold-down for each kind.
 func (p *Policy) decideFaultHandoff(s *Signals, slowness health.Slowness) Handoff {
-	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentVerdict
+	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentHealthStatus
 	last.FaultKinds &^= operatorKind
 	isResidualLoss := (reason.Code == health.CodeSendLoss || reason.Code == health.CodeReceiveLoss) && reason.Value < maxResidualLoss &&
 		p.slow.largeWriteUntil != 0 && s.Now < p.slow.largeWriteUntil+residualLossPeriod
 	if isResidualLoss || p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
-		reason = health.Verdict{}
+		reason = health.HealthStatus{}
 	}
 	if s.Now < p.slow.symptomUntil {
 		reason = reason.AddSlowness(slowness)
@@ -130,15 +130,15 @@ func (p *Policy) decideFaultHandoff(s *Signals, slowness health.Slowness) Handof
 	}
 	switch {
 	case report.BufferFill >= handoffBufferFill && s.IsDiskBehindQuorum:
-		reason = health.Verdict{Code: health.CodeBufferFilling, Value: report.BufferFill, Threshold: handoffBufferFill}
+		reason = health.HealthStatus{Code: health.CodeBufferFilling, Value: report.BufferFill, Threshold: handoffBufferFill}
 		maxSuccessorFill, isRepeatedFault = report.BufferFill/2, false
 	case kinds == cpuKind && slowness.Share < maxMildShare && s.Now >= p.longPauseUntil && last.FaultKinds&diskKind != 0 &&
-		s.countPeers(func(peer *health.MemberStatus) bool { return peer.Verdict.HasDiskFault() }) > 0:
+		s.countPeers(func(peer *health.MemberStatus) bool { return peer.HealthStatus.HasDiskFault() }) > 0:
 		// The disk fault has had its one leader change, and mild steal soon moves to other members.
 		return Handoff{}
 	case kinds == 0, !isRetry && isRepeatedFault && age < holdDown && !ignoresHoldDown:
 		return Handoff{}
-	case !isRetry && isRepeatedFault && reason.Code == health.CodeSendBacklog && age-s.Self.Verdict.Duration < holdDown:
+	case !isRetry && isRepeatedFault && reason.Code == health.CodeSendBacklog && age-s.Self.HealthStatus.Duration < holdDown:
 		// The backlog has followed the leadership here, so the load exceeds every member's links.
 		return Handoff{}
 	case s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.Term == report.Term }) == 0:

@@ -68,8 +68,8 @@ func TestRecoveryMovesNothing(t *testing.T) {
 	c.setFault(c.leaderID, fault{})
 	c.run(20 * time.Second)
 	c.expectHandoffs(1)
-	if verdict := c.members[0].monitor.GetVerdict(); !verdict.IsHealthy() {
-		t.Errorf("verdict=%q after recovery", verdict)
+	if healthStatus := c.members[0].monitor.GetHealthStatus(); !healthStatus.IsHealthy() {
+		t.Errorf("verdict=%q after recovery", healthStatus)
 	}
 }
 
@@ -141,7 +141,7 @@ func TestEachKindOfFaultGetsOneHandoffPerHoldDown(t *testing.T) {
 
 func TestEachConditionHasAFaultKind(t *testing.T) {
 	for code := health.CodeIsolated; code <= health.CodeSendDelay; code++ {
-		if getFaultKinds(health.Verdict{}.AddSlowness(health.Slowness{Code: code})) == 0 && code != health.CodeBufferFilling {
+		if getFaultKinds(health.HealthStatus{}.AddSlowness(health.Slowness{Code: code})) == 0 && code != health.CodeBufferFilling {
 			t.Errorf("%v has no fault kind, so it causes no handoff", code)
 		}
 	}
@@ -172,8 +172,8 @@ func TestOwnHandoffIsNoEvidenceOfSaturation(t *testing.T) {
 	for _, leaderID := range []uint64{1, 3} {
 		c.leaderID = leaderID
 		c.run(2 * health.DefaultHealthyWindow)
-		if verdict := c.members[0].monitor.GetVerdict(); !verdict.HasSlowLinks() {
-			t.Errorf("verdict=%v under leader %d, expected slow links", verdict, leaderID)
+		if healthStatus := c.members[0].monitor.GetHealthStatus(); !healthStatus.HasSlowLinks() {
+			t.Errorf("verdict=%v under leader %d, expected slow links", healthStatus, leaderID)
 		}
 		c.term++
 	}

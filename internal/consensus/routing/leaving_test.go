@@ -29,9 +29,9 @@ func TestDrainIsExpectedOnlyForARecentSymptomThatPeersLack(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstSlowMemberMayRefuseCalls(t *testing.T) {
+func TestOnlyTheFirstSlowMemberMayRejectCalls(t *testing.T) {
 	latePeer, deadPeer, pausedPeer := healthyPeer, absentPeer, healthyPeer
-	latePeer.Silence, deadPeer.Silence, pausedPeer.SlowShare = 100*millisecond, time.Minute, 0.1
+	latePeer.Inactivity, deadPeer.Inactivity, pausedPeer.SlowShare = 100*millisecond, time.Minute, 0.1
 	for name, test := range map[string]struct {
 		signals  Signals
 		expected bool
@@ -43,7 +43,7 @@ func TestOnlyTheFirstSlowMemberMayRefuseCalls(t *testing.T) {
 		"paused peer":      {newView(1, pausedPeer, redirectingPeer, healthyPeer), false},
 		"dead peer":        {newView(1, deadPeer, redirectingPeer, healthyPeer), true},
 	} {
-		if actual := computeBudget(&test.signals, symptom).mayRefuse; actual != test.expected {
+		if actual := computeBudget(&test.signals, symptom).mayReject; actual != test.expected {
 			t.Errorf("%s: mayRefuse=%t, expected %t", name, actual, test.expected)
 		}
 	}

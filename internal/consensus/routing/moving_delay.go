@@ -15,9 +15,9 @@ func (t *slowTime) discardMovedDelay(s *Signals, delay time.Duration) {
 	if delay > 0 {
 		t.delayUntil = s.Now + recoveryDelay
 	}
-	own := &s.Self.Verdict
+	own := &s.Self.HealthStatus
 	hasLaterDelay := func(peer *health.MemberStatus) bool {
-		return !peer.IsLearner && peer.Verdict.Code == health.CodeLinkDelay && peer.Verdict.Duration+recoveryDelay < own.Duration
+		return !peer.IsLearner && peer.HealthStatus.Code == health.CodeLinkDelay && peer.HealthStatus.Duration+recoveryDelay < own.Duration
 	}
 	if own.Code == health.CodeLinkDelay && s.Now >= t.delayUntil && s.countPeers(hasLaterDelay) > 0 {
 		t.total, t.sums[1] = max(t.total-t.sums[1], 0), 0
@@ -29,8 +29,8 @@ func (t *slowTime) hasSevereDelay() bool { return t.linkDelay >= severeDelay && 
 
 // hasIndependentDelay reports whether reason is a severe delay that neither the leadership nor the load
 // explains: it began suddenly and without a queue, after the member had led without one.
-func (p *Policy) hasIndependentDelay(s *Signals, reason health.Verdict) bool {
-	duration := s.Self.Verdict.Duration
+func (p *Policy) hasIndependentDelay(s *Signals, reason health.HealthStatus) bool {
+	duration := s.Self.HealthStatus.Duration
 	return reason.Code == health.CodeLinkDelay && p.slow.hasSevereDelay() &&
 		duration < recoveryDelay && s.Now-duration-p.followerTime >= minUndelayedLeadership
 }

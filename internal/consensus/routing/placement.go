@@ -57,7 +57,7 @@ func (s *Signals) hasEffectiveCordon() bool {
 	for i := range s.Peers {
 		if peer := &s.Peers[i]; !peer.IsLearner {
 			voterCount++
-			if peer.IsHeard && peer.Report.IsPromoted && !peer.Report.RequestsDrain && !s.getPlacement(peer.ID).IsCordoned {
+			if peer.IsReachable && peer.Report.IsPromoted && !peer.Report.RequestsDrain && !s.getPlacement(peer.ID).IsCordoned {
 				servingCount++
 			}
 		}

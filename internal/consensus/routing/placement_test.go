@@ -208,7 +208,7 @@ func TestRecurringFaultOfThePreferredLeaderStopsItsReturns(t *testing.T) {
 				c.setFault(1, fault{})
 				c.run(time.Minute)
 			}
-			// Without a verdict, only the loss of the leadership counts, so the waits are 30, 90 and 270 s.
+			// Without a health status, only the loss of the leadership counts, so the waits are 30, 90 and 270 s.
 			if returnCount := len(slices.DeleteFunc(c.handoffs, func(h Handoff) bool { return h.Cause == "" })); returnCount < 1 || returnCount > 3 {
 				t.Errorf("%d returns in 8 periods, expected 1 to 3", returnCount)
 			}
@@ -263,21 +263,21 @@ func TestCordonLeavesTheDrainBudgetToAFaultyMember(t *testing.T) {
 	c.expectDrains(0, 0, 2, 2, 1)
 }
 
-// moveDelay gives a delay to the result of selectVictim for each period, and returns the share of the time for which it affected a member that served or led.
-func (c *cluster) moveDelay(period time.Duration, selectVictim func(previous uint64) uint64) float64 {
+// moveDelay gives a delay to the result of selectFaultTarget for each period, and returns the share of the time for which it affected a member that served or led.
+func (c *cluster) moveDelay(period time.Duration, selectFaultTarget func(previous uint64) uint64) float64 {
 	const duration = time.Minute
 	var exposedTime time.Duration
-	victim := c.leaderID
+	faultTarget := c.leaderID
 	for range duration / period {
-		c.setFault(victim, fault{sendDelay: 200 * millisecond})
-		c.members[victim-1].signals.Clients.Arrivals.RequestCount += 10_000 // The previous victim's redirects look like a surge.
+		c.setFault(faultTarget, fault{sendDelay: 200 * millisecond})
+		c.members[faultTarget-1].signals.Clients.Arrivals.RequestCount += 10_000 // The previous fault target's redirects look like a surge.
 		for end := c.now + period; c.now < end; c.run(step) {
-			if decision := c.getDecision(victim); c.leaderID == victim || decision.Mode == ModeServe || !decision.MayRedirect {
+			if decision := c.getDecision(faultTarget); c.leaderID == faultTarget || decision.Mode == ModeServe || !decision.MayRedirect {
 				exposedTime += step
 			}
 		}
-		c.setFault(victim, fault{})
-		victim = selectVictim(victim)
+		c.setFault(faultTarget, fault{})
+		faultTarget = selectFaultTarget(faultTarget)
 	}
 	return float64(exposedTime) / float64(duration)
 }

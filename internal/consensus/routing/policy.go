@@ -22,8 +22,8 @@ const (
 	maxResumptionLag = 100 * time.Millisecond
 	// redirectAllDelay is the lasting link delay from which streams move too.
 	redirectAllDelay = 100 * time.Millisecond
-	// MaxQuorumSilence is the silence from which a member with a stalled commit path redirects calls.
-	MaxQuorumSilence = 60 * time.Millisecond
+	// MaxQuorumInactivity is the silence from which a member with a stalled commit path redirects calls.
+	MaxQuorumInactivity = 60 * time.Millisecond
 	// recoveryDelay is how long a mode outlasts its symptom.
 	recoveryDelay = 500 * time.Millisecond
 	// leaderlessTimeouts is the number of election timeouts for which a member serves without a leader.
@@ -161,8 +161,8 @@ func (p *Policy) Update(s *Signals) Output {
 	}
 	own := condition{
 		hasSymptom: p.mode == ModeUnavailable || s.Now < max(p.lagUntil[ModeRedirectCalls], p.pauseUntil) || s.IsCommitPathStalled ||
-			s.CurrentVerdict.HasLinkFault() || p.slow.isSlow() && s.Now < p.slow.symptomUntil,
-		isCutOff:  p.mode == ModeForward || !s.HasQuorum || s.Self.Verdict.Has(health.CodeSendBlocked),
+			s.CurrentHealthStatus.HasLinkFault() || p.slow.isSlow() && s.Now < p.slow.symptomUntil,
+		isCutOff:  p.mode == ModeForward || !s.HasQuorum || s.Self.HealthStatus.Has(health.CodeSendBlocked),
 		isSurging: p.surges.isSurging, unavailableDuration: s.Now - p.availableAt,
 	}
 	if s.Now >= p.pauseUntil { // The requests that arrived during a pause are no surge.
@@ -185,7 +185,7 @@ func (p *Policy) Update(s *Signals) Output {
 		HasResumed: p.isDrained && p.isDrainedForPauses && (s.Now >= p.slow.clientSymptomUntil+recoveryDelay || !p.slow.isSlow()),
 	}
 	decision.IsLightlyLoaded = p.updateLoad(s)
-	decision.ExpectsDrain, decision.MayRefuse = !p.isDrained && budget.mayDrain && p.slow.isRising(s.Now), isDraining && budget.mayRefuse
+	decision.ExpectsDrain, decision.MayReject = !p.isDrained && budget.mayDrain && p.slow.isRising(s.Now), isDraining && budget.mayReject
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
 	}
@@ -196,7 +196,7 @@ func (p *Policy) Update(s *Signals) Output {
 	if p.slow.isSlow() {
 		slowness.Code = p.slow.getCode()
 	}
-	isConfirming := !p.isDrained && p.slow.isUnconfirmed() && p.slow.clientTime >= drainClientTime && s.QuorumSilence <= MaxQuorumSilence
+	isConfirming := !p.isDrained && p.slow.isUnconfirmed() && p.slow.clientTime >= drainClientTime && s.QuorumInactivity <= MaxQuorumInactivity
 	output := Output{Decision: decision, Slowness: slowness, RequestsDrain: p.requestsDrain, IsConfirming: isConfirming, Takeover: p.decideTakeover(s, elapsed)}
 	output.Handoff = p.decideHandoff(s, slowness)
 	if len(output.Handoff.Successors) == 0 {
@@ -231,7 +231,7 @@ func (p *Policy) updateSymptoms(s *Signals) {
 	// A client that is far from the other members gains nothing there.
 	clientDistance := time.Duration(math.MaxInt64 / 2)
 	for i := range s.Peers {
-		if s.Peers[i].IsHeard {
+		if s.Peers[i].IsReachable {
 			clientDistance = min(clientDistance, s.Peers[i].Report.Clients.RoundTrip)
 		}
 	}
@@ -251,10 +251,10 @@ func (p *Policy) updateSymptoms(s *Signals) {
 		p.freezeUntil = s.Now + recoveryDelay
 	}
 	// A member with lossy links will lag again, and each episode delays the calls that it has accepted.
-	if s.Self.Verdict.HasLoss() && (s.Lag >= redirectCallsLag || s.Self.Report.LeaderID != 0 && s.IsCommitPathStalled) {
+	if s.Self.HealthStatus.HasLoss() && (s.Lag >= redirectCallsLag || s.Self.Report.LeaderID != 0 && s.IsCommitPathStalled) {
 		p.lossUntil = s.Now + DefaultHoldDown
 	}
-	if p.slow.isSlow() || s.CurrentVerdict.HasLinkFault() || p.mode >= ModeRedirectAll {
+	if p.slow.isSlow() || s.CurrentHealthStatus.HasLinkFault() || p.mode >= ModeRedirectAll {
 		p.faultUntil = s.Now + p.config.HoldDown
 	}
 }
@@ -263,7 +263,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	electionTimeout, fill := p.config.ElectionTimeout, s.Self.Report.BufferFill
 	leaderlessTimeout := leaderlessTimeouts*electionTimeout + peerFactor*s.Delays.BestRoundTrip
 	isolationTimeout := min(electionTimeout, maxIsolationTimeout)
-	// LeaderSilence starts again when an isolated leader gives up its term.
+	// LeaderInactivity starts again when an isolated leader gives up its term.
 	remainsLeaderless := p.mode == ModeUnavailable && s.Self.Report.LeaderID == 0
 	lagMode := ModeUnavailable
 	for lagMode > ModeServe && s.Now >= p.lagUntil[lagMode] {
@@ -275,25 +275,25 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	switch {
 	case s.IsRemoved:
 		return ModeUnavailable, "removed from the cluster"
-	case s.Now-p.quorumAt > isolationTimeout && (s.LeaderSilence > isolationTimeout || remainsLeaderless):
+	case s.Now-p.quorumAt > isolationTimeout && (s.LeaderInactivity > isolationTimeout || remainsLeaderless):
 		return ModeUnavailable, "no contact with a quorum"
-	case s.LeaderSilence > leaderlessTimeout:
+	case s.LeaderInactivity > leaderlessTimeout:
 		return ModeUnavailable, "no leader"
-	case s.LeaderUnacknowledgedAge > leaderlessTimeout && s.LeaderSilence < electionTimeout && s.Now >= p.pauseUntil:
+	case s.LeaderUnacknowledgedAge > leaderlessTimeout && s.LeaderInactivity < electionTimeout && s.Now >= p.pauseUntil:
 		return ModeUnavailable, "the leader does not receive this member's messages"
 	case isDiskBehind && s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsServing }) > 0:
 		return ModeForward, "the local disk is too far behind"
 	case isCatchingUp:
 		return ModeUnavailable, "catching up"
-	case s.Self.Verdict.Has(health.CodeSendBlocked) || s.Now < p.linkUntil && p.meanGain >= redirectAllDelay:
+	case s.Self.HealthStatus.Has(health.CodeSendBlocked) || s.Now < p.linkUntil && p.meanGain >= redirectAllDelay:
 		return max(lagMode, ModeRedirectAll), "slow peer links"
 	case lagMode != ModeServe || s.Now < p.freezeUntil:
 		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
 	case s.Now < p.linkUntil:
 		return ModeRedirectCalls, "slow peer links"
-	case s.IsCommitPathStalled && s.QuorumSilence > MaxQuorumSilence && !p.slow.hasJustResumed(s.Now):
+	case s.IsCommitPathStalled && s.QuorumInactivity > MaxQuorumInactivity && !p.slow.hasJustResumed(s.Now):
 		return ModeRedirectCalls, "no recent probes from a quorum"
-	case s.Now < p.lossUntil && s.Self.Verdict.HasLoss():
+	case s.Now < p.lossUntil && s.Self.HealthStatus.HasLoss():
 		return ModeRedirectCalls, CauseLoss
 	}
 	return ModeServe, ""

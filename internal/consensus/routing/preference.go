@@ -42,7 +42,7 @@ type voterHistory struct {
 
 func canLead(peer *health.MemberStatus) bool {
 	report := &peer.Report
-	return peer.IsHeard && peer.Verdict.IsHealthy() && report.IsPromoted && report.IsServing && report.HasCompleteHistory && !report.RequestsDrain
+	return peer.IsReachable && peer.HealthStatus.IsHealthy() && report.IsPromoted && report.IsServing && report.HasCompleteHistory && !report.RequestsDrain
 }
 
 func (p *preference) update(s *Signals, holdDown time.Duration) {
@@ -111,7 +111,7 @@ func (p *preference) isPreferred(s *Signals, id uint64, holdDown time.Duration) 
 	for i := range s.Peers {
 		peer := &s.Peers[i]
 		placement := s.getPlacement(peer.ID)
-		if peer.IsLearner || placement.IsCordoned || peer.Silence >= lostVoterTimeout || placement.LeaderPriority < priority && !s.isSameZone(peer.ID, id) {
+		if peer.IsLearner || placement.IsCordoned || peer.Inactivity >= lostVoterTimeout || placement.LeaderPriority < priority && !s.isSameZone(peer.ID, id) {
 			continue
 		}
 		// The repeated faults of another voter must not keep a stable one from leading for an hour.

@@ -33,7 +33,7 @@ func (p *Policy) computeRebalanceRate(s *Signals) float64 {
 			return false
 		}
 		isQuiet = isQuiet && Mode(report.Mode) == ModeServe && !report.IsCPUCongested
-		if peer.Verdict.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount {
+		if peer.HealthStatus.IsHealthy() && 2*report.Clients.ConnectionCount >= s.Clients.ConnectionCount {
 			totalCount, lowestCount, reachableCount = totalCount+report.Clients.StreamCount, min(lowestCount, report.Clients.StreamCount), reachableCount+1
 		}
 		return true

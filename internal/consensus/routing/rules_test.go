@@ -50,14 +50,14 @@ func setRoundTrip(roundTrip time.Duration) func(*Signals) {
 	return func(s *Signals) { s.Delays.RoundTrip = roundTrip }
 }
 
-func setLeaderSilence(silence time.Duration) func(*Signals) {
-	return func(s *Signals) { s.LeaderSilence = silence }
+func setLeaderInactivity(inactivity time.Duration) func(*Signals) {
+	return func(s *Signals) { s.LeaderInactivity = inactivity }
 }
 
 func addCode(code health.Code) func(*Signals) {
 	return func(s *Signals) {
-		s.Self.Verdict = s.Self.Verdict.AddSlowness(health.Slowness{Code: code})
-		s.CurrentVerdict = s.Self.Verdict
+		s.Self.HealthStatus = s.Self.HealthStatus.AddSlowness(health.Slowness{Code: code})
+		s.CurrentHealthStatus = s.Self.HealthStatus
 	}
 }
 
@@ -77,7 +77,7 @@ func blockLeaderLink(s *Signals) { s.LeaderUnacknowledgedAge = 1100 * millisecon
 func startImport(s *Signals)     { s.IsImporting = true }
 func removeMember(s *Signals)    { s.IsRemoved = true }
 func congestCPU(s *Signals)      { s.Self.Report.IsCPUCongested = true }
-func silenceQuorum(s *Signals)   { s.QuorumSilence = 70 * millisecond }
+func muteQuorum(s *Signals)      { s.QuorumInactivity = 70 * millisecond }
 func addRequests(s *Signals)     { s.Clients.Arrivals.RequestCount = 1000 }
 func addLossyClient(s *Signals) {
 	s.Clients.SampledCount, s.Clients.SlowShare = s.Clients.SampledCount+1, 1
@@ -86,8 +86,8 @@ func becomeLeader(s *Signals) { s.Self.Report.LeaderID, s.Successors = s.Self.ID
 
 var (
 	addLoss      = addCode(health.CodeSendLoss)
-	stopOnePeer  = changePeers(1, func(peer *health.MemberStatus) { peer.IsHeard = false })
-	stopTwoPeers = changePeers(2, func(peer *health.MemberStatus) { peer.IsHeard = false })
+	stopOnePeer  = changePeers(1, func(peer *health.MemberStatus) { peer.IsReachable = false })
+	stopTwoPeers = changePeers(2, func(peer *health.MemberStatus) { peer.IsReachable = false })
 	// repeatedPauses makes a member slow and drains it.
 	repeatedPauses = runFor(40*millisecond, setPause(250*millisecond))
 )
@@ -96,8 +96,8 @@ func TestSelectMode(t *testing.T) {
 	for expected, cases := range map[Mode]map[string][]phase{
 		ModeServe: {
 			"only the leader is heard": {runFor(time.Second, loseQuorum)},
-			"election":                 {runTick(setLeaderSilence(900*millisecond), blockLeaderLink)},
-			"election on long links":   {runTick(setLeaderSilence(1100*millisecond), func(s *Signals) { s.Delays.BestRoundTrip = 250 * millisecond })},
+			"election":                 {runTick(setLeaderInactivity(900*millisecond), blockLeaderLink)},
+			"election on long links":   {runTick(setLeaderInactivity(1100*millisecond), func(s *Signals) { s.Delays.BestRoundTrip = 250 * millisecond })},
 			"emptied buffer":           {runTick(setFill(0.8)), runTick(setFill(0.3))},
 			"no forward target":        {runTick(setFill(0.8), func(s *Signals) { s.Peers = nil })},
 			"short pause":              {runTick(setPause(unavailableLag/2), setLag(50*millisecond))},
@@ -106,7 +106,7 @@ func TestSelectMode(t *testing.T) {
 			"past lag":                 {runTick(setLag(2 * time.Second)), runFor(time.Second)},
 			"short delay":              {runTick(), runFor(40*millisecond, setRoundTrip(time.Second))},
 			"stall":                    {runTick(stallCommits)},
-			"late probes":              {runTick(silenceQuorum)},
+			"late probes":              {runTick(muteQuorum)},
 			"loss after a stall":       {runTick(stallCommits), runTick(addLoss)},
 			"loss in an election":      {runTick(addLoss, stallCommits, loseLeader)},
 			"past loss":                {runTick(addLoss, stallCommits), runTick()},
@@ -116,7 +116,7 @@ func TestSelectMode(t *testing.T) {
 			"pause":                {runTick(setPause(2*time.Second), blockLeaderLink)},
 			"recent pause":         {runTick(setPause(unavailableLag)), runFor(recoveryDelay - health.DefaultProbeInterval)},
 			"lag after a pause":    {runTick(setPause(300 * millisecond)), runFor(50*millisecond, setLag(100*millisecond))},
-			"stall without probes": {runTick(stallCommits, silenceQuorum)},
+			"stall without probes": {runTick(stallCommits, muteQuorum)},
 			"loss with a stall":    {runTick(addLoss, stallCommits), runFor(9*time.Second, addLoss)},
 			"loss with lag":        {runTick(addLoss, setLag(40*millisecond)), runFor(9*time.Second, addLoss)},
 		},
@@ -129,9 +129,9 @@ func TestSelectMode(t *testing.T) {
 		},
 		ModeUnavailable: {
 			"removed":                 {runTick(removeMember)},
-			"no quorum":               {runFor(300*millisecond, loseQuorum, setLeaderSilence(300*millisecond))},
-			"no leader":               {runTick(setLeaderSilence(1100 * millisecond))},
-			"unsynced term":           {runTick(addCode(health.CodeDiskStalled), loseLeader, setLeaderSilence(1100*millisecond), func(s *Signals) { s.Self.Report.Term++ })},
+			"no quorum":               {runFor(300*millisecond, loseQuorum, setLeaderInactivity(300*millisecond))},
+			"no leader":               {runTick(setLeaderInactivity(1100 * millisecond))},
+			"unsynced term":           {runTick(addCode(health.CodeDiskStalled), loseLeader, setLeaderInactivity(1100*millisecond), func(s *Signals) { s.Self.Report.Term++ })},
 			"leader receives nothing": {runTick(blockLeaderLink)},
 			"import during a drain":   {repeatedPauses, runTick(startImport)},
 			"not promoted":            {runTick(func(s *Signals) { s.Self.Report.IsPromoted = false })},
@@ -246,7 +246,7 @@ func TestHandoffRules(t *testing.T) {
 	// addBacklog adds a backlog that began duration ago, and a handoff for one in term a minute ago.
 	addBacklog := func(term uint64, duration time.Duration) []phase {
 		change := func(s *Signals) {
-			s.Delays.UnacknowledgedAge, s.Self.Verdict.Duration = time.Second, duration
+			s.Delays.UnacknowledgedAge, s.Self.HealthStatus.Duration = time.Second, duration
 			s.LastHandoff = health.HandoffRecord{Term: term, FaultKinds: 0xff, Time: 59 * time.Minute}
 		}
 		return []phase{runFor(time.Second, change), runTick(change, becomeLeader)}
@@ -295,7 +295,7 @@ func TestRebalanceRules(t *testing.T) {
 			"peer stops":                     recoverPeer(func(s *Signals) { s.Peers[0].Report.IsServing = false }),
 			"peer drains":                    recoverPeer(func(s *Signals) { s.Peers[0].Report.RequestsDrain = true }),
 			"peer has no count":              recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.IsKnown = false }),
-			"peer is lossy":                  recoverPeer(func(s *Signals) { s.Peers[0].Verdict = lossyPeer.Verdict }),
+			"peer is lossy":                  recoverPeer(func(s *Signals) { s.Peers[0].HealthStatus = lossyPeer.HealthStatus }),
 			"clients back off":               recoverPeer(func(s *Signals) { s.Peers[0].Report.Clients.ConnectionCount = 400 }),
 			"another peer lags":              recoverPeer(func(s *Signals) { s.Peers[1].Report.Mode = uint8(ModeRedirectCalls) }),
 			"another is busy":                recoverPeer(func(s *Signals) { s.Peers[1].Report.IsCPUCongested = true }),

@@ -51,13 +51,13 @@ func TestSaturationEndsWithTheLoad(t *testing.T) {
 		c.setFault(1, fault{sendDelay: 200 * millisecond})
 		c.run(time.Second)
 		monitor := c.members[0].monitor
-		if verdict := monitor.GetVerdict(); verdict.HasSlowLinks() {
-			t.Fatalf("verdict=%v, expected the delay to be attributed to the load", verdict)
+		if healthStatus := monitor.GetHealthStatus(); healthStatus.HasSlowLinks() {
+			t.Fatalf("verdict=%v, expected the delay to be attributed to the load", healthStatus)
 		}
 		c.term, c.leaderID, c.byteRate = c.term+1, leaderID, c.byteRate/6
 		c.run(time.Second)
-		if verdict := monitor.GetVerdict(); !verdict.HasSlowLinks() {
-			t.Errorf("verdict=%v under leader %d after the load, expected slow links", verdict, leaderID)
+		if healthStatus := monitor.GetHealthStatus(); !healthStatus.HasSlowLinks() {
+			t.Errorf("verdict=%v under leader %d after the load, expected slow links", healthStatus, leaderID)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func TestBacklogFromARiseOfTheLoadLeavesTheLeaderHealthy(t *testing.T) {
 func TestSymptomsOfASaturatedInterfaceShareAHoldDownInASurge(t *testing.T) {
 	addHandoff := func(code health.Code) func(*Signals) {
 		return func(s *Signals) {
-			s.LastHandoff = health.HandoffRecord{Term: 1, FaultKinds: getFaultKinds(health.Verdict{}.AddSlowness(health.Slowness{Code: code})), Time: time.Hour}
+			s.LastHandoff = health.HandoffRecord{Term: 1, FaultKinds: getFaultKinds(health.HealthStatus{}.AddSlowness(health.Slowness{Code: code})), Time: time.Hour}
 		}
 	}
 	checkProperty(t, func(output Output) bool { return len(output.Handoff.Successors) > 0 }, map[bool]map[string][]phase{

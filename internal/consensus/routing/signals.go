@@ -11,8 +11,8 @@ import (
 type Signals struct {
 	Now time.Duration
 	// Pause is the longest time for which the process did not run since the last tick, and
-	// Lateness the total delay of its timers.
-	Pause, Lateness time.Duration
+	// Delay the total delay of its timers.
+	Pause, Delay time.Duration
 	// PauseHasLargeCopy means that this leader copied a large request during Pause, unless that is 0.
 	PauseHasLargeCopy bool
 	// Configuration has the placement of each member. It may be nil.
@@ -21,9 +21,9 @@ type Signals struct {
 	Self   health.MemberStatus
 	Peers  []health.MemberStatus
 	Delays health.Delays
-	// CurrentVerdict has only the conditions that were measured in the last tick.
-	CurrentVerdict health.Verdict
-	Clients        Clients
+	// CurrentHealthStatus has only the conditions that were measured in the last tick.
+	CurrentHealthStatus health.HealthStatus
+	Clients             Clients
 	// CommittedBytes is the cumulative size of the entries that the member saw committed.
 	CommittedBytes uint64
 	// IsSendingLargeWrite means that this leader's links are delivering a large request, which causes a queue at any load.
@@ -31,12 +31,12 @@ type Signals struct {
 
 	// Lag is the time since most peers applied an entry that the member has not.
 	Lag time.Duration
-	// QuorumSilence and LeaderSilence are the times since a quorum's probes were on schedule
+	// QuorumInactivity and LeaderInactivity are the times since a quorum's probes were on schedule
 	// and since the leader was heard, without pauses of the process.
-	QuorumSilence, LeaderSilence time.Duration
+	QuorumInactivity, LeaderInactivity time.Duration
 	// LeaderUnacknowledgedAge is the age of the oldest message that the leader has not acknowledged, less two round trips.
 	LeaderUnacknowledgedAge time.Duration
-	// HasQuorum means that the voters that are not silent are a quorum.
+	// HasQuorum means that the voters that are not unresponsive are a quorum.
 	HasQuorum bool
 	// IsCommitPathStalled means that there is no leader, or that the link to it or its links
 	// to a quorum acknowledge nothing.
@@ -56,7 +56,7 @@ func (s *Signals) isLeader() bool { return s.Self.Report.LeaderID == s.Self.ID }
 // countPeers returns the number of peers that are heard and that isCounted accepts.
 func (s *Signals) countPeers(isCounted func(*health.MemberStatus) bool) (count int) {
 	for i := range s.Peers {
-		if s.Peers[i].IsHeard && isCounted(&s.Peers[i]) {
+		if s.Peers[i].IsReachable && isCounted(&s.Peers[i]) {
 			count++
 		}
 	}

@@ -12,7 +12,7 @@ const (
 	// slowDelay is the added latency from which moving a call costs less than serving it.
 	slowDelay = 25 * time.Millisecond
 	// Smaller delays count only towards a handoff, and those below these tolerances not at all.
-	latenessTolerance  = 2 * time.Millisecond
+	delayTolerance     = 2 * time.Millisecond
 	roundTripTolerance = 10 * time.Millisecond
 	backlogTolerance   = 100 * time.Millisecond
 	// maxLeaderDistance bounds the distance that is expected of a leader that no operator chose. A write through a follower crosses it
@@ -47,7 +47,7 @@ type slowTime struct {
 	total, clientTime time.Duration
 	// threshold is the total above which the member is slow, once confirmedTime has reached confirmationTime.
 	threshold, confirmedTime time.Duration
-	// sums divides total by cause: lateness, round trip, backlog and client connections.
+	// sums divides total by cause: delay, round trip, backlog and client connections.
 	sums [len(slowCodes)]time.Duration
 	// linkDelay is the current round trip beyond the member's distance, and backlog the current queue on its links.
 	linkDelay, backlog time.Duration
@@ -55,13 +55,13 @@ type slowTime struct {
 	symptomUntil, clientSymptomUntil time.Duration
 	// delayUntil is recoveryDelay after the last addition for the round trip.
 	delayUntil time.Duration
-	// resumedAt is the end of the last pause. Until silenceUntil, a backlog may be a delay that the peers have not measured yet.
-	resumedAt, silenceUntil time.Duration
-	// catchUpUntil is catchUpPeriod after a silent peer was last heard again.
-	catchUpUntil              time.Duration
-	heardCount, maxHeardCount int
-	throughput                throughput
-	largeWriteLoad            largeWriteLoad
+	// resumedAt is the end of the last pause. Until mutedUntil, a backlog may be a delay that the peers have not measured yet.
+	resumedAt, mutedUntil time.Duration
+	// catchUpUntil is catchUpPeriod after an unresponsive peer was last heard again.
+	catchUpUntil                      time.Duration
+	reachableCount, maxReachableCount int
+	throughput                        throughput
+	largeWriteLoad                    largeWriteLoad
 	// largeWriteTime is the used part of largeWriteBudget, which largeWriteLoad does not use.
 	largeWriteTime, largeWriteUntil time.Duration
 	// isLoad means that the links carry more than they did before they became slow, or a large write.
@@ -138,14 +138,14 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 // update adds the tick that lasted for elapsed, without pauses. isChosenLeader says that an operator has moved the leadership here.
 func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLeader bool) {
 	delays, factor := &s.Delays, time.Duration(1)
-	heardCount := s.countPeers(func(*health.MemberStatus) bool { return true })
+	reachableCount := s.countPeers(func(*health.MemberStatus) bool { return true })
 	// A peer that stops periodically must not excuse the leader's links all the time.
-	if heardCount > t.heardCount && heardCount <= t.maxHeardCount && (t.catchUpUntil == 0 || s.Now >= t.catchUpUntil+catchUpPeriod) {
+	if reachableCount > t.reachableCount && reachableCount <= t.maxReachableCount && (t.catchUpUntil == 0 || s.Now >= t.catchUpUntil+catchUpPeriod) {
 		t.catchUpUntil = s.Now + catchUpPeriod
 	}
-	t.heardCount, t.maxHeardCount = heardCount, max(heardCount, t.maxHeardCount)
+	t.reachableCount, t.maxReachableCount = reachableCount, max(reachableCount, t.maxReachableCount)
 	servesCatchUp := s.isLeader() && s.Now < t.catchUpUntil
-	t.isTolerant = servesCatchUp || s.Self.Report.IsCPUCongested || 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsCPUCongested }) >= heardCount
+	t.isTolerant = servesCatchUp || s.Self.Report.IsCPUCongested || 2*s.countPeers(func(peer *health.MemberStatus) bool { return peer.Report.IsCPUCongested }) >= reachableCount
 	if t.isTolerant {
 		factor = congestionFactor
 	}
@@ -160,7 +160,7 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	}
 	slowShare, isSeveral := 0.0, math.Round(s.Clients.SlowShare*float64(s.Clients.SampledCount)) > 1
 	peersShare := getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.Report.Clients.SlowShare })
-	if s.Clients.SlowShare >= minSlowShare+peersShare && (isSeveral || s.Self.Verdict.HasLoss()) {
+	if s.Clients.SlowShare >= minSlowShare+peersShare && (isSeveral || s.Self.HealthStatus.HasLoss()) {
 		slowShare = min(2*s.Clients.SlowShare, 1) // Connections with little traffic show a fault late.
 	}
 	hasQueue := commitDelay > 0 || delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
@@ -168,8 +168,8 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	hasLargeWrite := t.updateLargeWrites(s, elapsed)
 	t.isLoad = (t.throughput.update(elapsed, s.CommittedBytes, hasQueue || s.Now < t.largeWriteUntil) || hasLargeWrite) && !t.isSlow()
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
-	isInformed := s.QuorumSilence == 0
-	t.silenceUntil = max(t.silenceUntil, s.Now+s.QuorumSilence)
+	isInformed := s.QuorumInactivity == 0
+	t.mutedUntil = max(t.mutedUntil, s.Now+s.QuorumInactivity)
 	var pause time.Duration
 	if s.Pause >= slowDelay {
 		pause, t.resumedAt = s.Pause, s.Now
@@ -180,13 +180,13 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	// The peers measured a pause as a delay of the links.
 	if t.isLoad || t.hasJustResumed(s.Now) {
 		t.linkDelay, t.backlog, commitDelay, slowShare = 0, 0, 0, 0
-	} else if s.Now < t.silenceUntil || servesCatchUp {
+	} else if s.Now < t.mutedUntil || servesCatchUp {
 		t.backlog = 0
 	}
 
 	t.discardMovedDelay(s, commitDelay)
 	weigh := func(delay time.Duration) time.Duration { return elapsed * min(delay, redirectAllDelay) / slowDelay }
-	additions := [...]time.Duration{max(pause, s.Lateness-latenessTolerance), weigh(commitDelay), weigh(t.backlog / 2), scaleDuration(elapsed, slowShare)}
+	additions := [...]time.Duration{max(pause, s.Delay-delayTolerance), weigh(commitDelay), weigh(t.backlog / 2), scaleDuration(elapsed, slowShare)}
 	decay, addition := getDecay(elapsed, slowTimePeriod), time.Duration(0)
 	for i := range additions {
 		t.sums[i], addition = scaleDuration(t.sums[i], decay)+additions[i], max(addition, additions[i])

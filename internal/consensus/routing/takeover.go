@@ -21,8 +21,8 @@ const (
 	takeoverTime = 80 * time.Millisecond
 	// secondStandbyTime is added to it for the second standby. It outlasts the poll of the first, even if it counts twice.
 	secondStandbyTime = 40 * time.Millisecond
-	// maxSilenceTime is the most that one silence adds to that sum.
-	maxSilenceTime = 50 * time.Millisecond
+	// maxInactivityTime is the most that one silence adds to that sum.
+	maxInactivityTime = 50 * time.Millisecond
 	// commitRatePeriod is the time constant of the current rate of commits, and maxCommitShare its highest share of the earlier one.
 	commitRatePeriod = 50 * time.Millisecond
 	maxCommitShare   = 0.75
@@ -38,8 +38,8 @@ type takeover struct {
 	standbyUntil time.Duration
 
 	term uint64
-	// delayTime is the sum that takeoverTime bounds, and silenceTime the part that the current silence has added.
-	delayTime, silenceTime time.Duration
+	// delayTime is the sum that takeoverTime bounds, and inactivityTime the part that the current silence has added.
+	delayTime, inactivityTime time.Duration
 	// currentRate and undelayedRate are in committed bytes per second.
 	currentRate, undelayedRate float64
 	committedBytes             uint64
@@ -50,7 +50,7 @@ type takeover struct {
 func (p *Policy) selectStandby(s *Signals) uint64 {
 	t, last := &p.takeover, &s.LastHandoff
 	isHeldDown := last.Term != 0 && s.Now-last.Time < p.config.HoldDown<<min(last.RepeatCount, maxDoublings)
-	hasFaultyDisk := s.countPeers(func(peer *health.MemberStatus) bool { return peer.Verdict.HasDiskFault() }) > 0
+	hasFaultyDisk := s.countPeers(func(peer *health.MemberStatus) bool { return peer.HealthStatus.HasDiskFault() }) > 0
 	if len(s.Successors) == 0 || isHeldDown || hasFaultyDisk || s.Now-p.followerTime < minUndelayedLeadership || p.slow.expectsDelay(s) {
 		t.standbyID = 0
 	} else if s.Now >= t.standbyUntil && s.Now >= p.slow.symptomUntil || !slices.Contains(s.Successors, t.standbyID) {
@@ -110,11 +110,11 @@ func (t *takeover) measureLeader(s *Signals, elapsed time.Duration) {
 	if delay > 0 {
 		addition = elapsed * min(max(delay, severeDelay), redirectAllDelay) / severeDelay
 	}
-	if s.LeaderSilence < 2*health.DefaultProbeInterval {
-		t.silenceTime = 0
+	if s.LeaderInactivity < 2*health.DefaultProbeInterval {
+		t.inactivityTime = 0
 	} else {
-		addition = min(addition, maxSilenceTime-t.silenceTime)
-		t.silenceTime += addition
+		addition = min(addition, maxInactivityTime-t.inactivityTime)
+		t.inactivityTime += addition
 	}
 	t.delayTime = scaleDuration(t.delayTime, getDecay(elapsed, severeTimePeriod)) + addition
 

@@ -76,7 +76,7 @@ func TestThrottledLoginsShareOneComparisonAndPassAnotherConnection(t *testing.T)
 		guess := right
 		guess.Source = netip.AddrPortFrom(right.Source.Addr(), 2)
 		var guesses, logins sync.WaitGroup
-		var refusedCount atomic.Int64
+		var rejectedCount atomic.Int64
 		// The guesser's connection has no turn until the others have logged in.
 		key := groupKey{connection: guess.Source}
 		group, _ := passwords.joinGroup(key)
@@ -88,7 +88,7 @@ func TestThrottledLoginsShareOneComparisonAndPassAnotherConnection(t *testing.T)
 					guess.Password = fmt.Sprint(i % 20)
 					guesses.Go(func() {
 						if err := passwords.Verify(t.Context(), guess); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-							refusedCount.Add(1)
+							rejectedCount.Add(1)
 						} else if !errors.Is(err, rpctypes.ErrGRPCAuthFailed) {
 							t.Errorf("a guess returned %v", err)
 						}
@@ -106,8 +106,8 @@ func TestThrottledLoginsShareOneComparisonAndPassAnotherConnection(t *testing.T)
 		})
 		guesses.Wait()
 		passwords.leaveGroup(key, group)
-		if count := passwords.GetComparisonCount(); count != 22 || refusedCount.Load() != 1 || len(passwords.groups) != 0 {
-			t.Errorf("%d comparisons, %d refusals and %d groups, expected 22, 1 and 0", count, refusedCount.Load(), len(passwords.groups))
+		if count := passwords.GetComparisonCount(); count != 22 || rejectedCount.Load() != 1 || len(passwords.groups) != 0 {
+			t.Errorf("%d comparisons, %d refusals and %d groups, expected 22, 1 and 0", count, rejectedCount.Load(), len(passwords.groups))
 		}
 	})
 }

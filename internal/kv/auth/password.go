@@ -83,7 +83,7 @@ func (p *Passwords) Verify(ctx context.Context, login Login) error {
 		connectionKey := groupKey{connection: login.Source}
 		joined, callerCount := p.joinGroup(connectionKey)
 		defer p.leaveGroup(connectionKey, joined)
-		// A refusal is immediate, so it must not depend on the password.
+		// A rejection is immediate, so it must not depend on the password.
 		if callerCount > maxThrottledLogins {
 			return rpctypes.ErrGRPCRequestTooManyRequests
 		}

@@ -16,7 +16,7 @@ const (
 	maxProofKeys = 16
 )
 
-// ProofKeys are the secrets of login proofs and lock tickets in a cluster without a priv-key. They must never be stored in the data directory.
+// ProofKeys are the secrets of login proofs and lock tokens in a cluster without a priv-key. They must never be stored in the data directory.
 //
 // They need no agreement: a member that has none generates one, and each keeps the lowest maxProofKeys that it has
 // seen. New proofs use the lowest, and any verifies a proof. The encoding, between members and in a file, is:

@@ -30,7 +30,7 @@ type CheckpointOrder struct{ Term, Sequence uint64 }
 
 // getPeriod returns the seconds from the start of t to its next checkpoint, or to its expiry if isLast.
 // A lease that is renewed after a third of a short TTL, as clientv3 does, never gets a checkpoint.
-func (k *Keeper) getPeriod(t *timer) (seconds int64, isLast bool) {
+func (k *ExpiryTracker) getPeriod(t *timer) (seconds int64, isLast bool) {
 	remaining, interval := k.getRemainingSeconds(t), min((t.lease.TTL+1)/2, maxCheckpointSeconds)
 	if !k.usesCheckpoints || remaining <= interval {
 		return remaining, true
@@ -39,7 +39,7 @@ func (k *Keeper) getPeriod(t *timer) (seconds int64, isLast bool) {
 }
 
 // getRemainingSeconds returns the time from the start of t to its expiry.
-func (k *Keeper) getRemainingSeconds(t *timer) int64 {
+func (k *ExpiryTracker) getRemainingSeconds(t *timer) int64 {
 	if k.usesCheckpoints {
 		return t.lease.TTL - t.elapsedSeconds
 	}
@@ -47,7 +47,7 @@ func (k *Keeper) getRemainingSeconds(t *timer) int64 {
 }
 
 // EnableCheckpoints makes k count the checkpoints that it has, and makes TakeExpired return the leases that need another.
-func (k *Keeper) EnableCheckpoints() {
+func (k *ExpiryTracker) EnableCheckpoints() {
 	if !k.usesCheckpoints {
 		k.usesCheckpoints = true
 		k.updateAllDeadlines()
@@ -55,7 +55,7 @@ func (k *Keeper) EnableCheckpoints() {
 }
 
 // SplitCheckpoints divides a result of TakeExpired into the leases to revoke and the checkpoints to log.
-func (k *Keeper) SplitCheckpoints(taken []Lease) (expired []Lease, checkpoints []Change) {
+func (k *ExpiryTracker) SplitCheckpoints(taken []Lease) (expired []Lease, checkpoints []Change) {
 	for _, lease := range taken {
 		if seconds := k.timers[lease.ID].pendingSeconds; seconds == pendingExpiry {
 			expired = append(expired, lease)
@@ -67,7 +67,7 @@ func (k *Keeper) SplitCheckpoints(taken []Lease) (expired []Lease, checkpoints [
 }
 
 // applyCheckpoint keeps the deadline, unless checkpoint is 0.
-func (k *Keeper) applyCheckpoint(now time.Duration, checkpoint Change) {
+func (k *ExpiryTracker) applyCheckpoint(now time.Duration, checkpoint Change) {
 	found := k.timers[checkpoint.ID]
 	if found == nil || found.lease != checkpoint.Lease {
 		return

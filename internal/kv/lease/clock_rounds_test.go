@@ -8,7 +8,7 @@ import (
 )
 
 func newClockWithRounds() Clock {
-	return Clock{MaxStepGap: 15 * time.Millisecond, MaxSilence: 25 * time.Millisecond, MinRoundTime: 4 * time.Millisecond}
+	return Clock{MaxStepGap: 15 * time.Millisecond, MaxInactivity: 25 * time.Millisecond, MinRoundTime: 4 * time.Millisecond}
 }
 
 func TestClockAdvancesOnlyWhileLateRoundsComplete(t *testing.T) {
@@ -52,7 +52,7 @@ func TestPausesBetweenTicksDoNotCount(t *testing.T) {
 func TestLateStepsCountOnlyInAnOverload(t *testing.T) {
 	const stepGap, duration = 40 * time.Millisecond, 30 * time.Second
 	for _, isOverloaded := range []bool{false, true} {
-		clock := Clock{MaxStepGap: 15 * time.Millisecond, MaxSilence: 25 * time.Millisecond, IsOverloaded: isOverloaded}
+		clock := Clock{MaxStepGap: 15 * time.Millisecond, MaxInactivity: 25 * time.Millisecond, IsOverloaded: isOverloaded}
 		for range duration / stepGap {
 			clock.Advance(stepGap, stepGap, stepGap)
 		}
@@ -64,7 +64,7 @@ func TestLateStepsCountOnlyInAnOverload(t *testing.T) {
 
 func TestSinglePauseDoesNotCountInAnOverload(t *testing.T) {
 	const tick, pause, duration = 10 * time.Millisecond, 80 * time.Millisecond, time.Second
-	clock := Clock{MaxStepGap: 15 * time.Millisecond, MaxSilence: 25 * time.Millisecond, IsOverloaded: true}
+	clock := Clock{MaxStepGap: 15 * time.Millisecond, MaxInactivity: 25 * time.Millisecond, IsOverloaded: true}
 	for range duration / tick {
 		clock.Advance(tick, tick, 0)
 	}

@@ -20,7 +20,7 @@ const (
 // carrier is the member that received the last renewal of some leases from their clients. The time for which
 // it is unhealthy does not count against them, up to one TTL since that renewal. The invariants are:
 //
-//   - Grace only moves a deadline later, so a wrong verdict cannot expire a lease early.
+//   - Grace only moves a deadline later, so a wrong health status cannot expire a lease early.
 //   - The unhealthy time grows no faster than the clock, so the leases of one carrier and TTL
 //     still expire in the order of their renewals. A change of health visits queues, and no lease.
 type carrier struct {
@@ -28,7 +28,7 @@ type carrier struct {
 	isUnhealthy bool
 	// unhealthyTime is the total until changeTime, when isUnhealthy last changed.
 	unhealthyTime, changeTime time.Duration
-	// unhealthyTimeAtRestart is the total at Keeper.restartTime.
+	// unhealthyTimeAtRestart is the total at ExpiryTracker.restartTime.
 	unhealthyTimeAtRestart time.Duration
 }
 
@@ -45,7 +45,7 @@ func (c *carrier) getUnhealthyTime(now time.Duration) time.Duration {
 }
 
 // getDeadlineAt returns the end of a period of seconds for live, with the grace that it has at now.
-func (k *Keeper) getDeadlineAt(now time.Duration, live *timer, seconds int64) time.Duration {
+func (k *ExpiryTracker) getDeadlineAt(now time.Duration, live *timer, seconds int64) time.Duration {
 	deadline := k.getDeadlineWithoutGrace(live, seconds)
 	if c := live.carrier; c != nil {
 		deadline += min(c.getUnhealthyTime(now)-max(live.unhealthyTimeAtRenewal, c.unhealthyTimeAtRestart), live.getMaxGrace())
@@ -54,13 +54,13 @@ func (k *Keeper) getDeadlineAt(now time.Duration, live *timer, seconds int64) ti
 }
 
 // getDeadline returns the time of the next checkpoint or the expiry of live.
-func (k *Keeper) getDeadline(live *timer) time.Duration {
+func (k *ExpiryTracker) getDeadline(live *timer) time.Duration {
 	seconds, _ := k.getPeriod(live)
 	return k.getPeriodEnd(live, seconds)
 }
 
 // getPeriodEnd returns the end of a period of seconds for live, if the health of its carrier does not change.
-func (k *Keeper) getPeriodEnd(live *timer, seconds int64) time.Duration {
+func (k *ExpiryTracker) getPeriodEnd(live *timer, seconds int64) time.Duration {
 	c := live.carrier
 	if c == nil {
 		return k.getDeadlineWithoutGrace(live, seconds)
@@ -72,7 +72,7 @@ func (k *Keeper) getPeriodEnd(live *timer, seconds int64) time.Duration {
 	return deadline
 }
 
-func (k *Keeper) getDeadlineWithoutGrace(live *timer, seconds int64) time.Duration {
+func (k *ExpiryTracker) getDeadlineWithoutGrace(live *timer, seconds int64) time.Duration {
 	return max(live.renewTime, k.restartTime) + time.Duration(seconds)*time.Second
 }
 
@@ -80,7 +80,7 @@ func (t *timer) getMaxGrace() time.Duration {
 	return min(time.Duration(t.lease.TTL)*time.Second, maxGrace)
 }
 
-func (k *Keeper) findOrAddCarrier(id uint64) *carrier {
+func (k *ExpiryTracker) findOrAddCarrier(id uint64) *carrier {
 	found := k.carriers[id]
 	if found == nil {
 		found = &carrier{id: id}
@@ -90,7 +90,7 @@ func (k *Keeper) findOrAddCarrier(id uint64) *carrier {
 }
 
 // UpdateCarriers sets the health of each member that has carried a renewal, from now on.
-func (k *Keeper) UpdateCarriers(now time.Duration, getHealth func(id uint64) CarrierHealth) {
+func (k *ExpiryTracker) UpdateCarriers(now time.Duration, getHealth func(id uint64) CarrierHealth) {
 	hasChange := false
 	for id, c := range k.carriers {
 		health := getHealth(id)

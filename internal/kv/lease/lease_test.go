@@ -36,9 +36,9 @@ func (m *modelTimer) isDue(now time.Duration) bool {
 	return m.isAwaitingNextExpiry || m.status == StatusLive && m.deadline <= now
 }
 
-func TestKeeperMatchesLinearModel(t *testing.T) {
+func TestExpiryTrackerMatchesLinearModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var keeper Keeper
+		var expiryTracker ExpiryTracker
 		var now, roundStart time.Duration
 		var grantIndex uint64
 		model := map[int64]*modelTimer{}
@@ -49,7 +49,7 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				if hasHealthChange { // A lease that is already due may look later to a round from before a recovery.
 					roundStart, hasHealthChange = now, false
 				}
-				keeper.UpdateCarriers(now, func(id uint64) CarrierHealth { return healths[id] })
+				expiryTracker.UpdateCarriers(now, func(id uint64) CarrierHealth { return healths[id] })
 				elapsed := time.Duration(rapid.IntRange(0, 6).Draw(t, "steps")) * time.Second / 2
 				for _, expected := range model {
 					if healths[expected.carrierID] == CarrierUnhealthy {
@@ -67,21 +67,21 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				added := &modelTimer{lease: Lease{ID: ids.Draw(t, "id"), TTL: rapid.Int64Range(1, 4).Draw(t, "ttl"), GrantIndex: grantIndex}}
 				added.start(now)
 				model[added.lease.ID] = added
-				keeper.Apply(now, []Change{{Lease: added.lease}})
+				expiryTracker.Apply(now, []Change{{Lease: added.lease}})
 			},
 			"repeat grant": func(t *rapid.T) {
 				if existing := model[ids.Draw(t, "id")]; existing != nil {
-					keeper.Add(now, existing.lease)
+					expiryTracker.Add(now, existing.lease)
 				}
 			},
 			"revoke": func(t *rapid.T) {
 				id := ids.Draw(t, "id")
 				delete(model, id)
-				keeper.Apply(now, []Change{{Lease: Lease{ID: id}, IsRevoked: true}})
+				expiryTracker.Apply(now, []Change{{Lease: Lease{ID: id}, IsRevoked: true}})
 			},
 			"renew": func(t *rapid.T) {
 				id, carrierID := ids.Draw(t, "id"), carrierIDs.Draw(t, "carrier")
-				ttl, status := keeper.Renew(now, id, carrierID)
+				ttl, status := expiryTracker.Renew(now, id, carrierID)
 				expected := model[id]
 				if isLive := expected != nil && expected.status == StatusLive; isLive != (status == StatusLive) || isLive && ttl != expected.lease.TTL {
 					t.Fatalf("Renew(%d) = %d, %d; model has %+v", id, ttl, status, expected)
@@ -91,7 +91,7 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				}
 			},
 			"extend": func(*rapid.T) {
-				keeper.Extend(now)
+				expiryTracker.Extend(now)
 				for _, expected := range model {
 					if expected.status == StatusLive {
 						expected.start(now)
@@ -105,18 +105,18 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 					leases = append(leases, model[id].lease)
 				}
 				if rapid.Bool().Draw(t, "rebuild") {
-					keeper.Restart(now, leases)
+					expiryTracker.Restart(now, leases)
 					for _, expected := range model {
 						expected.carrierID = 0
 					}
 				} else {
-					keeper.StartTerm(now)
+					expiryTracker.StartTerm(now)
 				}
 			},
 			"expire": func(t *rapid.T) {
 				roundStart = max(roundStart, now-time.Duration(rapid.IntRange(0, 1).Draw(t, "round"))*time.Second)
 				cost, maxCost := 0, rapid.IntRange(1, 12).Draw(t, "maxCost")
-				for _, lease := range keeper.TakeExpired(roundStart, maxCost, func(id int64) int { return int(id) }) {
+				for _, lease := range expiryTracker.TakeExpired(roundStart, maxCost, func(id int64) int { return int(id) }) {
 					if cost >= maxCost {
 						t.Fatalf("TakeExpired(%v, %d) returned %+v after a cost of %d", roundStart, maxCost, lease, cost)
 					}
@@ -134,7 +134,7 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 			},
 			"retry expiry": func(t *rapid.T) {
 				if expected := model[ids.Draw(t, "id")]; expected != nil {
-					keeper.RetryExpiry([]Lease{expected.lease})
+					expiryTracker.RetryExpiry([]Lease{expected.lease})
 					expected.isAwaitingNextExpiry = expected.status == StatusExpiring
 				}
 			},
@@ -142,13 +142,13 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 				hasDue := false
 				for id, expected := range model {
 					hasDue = hasDue || expected.isDue(now)
-					remaining, ttl, status := keeper.GetRemaining(now, id)
+					remaining, ttl, status := expiryTracker.GetRemaining(now, id)
 					if status != expected.status || ttl != expected.lease.TTL || status == StatusLive && remaining != max(0, expected.deadline-now) {
 						t.Fatalf("GetRemaining(%v, %d) = %v, %d, %d; model has %+v", now, id, remaining, ttl, status, expected)
 					}
 				}
-				if keeper.HasDue(now) != hasDue || keeper.Len() != len(model) {
-					t.Fatalf("HasDue = %t, Len = %d; expected %t, %d", keeper.HasDue(now), keeper.Len(), hasDue, len(model))
+				if expiryTracker.HasDue(now) != hasDue || expiryTracker.Len() != len(model) {
+					t.Fatalf("HasDue = %t, Len = %d; expected %t, %d", expiryTracker.HasDue(now), expiryTracker.Len(), hasDue, len(model))
 				}
 			},
 		})
@@ -156,22 +156,22 @@ func TestKeeperMatchesLinearModel(t *testing.T) {
 }
 
 func TestLeaseThatOutlivesItsTTLThroughLeaderChangesIsOverdue(t *testing.T) {
-	var keeper Keeper
-	keeper.Restart(0, []Lease{{ID: 1, TTL: 10}, {ID: 2, TTL: 10}, {ID: 3, TTL: MaxTTL}})
-	keeper.StartTerm(8 * time.Second)
-	keeper.Renew(9*time.Second, 2, 1)
-	if count := keeper.CountOverdue(12 * time.Second); count != 1 || keeper.HasDue(12*time.Second) {
-		t.Fatalf("CountOverdue = %d, HasDue = %t; expected 1, false", count, keeper.HasDue(12*time.Second))
+	var expiryTracker ExpiryTracker
+	expiryTracker.Restart(0, []Lease{{ID: 1, TTL: 10}, {ID: 2, TTL: 10}, {ID: 3, TTL: MaxTTL}})
+	expiryTracker.StartTerm(8 * time.Second)
+	expiryTracker.Renew(9*time.Second, 2, 1)
+	if count := expiryTracker.CountOverdue(12 * time.Second); count != 1 || expiryTracker.HasDue(12*time.Second) {
+		t.Fatalf("CountOverdue = %d, HasDue = %t; expected 1, false", count, expiryTracker.HasDue(12*time.Second))
 	}
 }
 
 func TestGraceOfTheLongestTTLDoesNotOverflow(t *testing.T) {
-	var keeper Keeper
-	keeper.Add(0, Lease{ID: 1, TTL: MaxTTL})
-	keeper.Renew(0, 1, 1)
-	keeper.UpdateCarriers(0, func(uint64) CarrierHealth { return CarrierUnhealthy })
-	if remaining, _, _ := keeper.GetRemaining(time.Hour, 1); remaining != MaxTTL*time.Second || keeper.HasDue(time.Hour) {
-		t.Errorf("remaining=%v, HasDue=%t, expected the full TTL", remaining, keeper.HasDue(time.Hour))
+	var expiryTracker ExpiryTracker
+	expiryTracker.Add(0, Lease{ID: 1, TTL: MaxTTL})
+	expiryTracker.Renew(0, 1, 1)
+	expiryTracker.UpdateCarriers(0, func(uint64) CarrierHealth { return CarrierUnhealthy })
+	if remaining, _, _ := expiryTracker.GetRemaining(time.Hour, 1); remaining != MaxTTL*time.Second || expiryTracker.HasDue(time.Hour) {
+		t.Errorf("remaining=%v, HasDue=%t, expected the full TTL", remaining, expiryTracker.HasDue(time.Hour))
 	}
 }
 

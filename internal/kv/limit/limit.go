@@ -116,10 +116,10 @@ func (c *Change) Validate() error {
 	return nil
 }
 
-// ErrExceeded matches each ExceededError. A repeated copy of a refused write gets it.
+// ErrExceeded matches each ExceededError. A repeated copy of a rejected write gets it.
 var ErrExceeded = status.Error(codes.ResourceExhausted, "steadykv: the request exceeds a limit; see `steadykv limit list`")
 
-// ExceededError refuses a request, which has had no effect. etcd's clients do not repeat it.
+// ExceededError rejects a request, which has had no effect. etcd's clients do not repeat it.
 type ExceededError struct {
 	Limit    *Limit
 	Quantity Quantity

@@ -65,7 +65,7 @@ func (r *changeReader) makeEvents(waitsForDisk bool, onLostValue func(*mvccpb.Ke
 		message.Key, message.Version, message.Lease = it.key, it.record.version, it.record.lease
 		message.CreateRevision, message.ModRevision = it.record.createRevision, it.record.modRevision
 		if it.needsFetch() {
-			valueError := r.fetcher.newValueError(it, ErrDamaged)
+			valueError := r.fetcher.newValueError(it, ErrCorrupted)
 			if !valueError.IsLost || onLostValue == nil {
 				return nil, valueError
 			}

@@ -154,7 +154,7 @@ func TestTailReadFailsLikeIndexRead(t *testing.T) {
 	}
 }
 
-func TestTailReadDetectsDamageInRing(t *testing.T) {
+func TestTailReadDetectsCorruptionInRing(t *testing.T) {
 	s := newTailedStore(t, Config{})
 	s.mustApply(t, makePut("a", "value"))
 	data := s.getChangeRing().getBytes(s.getChangeRing().getEntry(0))

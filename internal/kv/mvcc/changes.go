@@ -57,7 +57,7 @@ type ChangeQuery struct {
 	IsTail bool
 	// WaitsForDisk waits for a slow disk if no peer supplies a value. Otherwise the query fails after FirstReadTimeout.
 	WaitsForDisk bool
-	// OnLostValue, unless nil, keeps a value that is damaged on every member from
+	// OnLostValue, unless nil, keeps a value that is corrupted on every member from
 	// failing the query. It receives each such Kv or PrevKv, whose Value is unset.
 	OnLostValue func(*mvccpb.KeyValue, *ValueError)
 	// Buffer, unless nil, holds the events and the key of a ValueError, which are then

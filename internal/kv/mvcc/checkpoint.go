@@ -42,7 +42,7 @@ func readChunkKind(reader *wire.Reader) (kind byte, hasLengths bool) {
 	return kind &^ chunkHasLengths, kind&chunkHasLengths != 0
 }
 
-// maxVersionChunkBytes bounds the keys that an export loses to one damaged chunk.
+// maxVersionChunkBytes bounds the keys that an export loses to one corrupted chunk.
 const maxVersionChunkBytes = 32 << 10
 
 // maxRevision leaves room for arithmetic on decoded revisions.

@@ -43,21 +43,21 @@ func TestLoadOfSeveralChunkGroups(t *testing.T) {
 			}
 		}
 	})
-	for name, damageChunk := range map[string]func(index int) []byte{
+	for name, corruptionChunk := range map[string]func(index int) []byte{
 		"truncated": func(index int) []byte { return chunks[index][:len(chunks[index])-1] },
 		"reordered": func(index int) []byte { return append([]byte{chunks[index][0]}, chunks[1][1:]...) },
 	} {
 		t.Run("rejects a "+name+" chunk", func(t *testing.T) {
-			for _, damagedIndex := range []int{2, len(chunks) / 2, len(chunks) - 2, len(chunks) - 1} {
-				damaged := slices.Clone(chunks)
-				damaged[damagedIndex] = damageChunk(damagedIndex)
+			for _, corruptedIndex := range []int{2, len(chunks) / 2, len(chunks) - 2, len(chunks) - 1} {
+				corrupted := slices.Clone(chunks)
+				corrupted[corruptedIndex] = corruptionChunk(corruptedIndex)
 				loader := newTestStore(t, Config{}).NewCheckpointLoader()
 				var err error
-				for i := 0; i < len(damaged) && err == nil; i++ {
-					_, err = loader.LoadChunk(damaged[i])
+				for i := 0; i < len(corrupted) && err == nil; i++ {
+					_, err = loader.LoadChunk(corrupted[i])
 				}
 				if !errors.Is(err, wire.ErrMalformed) {
-					t.Errorf("chunk %d of %d: error %v, expected ErrMalformed", damagedIndex, len(chunks), err)
+					t.Errorf("chunk %d of %d: error %v, expected ErrMalformed", corruptedIndex, len(chunks), err)
 				}
 			}
 		})

@@ -57,7 +57,7 @@ func (f *valueFetcher) makeKeyValuesInto(scratch *Scratch, items []item, include
 		}
 		for i := 0; i < len(items) && err == nil; i++ {
 			if !items[i].isDecoded {
-				err = f.newValueError(&items[i], ErrDamaged)
+				err = f.newValueError(&items[i], ErrCorrupted)
 			}
 		}
 	}

@@ -21,8 +21,8 @@ type evacuation struct {
 	nextID   uint32
 }
 
-// countSurplusSlabs returns how many slabs of class its blocks do not need.
-func (a *arena) countSurplusSlabs(class int) int {
+// countExcessSlabs returns how many slabs of class its blocks do not need.
+func (a *arena) countExcessSlabs(class int) int {
 	partial, usedSlots := a.partial[class], 0
 	if len(partial) == 0 {
 		return 0
@@ -41,18 +41,18 @@ func (a *arena) isFragmented(recordCount uint32) bool {
 		return false
 	}
 	for class := range a.partial {
-		requiredBytes -= int64(a.countSurplusSlabs(class)) * a.getSlabBytes()
+		requiredBytes -= int64(a.countExcessSlabs(class)) * a.getSlabBytes()
 	}
 	return requiredBytes <= 0
 }
 
-// markSurplusSlabs stops allocating from the sparsest slabs of each class.
-func (a *arena) markSurplusSlabs() {
+// markExcessSlabs stops allocating from the sparsest slabs of each class.
+func (a *arena) markExcessSlabs() {
 	for class, partial := range a.partial {
 		sparsestFirst := slices.SortedFunc(slices.Values(partial), func(left, right uint32) int {
 			return cmp.Compare(a.slabs[left].usedSlots, a.slabs[right].usedSlots)
 		})
-		for _, index := range sparsestFirst[:a.countSurplusSlabs(class)] {
+		for _, index := range sparsestFirst[:a.countExcessSlabs(class)] {
 			a.removePartial(&a.slabs[index])
 			a.slabs[index].isEvacuating = true
 		}
@@ -107,7 +107,7 @@ func (x *session) stepEvacuation(pass *evacuation, blocks *arena, recordCount ui
 		if !blocks.isFragmented(recordCount) {
 			return false
 		}
-		blocks.markSurplusSlabs()
+		blocks.markExcessSlabs()
 		pass.nextID = 0
 	}
 	for isBatchComplete := false; pass.nextID < recordCount && !isBatchComplete; pass.nextID++ {

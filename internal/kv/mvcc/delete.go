@@ -82,7 +82,7 @@ func (s *Store) beginRevocation(leaseID int64) (x session, keyIDs []uint32, err 
 		}
 	})
 	if err == nil {
-		x.leases.verifyKeyIDs(leaseID, keyIDs) // A damaged mark adds or hides keys.
+		x.leases.verifyKeyIDs(leaseID, keyIDs) // A corrupted mark adds or hides keys.
 	}
 	return x, keyIDs, err
 }

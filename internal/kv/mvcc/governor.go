@@ -53,7 +53,7 @@ func (x *session) reserveSort(query *rangeQuery, revision int64) error {
 // whose ranges have changed since MeasureTxn. It is part of the result of applying a command.
 const MaxComparedKeys = 1 << 21
 
-// ErrTxnTooExpensive refuses a transaction that would delay all other writes for too long.
+// ErrTxnTooExpensive rejects a transaction that would delay all other writes for too long.
 var ErrTxnTooExpensive = status.Error(codes.InvalidArgument,
 	"steadykv: the compares and ranges of this transaction read more than the equivalent of a million keys; narrow them, or read outside the write")
 

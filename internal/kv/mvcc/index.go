@@ -139,7 +139,7 @@ type index struct {
 	// maxRecentBytes is negative if values must never be evicted.
 	maxRecentBytes int64
 
-	damagedCounter *atomic.Int64 // Store.damagedCount
+	corruptedCounter *atomic.Int64 // Store.corruptedCount
 	// listedValues are at most maxListedValues of the unavailable values.
 	listedValues []changeID
 	// loggedValues has, by address, the values that failed their checksums when their
@@ -153,8 +153,8 @@ type index struct {
 	liveHash uint64
 }
 
-func (x *index) initialize(maxRecentBytes int64, damagedCounter *atomic.Int64, leases *leaseIndex, limit *memoryLimit) {
-	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, damagedCounter: damagedCounter, loggedValues: map[uint64][]byte{}}
+func (x *index) initialize(maxRecentBytes int64, corruptedCounter *atomic.Int64, leases *leaseIndex, limit *memoryLimit) {
+	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, corruptedCounter: corruptedCounter, loggedValues: map[uint64][]byte{}}
 	leases.reset()
 	x.leases, x.limit = leases, limit
 	for _, blocks := range [...]*arena{&x.memory, &x.keyBytes, &x.values} {

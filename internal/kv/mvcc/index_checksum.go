@@ -53,7 +53,7 @@ func (x *index) getVerifiedKey(keyID uint32) []byte {
 }
 
 // verifyMismatch panics if keyID, which a lookup of hash passes in its bucket, may be the requested key
-// with an inverted bit, or belongs to another bucket, to which only a damaged link leads.
+// with an inverted bit, or belongs to another bucket, to which only a corrupted link leads.
 func (x *index) verifyMismatch(keyID, hash uint32) {
 	if otherHash := x.keys.get(keyID).hash; bits.OnesCount32(otherHash^hash) <= 1 {
 		x.verifyKey(keyID)

@@ -8,8 +8,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-// detectsDamage reports whether read panics because of damage in memory.
-func detectsDamage(read func()) (isDetected bool) {
+// detectsCorruption reports whether read panics because of corruption in memory.
+func detectsCorruption(read func()) (isDetected bool) {
 	defer func() { isDetected = strings.Contains(fmt.Sprint(recover()), "damaged in memory") }()
 	read()
 	return false
@@ -25,10 +25,10 @@ func TestInvertedBitInIndexIsNeitherServedNorSaved(t *testing.T) {
 		store.mustApply(t, makePut("a", "value"))
 		view := store.OpenView()
 		invertBit(store, store.findKey([]byte("a")))
-		if !detectsDamage(func() { _, _ = store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}) }) {
+		if !detectsCorruption(func() { _, _ = store.Range(&pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}) }) {
 			t.Errorf("a range returned a damaged %s", name)
 		}
-		if !detectsDamage(func() {
+		if !detectsCorruption(func() {
 			for writer, isLast := view.NewCheckpointWriter(nil), false; !isLast; {
 				_, isLast = writer.AppendChunk(nil)
 			}
@@ -39,7 +39,7 @@ func TestInvertedBitInIndexIsNeitherServedNorSaved(t *testing.T) {
 	}
 }
 
-// Each answer must be right, or the read must panic.
+// Each response must be right, or the read must panic.
 func TestLookupOfKeyWithInvertedBit(t *testing.T) {
 	const keyCount = 300
 	formatKey := func(index int) []byte { return fmt.Appendf(nil, "k%03d", index) }
@@ -63,7 +63,7 @@ func TestLookupOfKeyWithInvertedBit(t *testing.T) {
 				{Key: key}, {Key: key, RangeEnd: formatKey(index + 1)}, {Key: key, RangeEnd: formatKey(index + 1), CountOnly: true},
 			} {
 				var response *pb.RangeResponse
-				if !detectsDamage(func() { response, _ = store.Range(request) }) && response.GetCount() != 1 {
+				if !detectsCorruption(func() { response, _ = store.Range(request) }) && response.GetCount() != 1 {
 					t.Fatalf("with a damaged %s, %v has count %d, expected 1", name, request, response.GetCount())
 				}
 			}

@@ -22,7 +22,7 @@ type leaseList struct {
 type leaseIndex struct {
 	mutex sync.Mutex
 	lists map[int64]leaseList
-	// checksums is a second map, so that a damaged lease ID does not read as a lease without keys.
+	// checksums is a second map, so that a corrupted lease ID does not read as a lease without keys.
 	checksums map[int64]uint64
 }
 

@@ -105,7 +105,7 @@ func (s *Store) NeedsTrim() (needsTrim bool) {
 }
 
 // Relocator moves values out of the segments that the cleaner frees, and rewrites
-// every value that is known to be damaged. One that no peer supplies stays in place.
+// every value that is known to be corrupted. One that no peer supplies stays in place.
 type Relocator struct {
 	store      *Store
 	shouldMove func(address uint64) bool

@@ -46,7 +46,7 @@ func (s *Store) EvictExcessValues() {
 	}
 	for scannedCount := uint32(0); scannedCount < x.versions.length && x.getExcessBytes() > 0; scannedCount++ {
 		x.nextEvictedID = (x.nextEvictedID + 1) % x.versions.length
-		// The resident copy of a damaged value is this member's only one.
+		// The resident copy of a corrupted value is this member's only one.
 		if version := x.versions.get(x.nextEvictedID); version.isResident() && version.condition == conditionIntact {
 			x.evictValue(version)
 			s.loader.requestReload()

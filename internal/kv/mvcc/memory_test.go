@@ -36,7 +36,7 @@ func (s testStore) freeHistory(t *testing.T) {
 }
 
 func TestFreedMemoryServesOtherSizes(t *testing.T) {
-	const jobCount, jobBytes, survivorStride = 6, 24 << 20, 200
+	const jobCount, jobBytes, remainingMemberStride = 6, 24 << 20, 200
 	for name, makeKeyValue := range map[string]func(job, index, length int) (key, value string){
 		"values": func(job, index, length int) (string, string) {
 			return fmt.Sprint(job, "/", index), makeSeededValue(index, length)
@@ -46,15 +46,15 @@ func TestFreedMemoryServesOtherSizes(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store, survivors := newTestStore(t, Config{}), map[string]string{}
+			store, remainingMembers := newTestStore(t, Config{}), map[string]string{}
 			for job := range jobCount {
 				length := 2100 + 300*job
 				var deletes []*pb.RequestOp
 				for index := range jobBytes / length {
 					key, value := makeKeyValue(job, index, length)
 					store.mustApply(t, makePut(key, value))
-					if index%survivorStride == 0 {
-						survivors[key] = value
+					if index%remainingMemberStride == 0 {
+						remainingMembers[key] = value
 					} else {
 						deletes = append(deletes, makeDelete(key, ""))
 					}
@@ -72,7 +72,7 @@ func TestFreedMemoryServesOtherSizes(t *testing.T) {
 			if stats := store.Stats(); stats.UsedMemoryBytes+stats.FreeMemoryBytes > maxBytes {
 				t.Errorf("stats = %+v, expected at most %d bytes of memory", stats, maxBytes)
 			}
-			for key, value := range survivors {
+			for key, value := range remainingMembers {
 				store.requireStoredValue(t, key, value)
 			}
 		})

@@ -7,19 +7,19 @@ import (
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
-// A member reads values that are damaged, or that its disk is slow to supply, from a peer with these messages:
+// A member reads values that are corrupted, or that its disk is slow to supply, from a peer with these messages:
 //
 //	request   version byte, then for each value: key as a byte string, change ID,
 //	          4-byte digest
-//	response  version byte, then for each value of the request: an answer byte and,
-//	          after answerFound, the stored value as a byte string
+//	response  version byte, then for each value of the request: a response byte and,
+//	          after responseFound, the stored value as a byte string
 const fetchFormatVersion = 1
 
 const (
-	// answerUnknown is for a version that the peer has trimmed, does not have yet or cannot read in time.
-	answerUnknown = iota
-	answerFound
-	answerDamaged
+	// responseUnknown is for a version that the peer has trimmed, does not have yet or cannot read in time.
+	responseUnknown = iota
+	responseFound
+	responseCorrupted
 )
 
 // maxFetchBytes is the size of keys and values at which a request takes no further value.
@@ -34,36 +34,36 @@ type Peers interface {
 	FetchValues(peer uint64, request []byte) (response []byte, err error)
 }
 
-// NoPeers is the Peers of a store that has the only copy, so that each damaged value is lost.
+// NoPeers is the Peers of a store that has the only copy, so that each corrupted value is lost.
 type NoPeers struct{ Peers }
 
 // ListPeers implements Peers.
 func (NoPeers) ListPeers() (ids []uint64, isComplete bool) { return nil, true }
 
-// SetPeers makes every read of a damaged value fetch it from peers. While that is
+// SetPeers makes every read of a corrupted value fetch it from peers. While that is
 // nil, as at first, such a value is unavailable, and never lost.
 func (s *Store) SetPeers(peers Peers) { s.fetcher.peers.Store(&peers) }
 
 // requestedValue is a value that no peer has supplied yet.
 type requestedValue struct {
 	*item
-	// damagedPeerCount counts the peers that gave answerDamaged.
-	damagedPeerCount int
+	// corruptedPeerCount counts the peers that gave responseCorrupted.
+	corruptedPeerCount int
 }
 
 func (it *item) getFetchBytes() int {
 	return len(it.key) + int(it.record.length) + versionOverheadBytes
 }
 
-// fetchFromPeers sets the condition of each of damaged, and its stored value if a peer has it.
-func (f *valueFetcher) fetchFromPeers(damaged []*item) {
-	for _, it := range damaged {
-		it.record.condition = conditionDamaged
+// fetchFromPeers sets the condition of each of corrupted, and its stored value if a peer has it.
+func (f *valueFetcher) fetchFromPeers(corrupted []*item) {
+	for _, it := range corrupted {
+		it.record.condition = conditionCorrupted
 	}
-	remaining, peerCount, isComplete := f.askPeers(damaged)
+	remaining, peerCount, isComplete := f.askPeers(corrupted)
 	for _, value := range remaining {
 		value.record.condition = conditionUnavailable
-		if isComplete && value.damagedPeerCount == peerCount {
+		if isComplete && value.corruptedPeerCount == peerCount {
 			value.record.condition = conditionLost
 		}
 	}
@@ -95,7 +95,7 @@ func fetchFromPeer(peers Peers, peer uint64, requested []requestedValue) (remain
 			request = littleEndian.AppendUint32(appendChangeID(wire.AppendBytes(request, value.key), value.record.getChangeID()), value.record.digest)
 			size += value.getFetchBytes()
 		}
-		if response, err := peers.FetchValues(peer, request); err != nil || readAnswers(response, unsent[:count]) != nil {
+		if response, err := peers.FetchValues(peer, request); err != nil || readResponses(response, unsent[:count]) != nil {
 			break
 		}
 		unsent = unsent[count:]
@@ -116,15 +116,15 @@ func newFetchReader(message []byte) *wire.Reader {
 	return reader
 }
 
-func readAnswers(response []byte, requested []requestedValue) error {
+func readResponses(response []byte, requested []requestedValue) error {
 	reader := newFetchReader(response)
 	for i := range requested {
 		switch value := &requested[i]; reader.Byte() {
-		case answerFound:
+		case responseFound:
 			value.adoptValue(reader.Bytes())
-		case answerDamaged:
-			value.damagedPeerCount++
-		case answerUnknown:
+		case responseCorrupted:
+			value.corruptedPeerCount++
+		case responseUnknown:
 		default:
 			reader.Fail("unknown answer")
 		}
@@ -156,25 +156,25 @@ func (s *Store) ServeValues(request []byte) (response []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	damaged, delayed, err := s.fetcher.readLocalValues(items, &byteBuffer{}, lastReadTimeout)
+	corrupted, delayed, err := s.fetcher.readLocalValues(items, &byteBuffer{}, lastReadTimeout)
 	if err != nil {
 		return nil, err
 	}
 	for _, it := range delayed {
 		*it = item{}
 	}
-	if len(damaged) > 0 {
-		s.fetcher.recordConditions(damaged)
+	if len(corrupted) > 0 {
+		s.fetcher.recordConditions(corrupted)
 	}
 	response = []byte{fetchFormatVersion}
 	for i := range items {
 		switch it := &items[i]; {
 		case it.record.length == 0:
-			response = append(response, answerUnknown)
+			response = append(response, responseUnknown)
 		case it.needsFetch():
-			response = append(response, answerDamaged)
+			response = append(response, responseCorrupted)
 		default:
-			response = wire.AppendBytes(append(response, answerFound), it.stored)
+			response = wire.AppendBytes(append(response, responseFound), it.stored)
 		}
 	}
 	return response, nil

@@ -46,7 +46,7 @@ func (u *PrefixUsage) add(other *PrefixUsage) {
 	u.WrittenBytes += other.WrittenBytes
 }
 
-// UsageReport is the answer to a UsageQuery at Revision.
+// UsageReport is the response to a UsageQuery at Revision.
 type UsageReport struct {
 	Revision int64 `json:"revision"`
 	// Prefixes has the largest groups first. Total and PrefixCount cover all groups.

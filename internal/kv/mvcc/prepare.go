@@ -22,7 +22,7 @@ const checksumResidue = 0x48674bc7
 // HasUnloadedValues reports whether a current value may be missing from memory. If
 // not, PrepareTxn and CheckTxn have no effect. It does not lock.
 func (s *Store) HasUnloadedValues() bool {
-	return s.loader.isLoading.Load() || s.damagedCount.Load() > 0
+	return s.loader.isLoading.Load() || s.corruptedCount.Load() > 0
 }
 
 // PrepareTxn loads the values that encoded may compare in any branch. Once it has
@@ -39,7 +39,7 @@ func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy) error {
 // CheckTxn returns a *ValueError if encoded may compare a value that is unavailable,
 // or if it would now copy or return one. Such a transaction must not be proposed.
 func (s *Store) CheckTxn(encoded []byte) error {
-	if err := s.loader.loadComparedValues(encoded, nil); err != nil || s.damagedCount.Load() == 0 {
+	if err := s.loader.loadComparedValues(encoded, nil); err != nil || s.corruptedCount.Load() == 0 {
 		return err
 	}
 	x, err := s.beginSession(modeRead)
@@ -51,16 +51,16 @@ func (s *Store) CheckTxn(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	var damaged []item
+	var corrupted []item
 	for i := range t.steps {
 		step := &t.steps[i]
 		if query := &step.query; step.kind == kindRange && query.needsValues() || step.flags&(flagPreviousValue|flagIgnoreValue) != 0 {
 			items, _, _ := t.collectRange(query, t.baseRevision) // Applying reports an invalid revision.
-			damaged = append(damaged, slices.DeleteFunc(query.dropSurplus(items), func(it item) bool { return !it.record.isMissing() })...)
+			corrupted = append(corrupted, slices.DeleteFunc(query.dropExcess(items), func(it item) bool { return !it.record.isMissing() })...)
 		}
 	}
 	t.unlock()
-	return s.fetcher.fetchValues(damaged)
+	return s.fetcher.fetchValues(corrupted)
 }
 
 // loadComparedValues fails at the first unavailable value that isOptional, unless nil, rejects.
@@ -73,7 +73,7 @@ func (l *valueLoader) loadComparedValues(encoded []byte, isOptional func(*item, 
 			items, err = items[len(batch):], l.updateVersions(batch, &byteBuffer{}, clientReadTimeouts, nil, l.installValueIfFits, func() {})
 			for j := 0; j < len(batch) && err == nil; j++ {
 				if it := &batch[j]; it.needsFetch() && (isOptional == nil || !isOptional(it, &compares[i])) {
-					err = l.store.fetcher.newValueError(it, ErrDamaged)
+					err = l.store.fetcher.newValueError(it, ErrCorrupted)
 				}
 			}
 			clear(batch)

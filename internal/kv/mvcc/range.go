@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxSortSurplus bounds the items beyond the limit that a sorted read holds.
-	maxSortSurplus = 1 << 16
+	// maxSortExcess bounds the items beyond the limit that a sorted read holds.
+	maxSortExcess = 1 << 16
 	// maxPreallocatedItems bounds what a read allocates without counting the keys at its revision.
 	maxPreallocatedItems = 1 << 14
 )
@@ -73,7 +73,7 @@ func (q *rangeQuery) getScanLimit() int64 {
 // getMaxItemCount returns the most items that collectRange holds at once.
 func (q *rangeQuery) getMaxItemCount() int64 {
 	if q.isSorted() && !q.isSortedByValue() && q.limit > 0 && q.limit < math.MaxInt32 {
-		return min(q.getScanLimit(), 2*(q.limit+1+maxSortSurplus))
+		return min(q.getScanLimit(), 2*(q.limit+1+maxSortExcess))
 	}
 	return q.getScanLimit()
 }
@@ -157,7 +157,7 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 		}
 	}
 	for keys, matchCount := query.keys, int64(0); ; {
-		hasSurplus := false
+		hasExcess := false
 		err = x.scanKeys(keys, revision, func(keyID uint32, _ []byte) bool {
 			version := x.findLiveVersion(keyID, revision)
 			if version == nil {
@@ -167,23 +167,23 @@ func (x *session) collectRange(query *rangeQuery, currentRevision int64) (items 
 			if query.matches(version) {
 				items = append(items, x.copyResponseItem(version, includeValues))
 				matchCount++
-				hasSurplus = sortsItems && query.limit > 0 && int64(len(items))/2-maxSortSurplus > query.limit
+				hasExcess = sortsItems && query.limit > 0 && int64(len(items))/2-maxSortExcess > query.limit
 			}
-			return matchCount < scanLimit && !hasSurplus
+			return matchCount < scanLimit && !hasExcess
 		})
 		if err == nil && matchCount == scanLimit {
 			count, err = x.countKeys(query.keys, revision)
 		}
-		if err == nil && hasSurplus && query.sortTarget != pb.RangeRequest_KEY {
+		if err == nil && hasExcess && query.sortTarget != pb.RangeRequest_KEY {
 			return x.collectByRank(query, revision)
 		}
-		if hasSurplus {
+		if hasExcess {
 			keys.Key = appendSuccessor(nil, items[len(items)-1].key)
 		}
 		if err == nil && sortsItems && len(items) > 1 {
 			err = x.runUnlocked(func() { items = query.sortItems(items) })
 		}
-		if err != nil || !hasSurplus {
+		if err != nil || !hasExcess {
 			return items, count, err
 		}
 	}
@@ -202,8 +202,8 @@ func (x *session) allocateItems(query *rangeQuery, revision int64) (items []item
 	return items, err
 }
 
-// dropSurplus returns the items of collectRange whose values the response needs.
-func (q *rangeQuery) dropSurplus(items []item) []item {
+// dropExcess returns the items of collectRange whose values the response needs.
+func (q *rangeQuery) dropExcess(items []item) []item {
 	if q.limit > 0 && int64(len(items)) > q.limit && !q.isSortedByValue() {
 		return items[:q.limit]
 	}
@@ -223,7 +223,7 @@ func (f *valueFetcher) makeRangeResponse(scratch *Scratch, query *rangeQuery, it
 	allocation.header.Revision = revision
 	response.Header, response.Count = &allocation.header, count
 	response.More = query.limit > 0 && int64(len(items)) > query.limit
-	keyValues, err := f.makeKeyValuesInto(scratch, query.dropSurplus(items), query.needsValues())
+	keyValues, err := f.makeKeyValuesInto(scratch, query.dropExcess(items), query.needsValues())
 	if err != nil {
 		return nil, err
 	}

@@ -65,7 +65,7 @@ func TestImportKeepsOwnCopyOfRepeatedValue(t *testing.T) {
 				source.mustApply(t, makeIgnoreValuePut("a"))
 			}
 			source.compactAllHistory(t)
-			source, receiver = source.restart(t).damageValue("value-a"), receiver.restart(t)
+			source, receiver = source.restart(t).corruptValue("value-a"), receiver.restart(t)
 			// The first importer has no copy, and passes on which versions are equal.
 			empty := newTestStore(t, Config{})
 			empty.transferWithPlaceholders(t, source, empty.transfer.MakeImportRequest())
@@ -87,7 +87,7 @@ func TestImportDoesNotKeepOtherValueWithEqualDigest(t *testing.T) {
 		for range repeatCount {
 			source.mustApply(t, makeIgnoreValuePut("a"))
 		}
-		receiver.transferWithPlaceholders(t, source.restart(t).damageValue(second), receiver.transfer.MakeImportRequest())
+		receiver.transferWithPlaceholders(t, source.restart(t).corruptValue(second), receiver.transfer.MakeImportRequest())
 		_, err := receiver.getValue("a")
 		requireValueError(t, err, "a", false)
 	}
@@ -98,7 +98,7 @@ func TestBackfillKeepsOwnCopyOfRepeatedValue(t *testing.T) {
 	source.mustApply(t, makeIgnoreValuePut("a"))
 	repeatedRevision := source.Revision()
 	source.mustApply(t, makePut("a", "new"))
-	source = source.restart(t).damageValue("value-a")
+	source = source.restart(t).corruptValue("value-a")
 	receiver.transferWithPlaceholders(t, source, receiver.transfer.MakeImportRequest())
 	receiver.backfillWithPlaceholders(t, source)
 	receiver.restart(t).requireValueAt(t, "a", repeatedRevision, "value-a")
@@ -109,6 +109,6 @@ func TestBackfillTakesRepeatedValueFromLaterVersion(t *testing.T) {
 	firstRevision := source.Revision()
 	source.mustApply(t, makeIgnoreValuePut("a"))
 	receiver.transferWithPlaceholders(t, source, receiver.transfer.MakeImportRequest())
-	receiver.backfillWithPlaceholders(t, source.restart(t).damageValue("value-a"))
+	receiver.backfillWithPlaceholders(t, source.restart(t).corruptValue("value-a"))
 	receiver.restart(t).requireValueAt(t, "a", firstRevision, "value-a")
 }

@@ -59,7 +59,7 @@ func TestValueFreedBeforeItsTrimIsNotCorruption(t *testing.T) {
 		t.Errorf("error for a value that the checkpoint omits = %v, expected %v", err, ErrHistoryUnavailable)
 	}
 	// The previous value of an event at the compact revision is retained.
-	if _, err := retained.Response(); !errors.Is(err, ErrDamaged) {
-		t.Errorf("error for a value that the checkpoint refers to = %v, expected %v", err, ErrDamaged)
+	if _, err := retained.Response(); !errors.Is(err, ErrCorrupted) {
+		t.Errorf("error for a value that the checkpoint refers to = %v, expected %v", err, ErrCorrupted)
 	}
 }

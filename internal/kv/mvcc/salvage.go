@@ -10,15 +10,15 @@ import (
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
-// The functions in this file make damaged content readable by discarding parts of
+// The functions in this file make corrupted content readable by discarding parts of
 // it. They are for offline commands, and require a store that is not shared.
 
-// KeyGap is a range of keys that a damaged checkpoint lacks. Both bounds are
+// KeyGap is a range of keys that a corrupted checkpoint lacks. Both bounds are
 // exclusive, and an empty one is unbounded.
 type KeyGap struct{ After, Before []byte }
 
 // CheckpointSalvager fills an empty store with the latest version of each key in
-// the intact chunks of a damaged checkpoint.
+// the intact chunks of a corrupted checkpoint.
 type CheckpointSalvager struct {
 	store *Store
 	// keys.key is empty while the previous entry's key is unknown.
@@ -26,14 +26,14 @@ type CheckpointSalvager struct {
 	revision int64
 	lastKey  []byte
 	gaps     []KeyGap
-	// isInGap is set from a damaged chunk to the next key that is added.
+	// isInGap is set from a corrupted chunk to the next key that is added.
 	isInGap, isDone bool
 }
 
 // NewCheckpointSalvager returns a salvager for s, which must be empty.
 func (s *Store) NewCheckpointSalvager() *CheckpointSalvager { return &CheckpointSalvager{store: s} }
 
-// SkipChunks records that one or more chunks are damaged.
+// SkipChunks records that one or more chunks are corrupted.
 func (c *CheckpointSalvager) SkipChunks() {
 	if !c.isDone {
 		c.isInGap, c.keys = true, keyCodec{}
@@ -45,7 +45,7 @@ func (c *CheckpointSalvager) LoadChunk(chunk []byte) {
 	reader := wire.NewReader(chunk)
 	kind, hasLengths := readChunkKind(reader)
 	if kind <= chunkStaged && c.lastKey == nil {
-		c.isInGap = false // the damage precedes all versions
+		c.isInGap = false // the corruption precedes all versions
 	}
 	if c.isDone || kind != chunkVersions && kind != chunkLast {
 		return
@@ -101,20 +101,20 @@ func (r *Receiver) AbandonImport() (lowest, highest int64) {
 	return lowest, highest
 }
 
-// DamagedValue is a version whose value is unreadable.
-type DamagedValue struct {
+// CorruptedValue is a version whose value is unreadable.
+type CorruptedValue struct {
 	Key      []byte
 	Revision int64
 	// IsCurrent means that it was the key's latest version.
 	IsCurrent bool
 }
 
-// DiscardDamagedValues reads every retained value, and calls report for each damaged
-// one. It removes the keys whose current value is damaged, and compacts all history
-// that needs a damaged value. That can add 1 to the revision.
-func (s *Store) DiscardDamagedValues(ctx context.Context, report func(DamagedValue)) error {
+// DiscardCorruptedValues reads every retained value, and calls report for each corrupted
+// one. It removes the keys whose current value is corrupted, and compacts all history
+// that needs a corrupted value. That can add 1 to the revision.
+func (s *Store) DiscardCorruptedValues(ctx context.Context, report func(CorruptedValue)) error {
 	var cursor scanCursor
-	var damagedKeys [][]byte
+	var corruptedKeys [][]byte
 	compactRevision := s.CompactRevision()
 	var newer item
 	for isDone := false; !isDone; {
@@ -141,10 +141,10 @@ func (s *Store) DiscardDamagedValues(ctx context.Context, report func(DamagedVal
 			case err != nil && bytes.Equal(it.key, newer.key):
 				// The event of the newer version has this one as its previous value.
 				compactRevision = max(compactRevision, newer.record.modRevision+1)
-				report(DamagedValue{it.key, it.record.modRevision, false})
+				report(CorruptedValue{it.key, it.record.modRevision, false})
 			case err != nil:
-				compactRevision, damagedKeys = max(compactRevision, it.record.modRevision+1), append(damagedKeys, it.key)
-				report(DamagedValue{it.key, it.record.modRevision, true})
+				compactRevision, corruptedKeys = max(compactRevision, it.record.modRevision+1), append(corruptedKeys, it.key)
+				report(CorruptedValue{it.key, it.record.modRevision, true})
 			}
 			newer = it
 		}
@@ -152,7 +152,7 @@ func (s *Store) DiscardDamagedValues(ctx context.Context, report func(DamagedVal
 			return err
 		}
 	}
-	for _, key := range damagedKeys {
+	for _, key := range corruptedKeys {
 		s.removeKey(s.findKey(key))
 	}
 	s.finishLoading(max(s.Revision(), compactRevision), compactRevision)

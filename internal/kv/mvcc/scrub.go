@@ -4,11 +4,11 @@ package mvcc
 const scrubStepValues, scrubStepBytes = 16, 256 << 10
 
 // Scrubber is one pass over the disk's copies of all retained values, including those that are in memory too.
-// It reports a damaged copy to Config.OnDamage, as a failed read does. The zero value is at the start.
+// It reports a corrupted copy to Config.OnCorruption, as a failed read does. The zero value is at the start.
 type Scrubber struct {
 	nextID uint32
-	// ValueCount, ByteCount and DamagedCount describe the values that the pass has read.
-	ValueCount, ByteCount, DamagedCount int64
+	// ValueCount, ByteCount and CorruptedCount describe the values that the pass has read.
+	ValueCount, ByteCount, CorruptedCount int64
 }
 
 // Step reads one batch of the values of s, with no lock held. After an error it may be called again, and skips that batch.
@@ -49,7 +49,7 @@ func (c *Scrubber) checkValue(s *Store, it *item) error {
 	if err := s.fetcher.classifyReadError(it, cause); err != nil {
 		return err
 	}
-	c.DamagedCount++
+	c.CorruptedCount++
 	s.fetcher.recordConditions([]*item{it})
 	return nil
 }

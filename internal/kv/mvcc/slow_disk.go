@@ -45,16 +45,16 @@ func (f *valueFetcher) beginReads(timeout time.Duration) ValueReader {
 }
 
 // readValuesWithin is readLocalValues that fetches from peers what the disk does not supply in time.
-func (f *valueFetcher) readValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) (damaged []*item, err error) {
+func (f *valueFetcher) readValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) (corrupted []*item, err error) {
 	for {
-		damaged, delayed, err := f.readLocalValues(items, buffer, timeouts[0])
+		corrupted, delayed, err := f.readLocalValues(items, buffer, timeouts[0])
 		if err != nil || len(delayed) == 0 {
-			return damaged, err
+			return corrupted, err
 		}
 		remaining, peerCount, _ := f.askPeers(delayed)
 		switch timeouts = timeouts[1:]; {
 		case len(remaining) == 0:
-			return damaged, nil
+			return corrupted, nil
 		case len(timeouts) == 0:
 			return nil, f.newValueError(remaining[0].item, ErrReadTimeout)
 		case peerCount == 0:

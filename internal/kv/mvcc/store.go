@@ -5,7 +5,7 @@
 // hash or through a counted B+ tree, and a timeline that finds a version by
 // revision. Values are written once, as part of a log record, and a version
 // holds the address of its value. Current values and recently superseded ones
-// are also resident in an arena, as far as they fit. A value whose stored copy is damaged is read from
+// are also resident in an arena, as far as they fit. A value whose stored copy is corrupted is read from
 // a peer's store, until a Relocator has rewritten it.
 //
 // At compact revision C the store retains every version at or above C and, per
@@ -41,7 +41,7 @@ var ErrHistoryUnavailable = errors.New("mvcc: history is not backfilled on this 
 var ErrImporting = fmt.Errorf("%w: a state import is in progress", ErrHistoryUnavailable)
 
 // ValueReader fills destination with the bytes at address. It is called
-// concurrently. An error that does not satisfy vfs.IsTransient means damage,
+// concurrently. An error that does not satisfy vfs.IsTransient means corruption,
 // once it recurs for a single value at its current address: the store may ask for an
 // address that was relocated and recycled in the meantime, or for a span of
 // several nearby values.
@@ -61,9 +61,9 @@ type Config struct {
 	// Values reads values that are not resident. If it is nil, every value
 	// stays resident and addresses are ignored.
 	Values ValueReader
-	// OnDamage, unless nil, is told when the bytes at address are first found
-	// damaged. It is called concurrently, and must not block.
-	OnDamage func(address uint64, cause error)
+	// OnCorruption, unless nil, is told when the bytes at address are first found
+	// corrupted. It is called concurrently, and must not block.
+	OnCorruption func(address uint64, cause error)
 	// RecentHistoryBytes bounds the superseded values that stay resident.
 	RecentHistoryBytes int64
 	// MemoryBytes bounds the index and the resident values together. Values beyond it are read
@@ -100,10 +100,10 @@ type Stats struct {
 	// that only the events at TrimmedRevision need.
 	BoundaryBytes, BoundaryIndexBytes int64
 	IsLoadingValues                   bool
-	// DamagedValues counts the versions whose stored value is known to be damaged,
+	// CorruptedValues counts the versions whose stored value is known to be corrupted,
 	// and UnavailableValues those among them that no peer supplied at the last fetch.
-	DamagedValues, UnavailableValues int64
-	// RepairedValues counts the damaged values that a Relocator has rewritten.
+	CorruptedValues, UnavailableValues int64
+	// RepairedValues counts the corrupted values that a Relocator has rewritten.
 	RepairedValues int64
 }
 
@@ -126,9 +126,9 @@ type Store struct {
 	fetcher        valueFetcher
 	loader         valueLoader
 	memoryLimit    memoryLimit
-	// damagedCount is Stats.DamagedValues. It changes under mutex and is read without it.
-	damagedCount atomic.Int64
-	leaseIndex   leaseIndex
+	// corruptedCount is Stats.CorruptedValues. It changes under mutex and is read without it.
+	corruptedCount atomic.Int64
+	leaseIndex     leaseIndex
 	// changeRing is nil until the first ChangeQuery with IsTail.
 	changeRing atomic.Pointer[changeRing]
 	// markMutex keeps a TrimStep from starting while the tree has marks. It is locked before mutex.
@@ -176,7 +176,7 @@ func New(config Config) *Store {
 	s := &Store{config: config, memoryLimit: memoryLimit{maxBytes: cmp.Or(config.MemoryBytes, math.MaxInt64)}}
 	s.fetcher.store, s.loader.store, s.transfer.store = s, s, s
 	s.config.ChangeRingBytes = cmp.Or(config.ChangeRingBytes, int(min(defaultChangeRingBytes, s.memoryLimit.maxBytes/ringMemoryDivisor+1)))
-	s.initialize(config.RecentHistoryBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
+	s.initialize(config.RecentHistoryBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
 	s.publish(1)
@@ -194,7 +194,7 @@ func (s *Store) Close() {
 	s.memory.release()
 	s.keyBytes.release()
 	s.values.release()
-	s.initialize(s.maxRecentBytes, &s.damagedCount, &s.leaseIndex, &s.memoryLimit)
+	s.initialize(s.maxRecentBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit)
 	s.loader.setPass(nil)
 }
 
@@ -218,7 +218,7 @@ func (s *Store) Stats() (stats Stats) {
 
 func (s *Store) computeStats() Stats {
 	stats := s.stats
-	stats.IsLoadingValues, stats.DamagedValues = s.loader.pass != nil, s.damagedCount.Load()
+	stats.IsLoadingValues, stats.CorruptedValues = s.loader.pass != nil, s.corruptedCount.Load()
 	stats.IndexBytes = stats.Versions*versionIndexBytes + int64(s.keyIndex.count)*keyIndexBytes + s.keyBytes.getUsedBytes()
 	stats.UsedMemoryBytes = s.getAllocatedIndexBytes() + s.values.getUsedBytes()
 	stats.FreeMemoryBytes = s.memory.getFreeBytes() + s.keyBytes.getFreeBytes() + s.values.getFreeBytes()

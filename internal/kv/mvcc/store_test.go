@@ -56,8 +56,8 @@ func TestRecentHistoryIsResidentAndOldHistoryIsVerified(t *testing.T) {
 		t.Fatalf("events = %v, error = %v, disk reads = %d", events, err, store.log.readCount)
 	}
 	_, err = store.Range(&pb.RangeRequest{Key: []byte("a"), Revision: 3})
-	if !errors.Is(err, ErrDamaged) {
-		t.Fatalf("error = %v, expected %v", err, ErrDamaged)
+	if !errors.Is(err, ErrCorrupted) {
+		t.Fatalf("error = %v, expected %v", err, ErrCorrupted)
 	}
 }
 
@@ -111,7 +111,7 @@ func TestLargePreviousValuesAreFetchedOffTheApplier(t *testing.T) {
 }
 
 func TestSortWithLimitOverManyKeys(t *testing.T) {
-	const keyCount = 2*maxSortSurplus + 1000
+	const keyCount = 2*maxSortExcess + 1000
 	store := New(Config{})
 	defer store.Close()
 	for i := range keyCount {

@@ -22,7 +22,7 @@ func (o *RevisionOrder) ScanStored(visit func(Version) error) error {
 		}
 		for i := 0; i < len(items) && err == nil; i++ {
 			if it := &items[i]; it.needsFetch() {
-				err = o.view.store.fetcher.newValueError(it, ErrDamaged)
+				err = o.view.store.fetcher.newValueError(it, ErrCorrupted)
 			} else {
 				err = visit(it.makeVersion(it.stored))
 			}

@@ -42,7 +42,7 @@ type treeNode struct {
 type keyTree struct {
 	root   treeNode
 	getKey func(keyID uint32) []byte
-	// verifyKey, unless nil, panics for a key that is damaged in memory.
+	// verifyKey, unless nil, panics for a key that is corrupted in memory.
 	verifyKey func(keyID uint32)
 	// prefetch is told of the keys that a scan is about to visit.
 	prefetch func(entries []treeEntry, skipsDeletedKeys bool) uint32

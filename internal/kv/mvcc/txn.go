@@ -30,8 +30,8 @@ const (
 type ApplyOptions struct {
 	NeedsResponse bool             // build a Result
 	HasLease      func(int64) bool // nil accepts every lease
-	// Refusal, unless nil, is returned instead of any change. The compares are evaluated first, because CompareResults records them.
-	Refusal error
+	// Rejection, unless nil, is returned instead of any change. The compares are evaluated first, because CompareResults records them.
+	Rejection error
 	// KeepsLock lets ApplyTxn return with the store locked, so that a series of
 	// transactions waits for readers once. The caller must call ReleaseLock
 	// before it blocks or calls any other method that locks. Until then Revision may omit the series.
@@ -129,8 +129,8 @@ func (t *transaction) run(encoded []byte) (*Result, error) {
 	if results := t.options.CompareResults; results != nil {
 		results.TxnCount++
 	}
-	if t.options.Refusal != nil {
-		return nil, t.options.Refusal
+	if t.options.Rejection != nil {
+		return nil, t.options.Rejection
 	}
 	for i := range t.steps {
 		if err := t.checkStep(&t.steps[i]); err != nil {
@@ -297,7 +297,7 @@ func (t *transaction) compareValue(items []item, compare *comparison) (holds boo
 		return compare.accepts(bytes.Compare(value, compare.value)), err
 	}
 	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
-	if t.mode == modeApply && errors.Is(err, ErrDamaged) {
+	if t.mode == modeApply && errors.Is(err, ErrCorrupted) {
 		if holds, isDecided := t.loader.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
 			return holds, nil
 		}
@@ -392,7 +392,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 	record.address, record.length, record.digest = t.address+uint64(step.storedOffset), uint32(len(stored)), step.digest
 	if len(stored) > 0 && verifyStoredValue(stored, step.digest) != nil {
 		t.keepLoggedValue(record.address, stored)
-		record.condition, stored = conditionDamaged, nil
+		record.condition, stored = conditionCorrupted, nil
 	}
 	keyID := t.findKeyAgain(key)
 	if previous := t.findLiveVersion(keyID, latestRevision); previous != nil {

@@ -73,7 +73,7 @@ func isStoredValueValid(stored []byte, digest uint32) bool {
 		littleEndian.Uint32(stored) == crc32.Update(digest, castagnoli, stored[checksumBytes:])
 }
 
-// verifyStoredValue returns an error that matches ErrDamaged unless stored holds the value with digest.
+// verifyStoredValue returns an error that matches ErrCorrupted unless stored holds the value with digest.
 func verifyStoredValue(stored []byte, digest uint32) error {
 	switch {
 	case !isStoredValueValid(stored, digest):

@@ -29,13 +29,13 @@ func (f *valueFetcher) fetchValues(items []item) error {
 	err := f.fetchAvailableValues(items, &byteBuffer{})
 	for i := 0; i < len(items) && err == nil; i++ {
 		if items[i].needsFetch() {
-			err = f.newValueError(&items[i], ErrDamaged)
+			err = f.newValueError(&items[i], ErrCorrupted)
 		}
 	}
 	return err
 }
 
-// fetchAvailableValues is fetchValues, but skips the damaged values that no peer supplies.
+// fetchAvailableValues is fetchValues, but skips the corrupted values that no peer supplies.
 // buffer receives the values that come from the disk.
 func (f *valueFetcher) fetchAvailableValues(items []item, buffer *byteBuffer) error {
 	return f.fetchValuesWithin(items, buffer, clientReadTimeouts)
@@ -43,17 +43,17 @@ func (f *valueFetcher) fetchAvailableValues(items []item, buffer *byteBuffer) er
 
 // fetchValuesWithin is fetchAvailableValues with the given timeouts for the local disk.
 func (f *valueFetcher) fetchValuesWithin(items []item, buffer *byteBuffer, timeouts []time.Duration) error {
-	damaged, err := f.readValuesWithin(items, buffer, timeouts)
-	if len(damaged) > 0 {
-		f.fetchFromPeers(damaged)
-		f.recordConditions(damaged)
+	corrupted, err := f.readValuesWithin(items, buffer, timeouts)
+	if len(corrupted) > 0 {
+		f.fetchFromPeers(corrupted)
+		f.recordConditions(corrupted)
 	}
 	return err
 }
 
 // readLocalValues sets the stored value of every item but those that it returns.
 // The disk did not supply the delayed ones within timeout.
-func (f *valueFetcher) readLocalValues(items []item, buffer *byteBuffer, timeout time.Duration) (damaged, delayed []*item, err error) {
+func (f *valueFetcher) readLocalValues(items []item, buffer *byteBuffer, timeout time.Duration) (corrupted, delayed []*item, err error) {
 	var onDisk []*item
 	for i := range items {
 		if it := &items[i]; it.needsFetch() {
@@ -79,12 +79,12 @@ func (f *valueFetcher) readLocalValues(items []item, buffer *byteBuffer, timeout
 			case err != nil:
 				return nil, nil, err
 			case it.needsFetch():
-				damaged = append(damaged, it)
+				corrupted = append(corrupted, it)
 			}
 		}
 		onDisk = onDisk[count:]
 	}
-	return damaged, delayed, nil
+	return corrupted, delayed, nil
 }
 
 // refreshItem updates the item's address and condition, copies its value if it is
@@ -140,10 +140,10 @@ func (f *valueFetcher) readSpan(values ValueReader, items []*item, buffer *byteB
 }
 
 // readValue reads one value if it is still missing, following relocations. If
-// the value is damaged, it only sets the item's condition.
+// the value is corrupted, it only sets the item's condition.
 func (f *valueFetcher) readValue(values ValueReader, it *item, buffer *byteBuffer) error {
 	for it.needsFetch() {
-		address, err := it.record.address, ErrDamaged
+		address, err := it.record.address, ErrCorrupted
 		if values != nil {
 			buffer.reserve(int(it.record.length))
 			unchanged := *buffer
@@ -177,9 +177,9 @@ func (f *valueFetcher) classifyReadError(it *item, cause error) error {
 	case vfs.IsTransient(cause):
 		return f.newValueError(it, cause)
 	case it.record.condition == conditionIntact:
-		it.record.condition = conditionDamaged
-		if f.store.config.OnDamage != nil && !errors.Is(cause, errPlaceholder) {
-			f.store.config.OnDamage(it.record.address, cause)
+		it.record.condition = conditionCorrupted
+		if f.store.config.OnCorruption != nil && !errors.Is(cause, errPlaceholder) {
+			f.store.config.OnCorruption(it.record.address, cause)
 		}
 	}
 	return nil

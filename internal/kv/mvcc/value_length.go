@@ -77,7 +77,7 @@ func (r *Result) FetchValueLengths() (hasGrown bool) {
 		if step := &r.steps[i]; step.query == nil {
 			r.err = r.store.fetcher.fetchValueLengths(step.items, nil)
 		} else if step.query.needsValues() {
-			r.err = r.store.fetcher.fetchValueLengths(step.query.dropSurplus(step.items), nil)
+			r.err = r.store.fetcher.fetchValueLengths(step.query.dropExcess(step.items), nil)
 		}
 	}
 	if r.err != nil || r.MeasureResponse().GetTotalBytes() <= max(earlierBytes, uncountedResultBytes) {

@@ -5,7 +5,7 @@ import "fmt"
 // A value is verified against its digest whenever it enters or leaves the arena. The
 // hashes cover the digests, so they describe every value that a read can return.
 
-var errDamagedInMemory = fmt.Errorf("%w: checksum mismatch in memory", ErrDamaged)
+var errCorruptedInMemory = fmt.Errorf("%w: checksum mismatch in memory", ErrCorrupted)
 
 // dropWrongValue unsets it.stored if it fails its checksum. A fetch then reads the disk.
 func (it *item) dropWrongValue() {
@@ -20,16 +20,16 @@ func (f *valueFetcher) evictWrongValue(change changeID) {
 	defer x.end()
 	if version := x.findChange(change); version != nil && version.isResident() && !isStoredValueValid(x.getResidentValue(version), version.digest) {
 		x.evictValue(version)
-		x.setCondition(version, conditionDamaged)
+		x.setCondition(version, conditionCorrupted)
 		address := version.address
 		x.unlock()
-		if f.store.config.OnDamage != nil {
-			f.store.config.OnDamage(address, errDamagedInMemory)
+		if f.store.config.OnCorruption != nil {
+			f.store.config.OnCorruption(address, errCorruptedInMemory)
 		}
 	}
 }
 
-// ValueScanner reads each retained value that is only on the disk, so that Stats counts the damaged ones.
+// ValueScanner reads each retained value that is only on the disk, so that Stats counts the corrupted ones.
 type ValueScanner struct {
 	nextID uint32
 	isDone bool
@@ -59,11 +59,11 @@ func (v *ValueScanner) Step(s *Store) (isDone bool, err error) {
 	x.end()
 	scratch, buffer := s.getStepBuffer()
 	defer scratch.Release()
-	damaged, _, err := s.fetcher.readLocalValues(items, &buffer, noReadTimeout)
+	corrupted, _, err := s.fetcher.readLocalValues(items, &buffer, noReadTimeout)
 	if err != nil {
 		return false, ignoreTrimmedVersion(err)
 	}
-	s.fetcher.recordConditions(damaged)
+	s.fetcher.recordConditions(corrupted)
 	*v = next
 	return v.isDone, nil
 }

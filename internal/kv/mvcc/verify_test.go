@@ -11,7 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
-func TestValueDamagedInMemoryIsReadFromDisk(t *testing.T) {
+func TestValueCorruptedInMemoryIsReadFromDisk(t *testing.T) {
 	readers := map[string]func(t *testing.T, store testStore, expected string) (isCorrect bool){
 		"range": func(t *testing.T, store testStore, expected string) bool {
 			store.requireValue(t, "b", expected)

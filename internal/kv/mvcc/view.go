@@ -157,11 +157,11 @@ func (v *View) GetHistoryStart() int64 {
 }
 
 // FindReadableHistoryStart is GetHistoryStart, raised past each superseded value that
-// is known to be damaged and that no peer supplies. It may block on the peers.
+// is known to be corrupted and that no peer supplies. It may block on the peers.
 func (v *View) FindReadableHistoryStart() (int64, error) {
 	var cursor scanCursor
 	start := v.GetHistoryStart()
-	for isDone := v.store.damagedCount.Load() == 0; !isDone; {
+	for isDone := v.store.corruptedCount.Load() == 0; !isDone; {
 		var items []item
 		x, err := v.beginSession(modeRead)
 		if size := 0; err == nil {
@@ -183,7 +183,7 @@ func (v *View) FindReadableHistoryStart() (int64, error) {
 			if !items[i].needsFetch() {
 				continue
 			}
-			if supersededAt := v.store.fetcher.newValueError(&items[i], ErrDamaged).SupersededAt; supersededAt != 0 && supersededAt <= v.revision {
+			if supersededAt := v.store.fetcher.newValueError(&items[i], ErrCorrupted).SupersededAt; supersededAt != 0 && supersededAt <= v.revision {
 				start = max(start, supersededAt+1)
 			}
 		}

@@ -14,9 +14,9 @@ import (
 //
 //   - Each copy of a write has a Number above the proxy's Floor.
 //   - When the proxy abandons a write, it raises its Floor to the highest Number of that write's copies.
-//   - The Table keeps the highest Floor of the applied copies, and refuses a copy whose Number does not exceed it.
+//   - The Table keeps the highest Floor of the applied copies, and rejects a copy whose Number does not exceed it.
 //
-// A refused copy has no effect. If its caller still waits, the proxy sends another with a new Number.
+// A rejected copy has no effect. If its caller still waits, the proxy sends another with a new Number.
 
 const (
 	// FenceKey is the header field with the result of Fence.Format. Members ignore it below cluster version 4.
@@ -27,7 +27,7 @@ const (
 	MaxFenceBytes = SessionBytes + 2*binary.MaxVarintLen64
 )
 
-// Refusals of one copy.
+// Rejections of one copy.
 var (
 	ErrFenced = status.Error(codes.FailedPrecondition, "steadykv: the write was overtaken by one that follows an abandoned write")
 	// ErrUnknownFence is ErrUnknownSession for Fence.Session.

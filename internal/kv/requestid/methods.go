@@ -22,7 +22,7 @@ import (
 //	write response   0 | the etcd response, or gRPC code byte | error message
 //
 // A write response is the outcome of the write, and is the same for every copy. An error
-// of the call concerns only that copy. After one for which IsRefusal holds, that copy can never be applied.
+// of the call concerns only that copy. After one for which IsRejection holds, that copy can never be applied.
 const ServiceName = "steadykv.Session"
 
 // OpenMethod opens a session. With auth enabled, any user may call it.
@@ -52,7 +52,7 @@ const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy"
 const ProxyOnSameMachine = "local"
 
 // LateAfterKey marks a copy of a write that is merely late at another member. Its value is the
-// proxy's limit in microseconds. A member whose own writes take longer refuses the copy.
+// proxy's limit in microseconds. A member whose own writes take longer rejects the copy.
 const LateAfterKey = "steadykv-late-after"
 
 // AcceptsProofKey marks a login or a watch stream that a proxy makes for clientv3. The header field by which
@@ -70,7 +70,7 @@ func FormatWriteMethod(etcdMethod string) string {
 	return "/" + ServiceName + "/" + path.Base(etcdMethod)
 }
 
-// Refusals of one copy.
+// Rejections of one copy.
 var (
 	// ErrUnknownSession means that the session was evicted, or that the cluster was restored.
 	ErrUnknownSession = status.Error(codes.FailedPrecondition, "steadykv: unknown session")
@@ -78,9 +78,9 @@ var (
 	ErrSlotReused = status.Error(codes.FailedPrecondition, "steadykv: the slot of this request ID holds another write")
 )
 
-// IsRefusal reports whether a member's error for a copy proves that the copy has no effect. A redirect
+// IsRejection reports whether a member's error for a copy proves that the copy has no effect. A redirect
 // does too. A member's other errors leave that unknown, as does any error that a gRPC library makes, whatever its code.
-func IsRefusal(code codes.Code) bool {
+func IsRejection(code codes.Code) bool {
 	switch code {
 	case codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.ResourceExhausted,
 		codes.FailedPrecondition, codes.OutOfRange, codes.Unimplemented, codes.DataLoss:

@@ -109,7 +109,7 @@ func (t *Table) Open(session Session, slotCount, maxSlots int) {
 
 // Admit returns the slot of the write id, which the entry at index contains. Unless
 // isRepeated, the caller applies the write and completes record before it uses t again.
-func (t *Table) Admit(id ID, digest, index uint64) (record *Record, isRepeated bool, refusal error) {
+func (t *Table) Admit(id ID, digest, index uint64) (record *Record, isRepeated bool, rejection error) {
 	record = t.useSlot(id.Session, id.Slot, index)
 	switch {
 	case record == nil:

@@ -49,13 +49,13 @@ func TestTableMatchesModelAcrossClonesAndEncodings(t *testing.T) {
 }
 
 func checkAdmission(t *testing.T, table *Table, expected *modelSession, id ID, digest, index uint64) {
-	record, isRepeated, refusal := table.Admit(id, digest, index)
-	isCorrect := errors.Is(refusal, ErrUnknownSession)
+	record, isRepeated, rejection := table.Admit(id, digest, index)
+	isCorrect := errors.Is(rejection, ErrUnknownSession)
 	if expected != nil && id.Slot < MinSessionSlots {
 		expected.lastIndex = index
 		switch previous := &expected.records[id.Slot]; {
 		case id.Sequence > previous.Sequence:
-			isCorrect = refusal == nil && !isRepeated
+			isCorrect = rejection == nil && !isRepeated
 			if isCorrect {
 				record.Revision, record.ErrorCode, record.HasChanges, record.LeaseID, record.LeaseTTL = int64(index), byte(index), index%2 == 0, -int64(index%3), int64(index%3)
 				*previous = *record
@@ -63,11 +63,11 @@ func checkAdmission(t *testing.T, table *Table, expected *modelSession, id ID, d
 		case id.Sequence == previous.Sequence && digest == previous.Digest && id.Sequence > 0:
 			isCorrect = isRepeated && *record == *previous
 		default:
-			isCorrect = errors.Is(refusal, ErrSlotReused)
+			isCorrect = errors.Is(rejection, ErrSlotReused)
 		}
 	}
 	if !isCorrect {
-		t.Fatalf("Admit(%+v, %d) = %+v, %t, %v for the session %+v", id, digest, record, isRepeated, refusal, expected)
+		t.Fatalf("Admit(%+v, %d) = %+v, %t, %v for the session %+v", id, digest, record, isRepeated, rejection, expected)
 	}
 }
 

@@ -71,8 +71,8 @@ func (c Command) EstimateGrowth() int64 {
 	return 0
 }
 
-// VisitForeignAdditions calls visit for each Addition in entry, unless member proposed that. visit must not retain it.
-func VisitForeignAdditions(entry *raft.Entry, member uint64, visit func(*Addition)) {
+// VisitMismatchedAdditions calls visit for each Addition in entry, unless member proposed that. visit must not retain it.
+func VisitMismatchedAdditions(entry *raft.Entry, member uint64, visit func(*Addition)) {
 	if header, err := DecodeBatchHeader(entry.Data); err != nil || header.Member == member {
 		return
 	}
@@ -86,7 +86,7 @@ func VisitForeignAdditions(entry *raft.Entry, member uint64, visit func(*Additio
 	}
 }
 
-// checkAddition returns the refusal of command under NOSPACE or a limit. It uses only state that is equal on all members.
+// checkAddition returns the rejection of command under NOSPACE or a limit. It uses only state that is equal on all members.
 func (m *Machine) checkAddition(command Command) error {
 	hasAlarm := m.HasAlarm(pb.AlarmType_NOSPACE)
 	if !hasAlarm && m.limits.Load() == nil {

@@ -37,7 +37,7 @@ type Outcome struct {
 	Mismatch *HashMismatch
 }
 
-// Result is the answer to one command.
+// Result is the response to one command.
 type Result struct {
 	// Err is an error for the client. The command changed nothing.
 	Err error
@@ -189,16 +189,16 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	if kind != kindTxn {
 		m.store.ReleaseLock()
 	}
-	refusal := m.checkAddition(current.command)
-	if refusal != nil && kind != kindTxn {
-		return Result{Err: refusal}
+	rejection := m.checkAddition(current.command)
+	if rejection != nil && kind != kindTxn {
+		return Result{Err: rejection}
 	}
 	var result Result
 	switch kind {
 	case kindTxn:
 		address += uint64(reader.Offset())
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
-			NeedsResponse: current.isLocal, HasLease: m.hasLease, Refusal: refusal, KeepsLock: true,
+			NeedsResponse: current.isLocal, HasLease: m.hasLease, Rejection: rejection, KeepsLock: true,
 			CompareResults: &m.compares.current, DigestPolicy: m.getDigestPolicy(), MaxComparedKeys: m.getMaxComparedKeys(),
 		})
 	case kindCompact:

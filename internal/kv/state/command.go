@@ -156,7 +156,7 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errDamagedBatch = errors.New("the batch does not match its proposer's checksum")
+	errCorruptedBatch = errors.New("the batch does not match its proposer's checksum")
 )
 
 // BatchHeader identifies a batch of commands, so that a batch that is proposed
@@ -222,7 +222,7 @@ func computeBatchChecksum(data []byte) uint32 {
 func VerifyBatch(data []byte) error {
 	header, err := DecodeBatchHeader(data)
 	if err == nil && header.HasChecksum && binary.LittleEndian.Uint32(data[batchChecksumOffset:]) != computeBatchChecksum(data) {
-		return errDamagedBatch
+		return errCorruptedBatch
 	}
 	return err
 }

@@ -12,7 +12,7 @@ func encodeCheckedBatch(commands ...Command) []byte {
 	return AppendBatch([]byte("prefix"), BatchHeader{Member: 1, Incarnation: 2, Sequence: 1, HasChecksum: true}, commands)[len("prefix"):]
 }
 
-func TestDamagedBatchIsNeitherAcceptedNorApplied(t *testing.T) {
+func TestCorruptedBatchIsNeitherAcceptedNorApplied(t *testing.T) {
 	m, data := newTestMachine(t), encodeCheckedBatch(NewLeaseGrantCommand(1, 10), NewLeaseGrantCommand(2, 10))
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
@@ -38,7 +38,7 @@ func FuzzVerifyBatch(f *testing.F) {
 		}
 		if header, _ := DecodeBatchHeader(data); VerifyBatch(data) == nil && header.HasChecksum {
 			end := len(data) - 1
-			if err := VerifyBatch(append(data[:end:end], data[end]^1)); !errors.Is(err, errDamagedBatch) {
+			if err := VerifyBatch(append(data[:end:end], data[end]^1)); !errors.Is(err, errCorruptedBatch) {
 				t.Fatalf("%x with its last byte changed has error %v", data, err)
 			}
 		}

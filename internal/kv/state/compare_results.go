@@ -49,7 +49,7 @@ func (l *compareLog) finishEntry(entry *raft.Entry) {
 	}
 }
 
-// hasSkippedCompares finds the value compares of duplicate or refused commands, whose values a replay would wait for.
+// hasSkippedCompares finds the value compares of duplicate or rejected commands, whose values a replay would wait for.
 func (l *compareLog) hasSkippedCompares(entry *raft.Entry) bool {
 	commandCount := 0
 	for range iterateCommands(entry) {

@@ -12,7 +12,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
-// ErrLimitsUnsupported refuses NewLimitCommand below cluster version 4.
+// ErrLimitsUnsupported rejects NewLimitCommand below cluster version 4.
 var ErrLimitsUnsupported = status.Error(codes.FailedPrecondition, "limits need cluster version 4; upgrade all members, and raise --max-cluster-version")
 
 // NewLimitCommand sets or removes a limit. It requires cluster version 4.

@@ -60,7 +60,7 @@ func (m *Machine) PreviewAuth(entries []*raft.Entry) *auth.State {
 	for _, entry := range entries {
 		for command := range iterateCommands(entry) {
 			if kind, payload := command.splitKind(); kind == kindAuth && command.passesGuard(preview.Load()) {
-				_ = preview.Apply(auth.ReadChange(wire.NewReader(payload))) // Apply refuses the same change.
+				_ = preview.Apply(auth.ReadChange(wire.NewReader(payload))) // Apply rejects the same change.
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func AppendIdentity(destination []byte, id requestid.ID, digest uint64) []byte {
 	return binary.LittleEndian.AppendUint64(requestid.AppendID(append(destination, kindIdentified), id), digest)
 }
 
-// NewRetirementCommand uses id for a command without effect, so that its write is refused from then
+// NewRetirementCommand uses id for a command without effect, so that its write is rejected from then
 // on. It fails with requestid.ErrSlotReused if that write came first. It requires cluster version 3.
 func NewRetirementCommand(id requestid.ID) Command {
 	return append(AppendIdentity(nil, id, 0), kindRetirement)
@@ -92,9 +92,9 @@ func (m *Machine) openSession(reader *wire.Reader, index uint64) {
 
 // executeOnce is executeCommand, unless the slot of write has the result of an earlier copy.
 func (m *Machine) executeOnce(write identity, current *batch, kind byte, reader *wire.Reader, address uint64) Result {
-	record, isRepeated, refusal := m.requests.Admit(write.id, write.digest, current.entry.Index)
-	if refusal != nil {
-		return Result{Err: refusal}
+	record, isRepeated, rejection := m.requests.Admit(write.id, write.digest, current.entry.Index)
+	if rejection != nil {
+		return Result{Err: rejection}
 	}
 	if isRepeated {
 		result := Result{Err: errUnlisted, Revision: record.Revision, LeaseID: record.LeaseID, LeaseTTL: record.LeaseTTL, IsRecorded: true}

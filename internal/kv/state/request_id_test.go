@@ -43,7 +43,7 @@ func TestCopyGetsTheFirstResultAfterStateChangesAndTransfer(t *testing.T) {
 	}
 }
 
-func TestRefusalsAreNotRecorded(t *testing.T) {
+func TestRejectionsAreNotRecorded(t *testing.T) {
 	m := newTestMachine(t)
 	identify := m.openSession()
 	m.expectError(nil, identify(0, 2, newPut("a", 0)))
@@ -57,7 +57,7 @@ func TestRefusalsAreNotRecorded(t *testing.T) {
 	}
 }
 
-func TestFenceRefusesOnlyCopiesUpToAnAppliedFloor(t *testing.T) {
+func TestFenceRejectsOnlyCopiesUpToAnAppliedFloor(t *testing.T) {
 	m := newTestMachine(t)
 	request := requestid.OpenRequest{Secret: 99, SlotCount: requestid.MinSessionSlots}
 	session := requestid.Session{Index: m.expectError(nil, NewOpenSessionCommand(request)).Results[0].SessionIndex, Secret: request.Secret}

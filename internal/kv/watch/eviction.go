@@ -9,7 +9,7 @@ import (
 )
 
 // The dispatcher serves all clients, so its cost for each change must be bounded, whatever watches they create.
-// Each change has an allowance. While the dispatcher is behind, the cost above the allowances accumulates, and beyond
+// Each change has a budget. While the dispatcher is behind, the cost above the budgets accumulates, and beyond
 // Config.MaxExcessCost the dispatcher evicts the watchers that cause it. Replay serves those on its own processor.
 //
 // Invariants:
@@ -21,7 +21,7 @@ import (
 const (
 	// A visit of a watcher costs 1, about 15 ns. A match, which queues an event, costs matchCost in addition.
 	matchCost = 8
-	// allowedMatches is the allowance of one change. It costs about as much as reading and encoding the change.
+	// allowedMatches is the budget of one change. It costs about as much as reading and encoding the change.
 	allowedMatches = 8
 	// An eviction leaves at most 1/keptVisitDivisor of the visits.
 	keptVisitDivisor = 8
@@ -36,7 +36,7 @@ const (
 	LoadCaughtUp DispatchLoad = iota
 	// LoadManyChanges is a backlog that only a lower write rate removes.
 	LoadManyChanges
-	// LoadManyWatchers is a step whose watchers exceeded the allowance of its changes.
+	// LoadManyWatchers is a step whose watchers exceeded the budget of its changes.
 	LoadManyWatchers
 )
 
@@ -136,7 +136,7 @@ func (h *Hub) listStreamLoads(tally *bucketTally) (loads []*streamLoad, visitCou
 
 func (h *Hub) isEvictionDue() bool { return h.cost.excessCost > h.config.MaxExcessCost }
 
-// evictWatchers makes the most expensive watchers of a step lag, if the step exceeds the allowance of changeCount
+// evictWatchers makes the most expensive watchers of a step lag, if the step exceeds the budget of changeCount
 // changes. The step has queued nothing, and must be repeated if hasEvicted. The caller holds mutex.
 func (h *Hub) evictWatchers(tally *bucketTally, changeCount int) (hasEvicted bool) {
 	loads, visitCount := h.listStreamLoads(tally)

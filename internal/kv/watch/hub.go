@@ -8,7 +8,7 @@
 // the rest in scans that the watchers share, and makes them live again.
 //
 // Queues hold events only while memory allows. The sender of a slow client, or of a large
-// revision, reads them from the store in pieces.
+// revision, reads them from the store in chunks.
 //
 // Dispatch and Replay are bounded, deterministic steps. Only RunReplay and the pacing
 // of idle consumers use goroutines and time. The lock order is Hub.requestMutex,
@@ -67,7 +67,7 @@ type Source interface {
 // Config configures a Hub. A zero limit selects its default.
 type Config struct {
 	Source Source
-	// FetchRemote passes request to ServeRemote on a peer, and returns its answer
+	// FetchRemote passes request to ServeRemote on a peer, and returns its response
 	// within a bounded time. Replay calls it when Source reports
 	// mvcc.ErrHistoryUnavailable or a *mvcc.ValueError, and tries again after an
 	// error. A stream's sender calls it for unloaded events. It may be nil.
@@ -164,7 +164,7 @@ type Hub struct {
 	isRecordingDue     atomic.Bool
 
 	unloader unloader
-	pieces   pieceCache
+	chunks   chunkCache
 
 	streamCount, watcherCount, laggingCount atomic.Int64
 	queuedBytes, eventCount, demotionCount  atomic.Int64
@@ -185,7 +185,7 @@ func NewHub(config Config) *Hub {
 	config.MaxExcessCost = cmp.Or(config.MaxExcessCost, DefaultMaxExcessCost)
 	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
 	h.idleRecords = resume.NewRecords(config.ProcessID, config.MaxWatcherBytes/recordShareDivisor/resume.RecordBytes)
-	h.live.buckets, h.pieces.reads = &h.buckets, newStepSemaphore(func() {})
+	h.live.buckets, h.chunks.reads = &h.buckets, newStepSemaphore(func() {})
 	h.advanceRevision(config.Source.Revision())
 	return h
 }
@@ -384,7 +384,7 @@ func (s *Stream) enqueueMatches(step dispatchStep, unpacedPriority wakePriority)
 func (h *Hub) advanceRevision(revision int64) {
 	h.revision.Store(revision)
 	h.retainHistory()
-	h.answerProgressWaiters()
+	h.respondToProgressWaiters()
 	if h.evicted.isActive() {
 		h.requestReplay()
 	}

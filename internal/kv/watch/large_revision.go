@@ -10,7 +10,7 @@ import (
 
 // A revision is large if its events, or their matches, exceed largeRevisionFactor times
 // the limits of a step. A step reads only its keys, and queues an unloaded response for
-// each matched watcher. The stream's sender reads those events in pieces.
+// each matched watcher. The stream's sender reads those events in chunks.
 
 const (
 	largeRevisionFactor = 4

@@ -59,7 +59,7 @@ func TestStuckStreamRetainsALargeRevisionForABoundedTime(t *testing.T) {
 	expectResponses(t, stream, "0@0 canceled() compacted=3", "0@3 canceled()")
 }
 
-func TestStreamsShareThePiecesOfALargeRevision(t *testing.T) {
+func TestStreamsShareTheChunksOfALargeRevision(t *testing.T) {
 	source, first := writeLargeRevision(t)
 	second := first.hub.NewStream(nil)
 	second.Create(newWideRequest(2))

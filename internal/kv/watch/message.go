@@ -47,12 +47,12 @@ type EventReader struct {
 }
 
 // eventPosition is an offset in the encoded events of a response, with the last
-// queued event and the last piece that are known not to begin after it.
+// queued event and the last chunk that are known not to begin after it.
 type eventPosition struct {
 	offset                  int
 	eventIndex, eventOffset int
-	piece                   pieceKey
-	pieceOffset             int
+	chunk                   chunkKey
+	chunkOffset             int
 }
 
 // Len returns the number of unread bytes of the message.
@@ -98,16 +98,16 @@ func (s *Stream) consumeEvents(position *eventPosition, consume func(data []byte
 		}
 		return position.eventIndex == len(events), nil
 	}
-	if position.piece.revision == 0 {
-		position.piece = s.hub.makeFirstPieceKey(response)
+	if position.chunk.revision == 0 {
+		position.chunk = s.hub.makeFirstChunkKey(response)
 	}
 	s.mutex.Unlock()
-	for position.piece.revision <= position.piece.lastRevision {
-		p, err := s.hub.getPiece(position.piece)
-		if err != nil || !consumeRest(p.data, position.pieceOffset) {
+	for position.chunk.revision <= position.chunk.lastRevision {
+		p, err := s.hub.getChunk(position.chunk)
+		if err != nil || !consumeRest(p.data, position.chunkOffset) {
 			return false, err
 		}
-		position.piece, position.pieceOffset = p.next, position.pieceOffset+len(p.data)
+		position.chunk, position.chunkOffset = p.next, position.chunkOffset+len(p.data)
 	}
 	return true, nil
 }
@@ -257,7 +257,7 @@ func (s *Stream) handleUnreadable(w *watcher, cause error) (isHandled bool) {
 			response.reason = ""
 		}
 	}
-	s.answerProgress()
+	s.respondToProgress()
 	return true
 }
 

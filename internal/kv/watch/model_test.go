@@ -224,8 +224,8 @@ func (c *modelClient) checkComplete(t *testing.T) {
 		}
 	}
 	c.stream.RequestProgress()
-	if isAnswered, expected := c.receive(t), activeCount > 0 && !hasFutureStart; isAnswered != expected {
-		t.Errorf("progress answered=%t, expected %t", isAnswered, expected)
+	if hasResponse, expected := c.receive(t), activeCount > 0 && !hasFutureStart; hasResponse != expected {
+		t.Errorf("progress answered=%t, expected %t", hasResponse, expected)
 	}
 }
 
@@ -265,7 +265,7 @@ func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string
 	})
 	clients := []*modelClient{newModelClient(source, hub, counts), newModelClient(source, hub, counts), newModelClient(source, hub, counts)}
 	if causesEvictions {
-		hub.config.MaxExcessCost = -1 // Every step above its allowance evicts.
+		hub.config.MaxExcessCost = -1 // Every step above its budget evicts.
 		for i := range 90 {
 			clients[i%len(clients)].createRandom(random)
 		}

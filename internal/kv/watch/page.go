@@ -17,7 +17,7 @@ import (
 // maxLockedEncodings bounds the events that replay encodes under a stream's lock, for which the dispatcher may wait.
 const maxLockedEncodings = 64
 
-// historyPage is the answer to one read of history.
+// historyPage is the response to one read of history.
 type historyPage struct {
 	events       []*mvccpb.Event
 	nextRevision int64

@@ -19,8 +19,8 @@ type progressState struct {
 	allowsEarlyProgress bool
 	// isSplit is set once a stream with isClientV3 has sent a cancellation.
 	isClientV3, isSplit bool
-	// hasQueuedSplitAnswer makes further requests wait, because each answer takes one response for each watch.
-	hasQueuedSplitAnswer bool
+	// hasQueuedSplitResponse makes further requests wait, because each response takes one response for each watch.
+	hasQueuedSplitResponse bool
 	// recipientIDs are the watches that have yet to get the first queued response, if that is split progress.
 	recipientIDs []int64
 }
@@ -72,13 +72,13 @@ func (s *Stream) RequestProgress() {
 	if !s.progress.allowsEarlyProgress && s.startsAfter(s.progress.minRevision) {
 		s.progress.requestCount = 0
 	}
-	s.answerProgress()
+	s.respondToProgress()
 }
 
-// answerProgress answers the waiting requests if it can. The caller holds mutex.
-func (s *Stream) answerProgress() {
+// respondToProgress answers the waiting requests if it can. The caller holds mutex.
+func (s *Stream) respondToProgress() {
 	p := &s.progress
-	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished || p.hasQueuedSplitAnswer {
+	if p.requestCount == 0 || s.laggingCount > 0 || s.isFinished || p.hasQueuedSplitResponse {
 		return // the end of the replay, or of that answer, calls it again
 	}
 	s.isProgressWaiter = s.isProgressWaiter || s.hub.addProgressWaiter(s, p.minRevision)
@@ -89,7 +89,7 @@ func (s *Stream) answerProgress() {
 	if s.activeCount > 0 && (p.allowsEarlyProgress || !s.startsAfter(revision)) {
 		if p.isSplit {
 			s.enqueueStreamProgress(revision)
-			p.requestCount, p.hasQueuedSplitAnswer = p.requestCount-1, true
+			p.requestCount, p.hasQueuedSplitResponse = p.requestCount-1, true
 			return
 		}
 		for range p.requestCount {
@@ -116,8 +116,8 @@ func (h *Hub) addProgressWaiter(s *Stream, minRevision int64) bool {
 	return true
 }
 
-// answerProgressWaiters follows each change of Hub.revision.
-func (h *Hub) answerProgressWaiters() {
+// respondToProgressWaiters follows each change of Hub.revision.
+func (h *Hub) respondToProgressWaiters() {
 	h.progressWaiters.mutex.Lock()
 	streams := h.progressWaiters.streams
 	h.progressWaiters.streams = nil
@@ -125,7 +125,7 @@ func (h *Hub) answerProgressWaiters() {
 	for _, s := range streams {
 		s.mutex.Lock()
 		s.isProgressWaiter = false
-		s.answerProgress()
+		s.respondToProgress()
 		s.mutex.Unlock()
 	}
 }

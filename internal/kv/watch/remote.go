@@ -25,7 +25,7 @@ import (
 //	          count, for each: bytes mvccpb.Event
 //
 // A next revision equal to the from revision says that this revision is large.
-// remote_piece.go has the messages that read it.
+// remote_chunk.go has the messages that read it.
 const remoteVersion = 1
 
 type remoteRequest struct {
@@ -88,7 +88,7 @@ func appendRemoteEvents(data []byte, events []*mvccpb.Event) ([]byte, error) {
 	return data, nil
 }
 
-// decodePage decodes the answer to a request for the revisions from to to. It
+// decodePage decodes the response to a request for the revisions from to to. It
 // rejects one that is outside them or has events out of order.
 func decodePage(data []byte, from, to int64) (historyPage, error) {
 	reader := newRemoteReader(data, remoteVersion)
@@ -126,8 +126,8 @@ func (c *scan) readRemote(ctx context.Context, to int64) (historyPage, error) {
 // ServeRemote answers a peer's Config.FetchRemote from the local store. It reads
 // one bounded step of history, and may block on the disk.
 func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
-	if len(data) > 0 && data[0] == remotePieceVersion {
-		return h.serveRemotePiece(data)
+	if len(data) > 0 && data[0] == remoteChunkVersion {
+		return h.serveRemoteChunk(data)
 	}
 	request, err := decodeRemoteRequest(data)
 	if err != nil {
@@ -148,7 +148,7 @@ func (h *Hub) ServeRemote(data []byte) ([]byte, error) {
 	}
 	page, err := selection.readLocal(storage, request.ranges, min(request.to, revision))
 	if page.lost != nil {
-		err = mvcc.ErrDamaged
+		err = mvcc.ErrCorrupted
 	}
 	if err != nil {
 		return nil, fmt.Errorf("history request from revision %d: %w", request.from, err)

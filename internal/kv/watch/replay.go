@@ -88,13 +88,13 @@ func (s stepSemaphore) run(step func()) {
 	}
 }
 
-// releaseIdle ages an eviction, the cached pieces and the history that is retained for slow clients.
+// releaseIdle ages an eviction, the cached chunks and the history that is retained for slow clients.
 func (h *Hub) releaseIdle() {
 	h.ageEviction()
 	h.ageRetainedRevisions(1)
-	h.pieces.mutex.Lock()
-	defer h.pieces.mutex.Unlock()
-	h.pieces.rotate()
+	h.chunks.mutex.Lock()
+	defer h.chunks.mutex.Unlock()
+	h.chunks.rotate()
 }
 
 // RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.

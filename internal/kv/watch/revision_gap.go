@@ -45,5 +45,5 @@ func (s *Stream) endLostWatchers(gaps mvcc.RevisionGaps) {
 	for _, w := range s.listWatchers(func(w *watcher) bool { return gaps.IsSkipped(w.startRevision) }) {
 		s.endIfStartIsLost(w, gaps)
 	}
-	s.answerProgress()
+	s.respondToProgress()
 }

@@ -152,7 +152,7 @@ func (r *reader) updateWatcher(update func(*Stream, *watcher) bool) bool {
 	}
 	w.nextRevision = r.nextRevision
 	isKept := update(s, w)
-	s.answerProgress()
+	s.respondToProgress()
 	return isKept
 }
 

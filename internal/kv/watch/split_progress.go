@@ -24,8 +24,8 @@ func (s *Stream) takeSplitProgress(revision int64) queuedResponse {
 		p.recipientIDs = nil
 		s.popResponse()
 		s.publishQueue(wakeImmediate)
-		p.hasQueuedSplitAnswer = false
-		s.answerProgress()
+		p.hasQueuedSplitResponse = false
+		s.respondToProgress()
 	}
 	return response
 }

@@ -213,7 +213,7 @@ func (s *Stream) listWatchers(include func(*watcher) bool) []*watcher {
 // cancelWatcher requires both locks.
 func (s *Stream) cancelWatcher(w *watcher, reason string) {
 	s.removeWatcher(w, reason)
-	s.answerProgress()
+	s.respondToProgress()
 }
 
 // removeWatcher cancels w. It requires the locks of endWatcher.

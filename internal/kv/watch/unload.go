@@ -9,7 +9,7 @@ import (
 
 // The events in the queues are only a cache of the store. When they fill half of
 // Config.MaxTotalBytes, the streams that have had a backlog longest lose theirs, and read them again
-// in pieces as their clients accept data. Slow clients therefore take no memory from the others.
+// in chunks as their clients accept data. Slow clients therefore take no memory from the others.
 
 // unloader holds the state of Hub.unloadQueues.
 type unloader struct {

@@ -14,7 +14,7 @@ import (
 // has it, and slows the writes if all members have it.
 //
 // Invariants:
-//   - Only steps within the allowance of their changes start back pressure. The hub evicts the watchers that exceed it.
+//   - Only steps within the budget of their changes start back pressure. The hub evicts the watchers that exceed it.
 //   - The credit is below the revisions that the dispatcher passes, so its backlog shrinks.
 //   - The applier waits for at most maxStepDuration without a step, so a dispatcher that is stuck stops no write.
 
@@ -23,7 +23,7 @@ const (
 	maxSaturatedDuration = 50 * time.Millisecond
 	// The dispatcher withholds 1/creditDivisor of the credit.
 	creditDivisor = 8
-	// maxStepDuration is far above the time of a step within its allowance, even on a congested processor.
+	// maxStepDuration is far above the time of a step within its budget, even on a congested processor.
 	maxStepDuration = 250 * time.Millisecond
 )
 

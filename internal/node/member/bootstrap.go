@@ -70,7 +70,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 		n := newNode(m, store, recorded, restored, false)
-		// No answer may precede the node, because a sole voter relies on the first one that it gets.
+		// No response may precede the node, because a single voter relies on the first one that it gets.
 		m.loadedNode.Store(n)
 		m.identity.Store(&recorded)
 		n.deferLearners()
@@ -87,7 +87,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		return nil, err
 	}
 	switch {
-	case !identity.IsFounder():
+	case !identity.IsInitialMember():
 		restored.DiskStatus = raft.DiskStale
 	case identity.Nonce == recorded.Nonce:
 		// An earlier process drew the nonce, so the directory may be an old copy.
@@ -95,8 +95,8 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	default:
 		restored.DiskStatus = raft.DiskVerified
 	}
-	// Only the founders' first peer URLs prove the cluster's token, so they must outlive the founders' directories.
-	if !identity.IsFounder() {
+	// Only the initial members' first peer URLs prove the cluster's token, so they must outlive the initial members' directories.
+	if !identity.IsInitialMember() {
 		if err := store.WriteFirstConfiguration(identity.FirstConfiguration); err != nil {
 			return nil, err
 		}
@@ -111,7 +111,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		return nil, err
 	}
 	m.config.Logger.Info("became a member of the cluster", "cluster_id", replica.FormatID(identity.ClusterID),
-		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsFounder())
+		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsInitialMember())
 	n := newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified)
 	n.startPeerURLHistory(nil)
 	return n, nil
@@ -145,7 +145,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		status := n.replica.GetRaftStatus()
 		identity.IsServing, identity.HasUnconfirmedAddition = n.isServing(status), !n.identity.IsAddedBy(status.CommittedConfiguration)
 		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
-		// A member whose addition a sole voter lost in a crash would make that voter's directory look outdated.
+		// A member whose addition a single voter lost in a crash would make that voter's directory look outdated.
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {
 			position = n.machine.Applied()
 		}
@@ -167,7 +167,7 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 	return nil
 }
 
-func (m *Member) answerDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
+func (m *Member) respondToDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
 
 func (m *Member) describeIdentity() []byte { return m.encodeIdentity(formation.AppendDescription) }
 
@@ -177,7 +177,7 @@ func (m *Member) newUnrepairableError(store *storage.Storage) error {
 		m.config.DataDirectory, quarantine.Reason, describeExport(quarantine.Path))
 }
 
-// validateDirectory refuses a directory that this member cannot safely run on.
+// validateDirectory rejects a directory that this member cannot safely run on.
 func (n *node) validateDirectory() error {
 	configuration := n.replica.GetRaftStatus().Configuration
 	// An emptied directory has only the initial configuration. If the cluster has

@@ -11,7 +11,7 @@ import (
 // batch (256 KiB), other entries of its append (1 MiB), earlier frames (1 MiB) and headers.
 const messageReserveBytes = 3 << 20
 
-// checkCommandSize refuses a command that a peer could not receive. A request's
+// checkCommandSize rejects a command that a peer could not receive. A request's
 // size does not bound it: small operations are several times larger in the log.
 func (n *node) checkCommandSize(command state.Command) error {
 	const maxBytes = transport.MaxMessageBytes - messageReserveBytes

@@ -121,6 +121,6 @@ func (c *Config) listPeerAuthorities() []string {
 	return c.ListPeerAuthorities()
 }
 
-func (c *Config) describeFounder(listed []formation.Peer) formation.Founder {
-	return formation.Founder{Name: c.Name, Token: c.InitialClusterToken, Authorities: c.listPeerAuthorities(), Listed: listed}
+func (c *Config) describeInitialMember(listed []formation.Peer) formation.InitialMember {
+	return formation.InitialMember{Name: c.Name, Token: c.InitialClusterToken, Authorities: c.listPeerAuthorities(), Listed: listed}
 }

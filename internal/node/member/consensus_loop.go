@@ -11,7 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/node/replica"
 )
 
-// minStallDuration is the lateness of a tick that a timer's own imprecision does not explain.
+// minStallDuration is the delay of a tick that a timer's own imprecision does not explain.
 const minStallDuration = 5 * time.Millisecond
 
 // runConsensus takes the replica's ticks, and the steps that the stepper leaves to it.
@@ -38,9 +38,9 @@ func (n *node) runConsensus(ctx context.Context) error {
 			return nil
 		}
 		// A tick that became due during Step is late because of the load, and does not count.
-		if lateness := n.getTime() - waitStart - replica.TickInterval + (waitStart-tickerStart)%replica.TickInterval; lateness > 0 {
-			n.replica.ReportLateness(lateness)
-			if lateness >= minStallDuration {
+		if delay := n.getTime() - waitStart - replica.TickInterval + (waitStart-tickerStart)%replica.TickInterval; delay > 0 {
+			n.replica.ReportDelay(delay)
+			if delay >= minStallDuration {
 				processors.ReportStall()
 			}
 		}

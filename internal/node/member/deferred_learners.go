@@ -8,7 +8,7 @@ import (
 	"steadykv.example/steadykv/internal/peer/transport"
 )
 
-// deferLearners keeps a sole voter from any session with a learner until that has described its log. If the directory is
+// deferLearners keeps a single voter from any session with a learner until that has described its log. If the directory is
 // an old copy, the learner may be a voter by now, and would follow this member in a term that both histories use.
 func (n *node) deferLearners() {
 	if !n.canElectItself(n.startStatus) {
@@ -27,22 +27,22 @@ func (n *node) hasDeferredLearner() bool {
 	return slices.ContainsFunc(n.replica.GetRaftStatus().Configuration.Members, func(member raft.Member) bool { return n.transport.IsDeferred(member.ID) })
 }
 
-// checkDeferredLearner admits the sender of answer if it is deferred, or fails if it shows that the directory is an old copy.
-func (n *node) checkDeferredLearner(answer formation.Identity) error {
-	if !answer.IsFormed || answer.ClusterID != n.identity.ClusterID || !n.transport.IsDeferred(answer.ID) {
+// checkDeferredLearner admits the sender of response if it is deferred, or fails if it shows that the directory is an old copy.
+func (n *node) checkDeferredLearner(response formation.Identity) error {
+	if !response.IsFormed || response.ClusterID != n.identity.ClusterID || !n.transport.IsDeferred(response.ID) {
 		return nil
 	}
 	directory, lastIndex := n.describeDirectory(n.startStatus), n.startStatus.LastIndex
 	// Once there is a link, its peer can relay the commits of this process to a deferred learner.
-	if directory.LacksPromotion(answer, lastIndex) || !n.transport.HasCreatedLink() && directory.IsOutdatedBy(answer, lastIndex) {
-		return n.refuseOutdatedDirectory(answer.ID)
+	if directory.LacksPromotion(response, lastIndex) || !n.transport.HasCreatedLink() && directory.IsOutdatedBy(response, lastIndex) {
+		return n.rejectOutdatedDirectory(response.ID)
 	}
-	n.transport.AdmitDeferred(answer.ID)
+	n.transport.AdmitDeferred(response.ID)
 	return nil
 }
 
 // checkDeferredDial is checkDeferredLearner for a dialer, which this member may be unable to reach.
-func (n *node) checkDeferredDial(dial transport.ForeignDial) error {
+func (n *node) checkDeferredDial(dial transport.MismatchedDial) error {
 	if dialer, err := formation.DecodeDescription(dial.Description); err == nil {
 		return n.checkDeferredLearner(dialer)
 	}

@@ -55,12 +55,12 @@ func TestMemberWithOutvotedHashStopsUntilItsDataIsReplaced(t *testing.T) {
 		return startMember(t, config)
 	}
 	directory := diverged.config.DataDirectory
-	refused := restart(diverged, directory)
-	waitUntil("the member refuses its directory", func() bool { return refused.Err() != nil })
-	if paths, _ := filepath.Glob(filepath.Join(directory, "member", "quarantine*")); len(paths) > 0 || refused.Machine() != nil {
+	rejected := restart(diverged, directory)
+	waitUntil("the member refuses its directory", func() bool { return rejected.Err() != nil })
+	if paths, _ := filepath.Glob(filepath.Join(directory, "member", "quarantine*")); len(paths) > 0 || rejected.Machine() != nil {
 		t.Errorf("the diverged directory was opened, or has the quarantines %q", paths)
 	}
-	repaired := restart(refused, t.TempDir())
+	repaired := restart(rejected, t.TempDir())
 	waitUntil("the restarted member has the key", func() bool { return hasKey(repaired) })
 	if err := errors.Join(members[0].Err(), members[1].Err()); err != nil {
 		t.Errorf("a member of the majority stopped: %v", err)

@@ -30,7 +30,7 @@ var errHashOutvoted = errors.New("the state differs from that of a majority")
 // IsRecoverable reports whether a member that failed with err can work again without
 // an operator. The caller calls Stop, and then Start with the same Config.
 func IsRecoverable(err error) bool {
-	return vfs.IsExhausted(err) || errors.Is(err, replica.ErrDamagedEntry) || vfs.IsDeviceFailure(err) && !errors.Is(err, syscall.EROFS)
+	return vfs.IsExhausted(err) || errors.Is(err, replica.ErrCorruptedEntry) || vfs.IsDeviceFailure(err) && !errors.Is(err, syscall.EROFS)
 }
 
 // DiskFailed is closed after a failed write or sync, which Err then returns. The member
@@ -64,7 +64,7 @@ func describeExport(directory string) string {
 // openStorage repeats storage.Open while its error is recoverable.
 func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 	config.Machine.Store.PinsResults = true
-	refusalLog := &rate.Sometimes{Interval: time.Minute}
+	rejectionLog := &rate.Sometimes{Interval: time.Minute}
 	for failureCount := 0; ; {
 		store, err := storage.Open(config)
 		// Stop does not wait for a hung disk, so the previous Member may still hold the lock.
@@ -80,7 +80,7 @@ func (m *Member) openStorage(config storage.Config) (*storage.Storage, error) {
 		if !config.DeletesUnreadableFiles {
 			failureCount = 0
 		} else if failureCount++; failureCount >= minUnreadableOpenCount {
-			config.IsReplaceable = func(identity []byte) bool { return m.canPeersReplaceData(identity, refusalLog) }
+			config.IsReplaceable = func(identity []byte) bool { return m.canPeersReplaceData(identity, rejectionLog) }
 		}
 		if err := wait.Sleep(m.ctx, openRetryInterval); err != nil {
 			return nil, err

@@ -9,24 +9,24 @@ import (
 	"steadykv.example/steadykv/internal/consensus/formation"
 )
 
-// queryFormerPeers returns the answers of the recorded peers that expect this empty member, which listed does not name.
+// queryFormerPeers returns the responses of the recorded peers that expect this empty member, which listed does not name.
 // While the error is not nil, this member must not form a cluster. The wait has no timeout, because those peers may have the only data.
-func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.Identity, err error) {
+func (m *Member) queryFormerPeers(listed []formation.Peer) (responses []formation.Identity, err error) {
 	// The operator ends the wait by deleting the record.
 	record, paths := m.hostRecords.readMembershipRecord()
 	var awaited []formation.Peer
-	for _, result := range m.querier.queryEach(m.ctx, record.ListFormerPeers(m.config.describeFounder(listed)), nil) {
-		verdict := formation.PeerUnknown
+	for _, result := range m.querier.queryEach(m.ctx, record.ListFormerPeers(m.config.describeInitialMember(listed)), nil) {
+		healthStatus := formation.PeerUnknown
 		if result.err == nil {
-			verdict = record.JudgeFormerPeer(result.answer, m.config.Name, m.config.getOwnURLs())
+			healthStatus = record.JudgeFormerPeer(result.response, m.config.Name, m.config.getOwnURLs())
 		} else if config.AreLoopback(result.peer.PeerURLs) && m.hostRecords.hasDeletedData(result.peer.PeerURLs, record.ClusterID) {
-			verdict = formation.PeerWithoutData
+			healthStatus = formation.PeerWithoutData
 		}
-		switch verdict {
+		switch healthStatus {
 		case formation.PeerExpectsMember:
-			answers = append(answers, result.answer)
+			responses = append(responses, result.response)
 		case formation.PeerReleasedMember:
-			m.recordMissedRemoval(record, result.answer)
+			m.recordMissedRemoval(record, result.response)
 			return nil, nil
 		case formation.PeerUnknown:
 			awaited = append(awaited, result.peer)
@@ -37,12 +37,12 @@ func (m *Member) queryFormerPeers(listed []formation.Peer) (answers []formation.
 			"start those members to rejoin them, or, to abandon that cluster and form an empty one, run `rm %s`",
 			record.ClusterID, formatPeers(awaited), strings.Join(paths, " "))
 	}
-	return answers, err
+	return responses, err
 }
 
 // recordMissedRemoval keeps the members that have missed it too from stopping the new cluster.
-func (m *Member) recordMissedRemoval(record formation.HostRecord, answer formation.Identity) {
-	if answer.Position.Configuration.IsRemoved(record.ID) && !m.isRemovedPredecessor(record.ClusterID, record.ID) {
+func (m *Member) recordMissedRemoval(record formation.HostRecord, response formation.Identity) {
+	if response.Position.Configuration.IsRemoved(record.ID) && !m.isRemovedPredecessor(record.ClusterID, record.ID) {
 		// updateHostRecords reports a directory that cannot be used.
 		_ = m.hostRecords.writeRecord(getRemovalRecordName(record.ClusterID, record.ID), formation.AppendHostRecord(nil, record))
 	}

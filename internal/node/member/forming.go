@@ -17,13 +17,13 @@ import (
 
 const (
 	// notAddedTimeout is how long a running cluster may deny this member, because
-	// the answers can come from members that have not seen its addition yet.
+	// the responses can come from members that have not seen its addition yet.
 	notAddedTimeout = 10 * time.Second
 	// waitLogInterval is the period of the log line that names the missing members.
 	waitLogInterval = 5 * time.Second
-	// absentFounderTimeout is how long a majority of restored members waits for the others. One that
+	// absentInitialMemberTimeout is how long a majority of restored members waits for the others. One that
 	// starts later does not count until it has caught up.
-	absentFounderTimeout = 3 * time.Second
+	absentInitialMemberTimeout = 3 * time.Second
 )
 
 // forming is the state of a member that polls its peers until it has formed or joined a cluster.
@@ -43,10 +43,10 @@ type forming struct {
 
 // round is the result of one poll.
 type round struct {
-	answers []formation.Identity
-	mayForm bool
-	// minFounderCount members, including this one, may form the cluster.
-	minFounderCount int
+	responses []formation.Identity
+	mayForm   bool
+	// minInitialMemberCount members, including this one, may form the cluster.
+	minInitialMemberCount int
 	// failures has the reasons why no cluster may result.
 	failures error
 }
@@ -90,9 +90,9 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 	if joinsOnly && len(peers) == 1 {
 		return nil, errors.New("--initial-cluster-state=existing, but --initial-cluster names no other member and the data directory is empty")
 	}
-	// Without a host record, a sole founder has no peer to ask whether it was wiped after its cluster grew.
+	// Without a host record, a single initial member has no peer to ask whether it was erased after its cluster grew.
 	record, _ := m.hostRecords.readMembershipRecord()
-	if len(peers) == 1 && identity.StateDigest == 0 && len(record.ListFormerPeers(m.config.describeFounder(peers))) == 0 {
+	if len(peers) == 1 && identity.StateDigest == 0 && len(record.ListFormerPeers(m.config.describeInitialMember(peers))) == 0 {
 		if clusterID := m.transport.WaitForDialingCluster(m.ctx); clusterID != 0 {
 			return nil, fmt.Errorf("the data directory is empty and --initial-cluster names only this member, but cluster %x expects a member at its peer URL; "+
 				"to rejoin it, list its members in --initial-cluster with --initial-cluster-state=existing; to form a new cluster, stop those members first", clusterID)
@@ -147,11 +147,11 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		if err != nil {
 			return recorded, err
 		}
-		// The proposal is public before the cluster ID, so every founder merges all of them.
+		// The proposal is public before the cluster ID, so every initial member merges all of them.
 		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
-		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.answers, !current.mayForm, current.minFounderCount)
+		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.responses, !current.mayForm, current.minInitialMemberCount)
 		if f.identity.IsFormed {
-			f.identity.Succession = f.identity.MergeSuccessions(current.answers)
+			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
 			return f.identity, nil
 		}
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
@@ -179,59 +179,59 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 
 // pollPeers returns an error only if the member must exit.
 func (f *forming) pollPeers() (current round, err error) {
-	current.answers, current.failures = f.querier.queryPeers(f.ctx, f.config.listOthers(f.peers))
-	current.mayForm, current.minFounderCount = !f.joinsOnly, len(f.peers)
-	hasFormedAnswer := slices.ContainsFunc(current.answers, func(answer formation.Identity) bool { return answer.IsFormed })
+	current.responses, current.failures = f.querier.queryPeers(f.ctx, f.config.listOthers(f.peers))
+	current.mayForm, current.minInitialMemberCount = !f.joinsOnly, len(f.peers)
+	hasFormedResponse := slices.ContainsFunc(current.responses, func(response formation.Identity) bool { return response.IsFormed })
 	isRestored := f.identity.StateDigest != 0
 	if !f.joinsOnly {
 		if isRestored {
 			f.allowMajority(&current)
-			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedAnswer && len(current.answers)+1 >= current.minFounderCount)
+			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedResponse && len(current.responses)+1 >= current.minInitialMemberCount)
 			if conflict != nil {
 				return current, conflict
 			}
 			current.forbidForming(waitReason)
-		} else if !hasFormedAnswer {
+		} else if !hasFormedResponse {
 			f.seekFormerCluster(&current)
 		}
 		record, _ := f.hostRecords.readMembershipRecord()
-		current.answers, err = formation.DropOtherTokens(f.config.describeFounder(f.peers), record, current.answers)
+		current.responses, err = formation.DropOtherTokens(f.config.describeInitialMember(f.peers), record, current.responses)
 		current.mayForm, current.failures = current.mayForm && time.Since(f.expectedAt) > discoveryTimeout, errors.Join(current.failures, err)
 		if !isRestored {
-			current.answers, err = formation.DropReplacedClusters(f.identity, record.Identity, current.answers)
+			current.responses, err = formation.DropReplacedClusters(f.identity, record.Identity, current.responses)
 			current.forbidForming(err)
 		}
 	}
-	current.answers, err = formation.SelectCluster(f.identity, current.answers)
+	current.responses, err = formation.SelectCluster(f.identity, current.responses)
 	current.failures = errors.Join(current.failures, err)
 	return current, nil
 }
 
-// allowMajority lowers current.minFounderCount once a majority of restored members has waited for the others.
+// allowMajority lowers current.minInitialMemberCount once a majority of restored members has waited for the others.
 func (f *forming) allowMajority(current *round) {
 	majority := len(f.peers)/2 + 1
 	// A member that is loading may be of the earlier cluster.
-	if len(current.answers)+1 < majority || errors.Is(current.failures, transport.RejectionUnavailable) {
+	if len(current.responses)+1 < majority || errors.Is(current.failures, transport.RejectionUnavailable) {
 		f.minorityAt = time.Now()
 	}
-	if time.Since(f.minorityAt) < absentFounderTimeout {
+	if time.Since(f.minorityAt) < absentInitialMemberTimeout {
 		return
 	}
-	if record, _ := f.hostRecords.readMembershipRecord(); f.identity.MayHaveFormed(record.Identity, current.answers) {
+	if record, _ := f.hostRecords.readMembershipRecord(); f.identity.MayHaveFormed(record.Identity, current.responses) {
 		current.failures = errors.Join(current.failures, fmt.Errorf("this machine has already run cluster %x from the same backup, "+
 			"so a majority does not suffice; restore and start every member, or restore with only those that you have in --initial-cluster", record.ClusterID))
 		return
 	}
-	current.minFounderCount = majority
+	current.minInitialMemberCount = majority
 }
 
-// seekFormerCluster adds the recorded peers and the dialers to current, because all founders may have been wiped after their cluster grew.
+// seekFormerCluster adds the recorded peers and the dialers to current, because all initial members may have been erased after their cluster grew.
 func (f *forming) seekFormerCluster(current *round) {
-	formerAnswers, waitReason := f.queryFormerPeers(f.peers)
+	formerResponses, waitReason := f.queryFormerPeers(f.peers)
 	current.forbidForming(waitReason)
 	current.mayForm = current.mayForm && f.transport.GetRemainingDialWait() == 0
 	dialers, expectation := f.takeDialers(f.identity)
-	current.answers = slices.Concat(current.answers, formerAnswers, dialers)
+	current.responses = slices.Concat(current.responses, formerResponses, dialers)
 	current.forbidForming(expectation)
 	if expectation != nil {
 		f.expectedAt = time.Now()

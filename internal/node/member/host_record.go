@@ -96,7 +96,7 @@ func (h *hostRecords) readMembershipRecord() (formation.HostRecord, []string) {
 
 // newHostRecord describes this member with a commit index that its disk has.
 func (m *Member) newHostRecord(status raft.Status) formation.HostRecord {
-	// Without the path, a wiped peer on this host waits for this member.
+	// Without the path, an erased peer on this host waits for this member.
 	directory, _ := filepath.Abs(m.config.DataDirectory)
 	record := formation.HostRecord{Identity: *m.describeSelf(), DataDirectory: directory, Authorities: m.config.listPeerAuthorities()}
 	record.CommitIndex = getDurableCommitIndex(status)
@@ -179,7 +179,7 @@ func (n *node) hasRecordOfDrill() bool {
 }
 
 // isRemovedPredecessor reports whether memberID ran on this host until another cluster than the present one removed it.
-// A dialer that expects it has missed that removal, so it does not show that this member was wiped.
+// A dialer that expects it has missed that removal, so it does not show that this member was erased.
 func (m *Member) isRemovedPredecessor(clusterID, memberID uint64) bool {
 	if own := m.identity.Load(); own != nil && own.ClusterID == clusterID {
 		return false

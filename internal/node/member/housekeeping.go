@@ -18,7 +18,7 @@ import (
 const (
 	housekeepingInterval = 100 * time.Millisecond
 	hashCheckInterval    = 5 * time.Second
-	// removalGracePeriod lets the answers to a member's own removal reach their clients.
+	// removalGracePeriod lets the responses to a member's own removal reach their clients.
 	removalGracePeriod = time.Second
 )
 
@@ -34,7 +34,7 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 		if status.Failure != nil {
 			return storage.ClassifyError(status.Failure)
 		}
-		if err := n.replica.GetDamagedEntryError(); err != nil {
+		if err := n.replica.GetCorruptedEntryError(); err != nil {
 			return err
 		}
 		if status.IsRemoved {

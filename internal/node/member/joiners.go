@@ -8,7 +8,7 @@ import (
 // An added member learns its ID from a description, and can receive data from then on.
 //
 // Invariant: a member gives that description only after its host record has the added member's peer URLs, or that
-// write has failed. So no commit waits for the record, and no wiped founder waits for a member that never asked.
+// write has failed. So no commit waits for the record, and no erased initial member waits for a member that never asked.
 
 // describeToJoiner implements transport.Config.DescribeToJoiner. The joiner repeats a query that gets nil.
 func (m *Member) describeToJoiner() []byte {

@@ -64,10 +64,10 @@ func (m *Member) listLeaseIDs(ctx context.Context) ([]int64, error) {
 	leases := n.machine.Leases().List()
 	deadlines, startTime := make(map[int64]time.Duration, len(leases)), time.Now()
 	for group := range slices.Chunk(leases, leaseQueryGroupSize) {
-		answers, results, elapsed := make([]LeaseAnswer, len(group)), make(chan error, len(group)), time.Since(startTime)
+		responses, results, elapsed := make([]LeaseResponse, len(group)), make(chan error, len(group)), time.Since(startTime)
 		for i := range group {
-			n.replica.GetLeaseRemaining(group[i].ID, func(answer LeaseAnswer, err error) {
-				answers[i] = answer
+			n.replica.GetLeaseRemaining(group[i].ID, func(response LeaseResponse, err error) {
+				responses[i] = response
 				results <- err
 			})
 		}
@@ -82,7 +82,7 @@ func (m *Member) listLeaseIDs(ctx context.Context) ([]int64, error) {
 			}
 		}
 		for i := range group {
-			deadlines[group[i].ID] = elapsed + answers[i].Remaining
+			deadlines[group[i].ID] = elapsed + responses[i].Remaining
 		}
 	}
 	slices.SortFunc(leases, func(a, b lease.Lease) int {

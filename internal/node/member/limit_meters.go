@@ -21,7 +21,7 @@ const (
 )
 
 // limitMeters enforces the limits that the applier cannot: rates, which need a clock, and bytes, which
-// depend on a member's compressor. A refused request is not proposed, so it needs no agreement.
+// depend on a member's compressor. A rejected request is not proposed, so it needs no agreement.
 type limitMeters struct {
 	machine *state.Machine
 	current atomic.Pointer[meterSet]
@@ -39,8 +39,8 @@ type meterSet struct {
 type limitMeter struct {
 	limit *limit.Limit
 	// size is nil without limit.Bytes.
-	size          *prefixSize
-	refusalCounts [limit.QuantityCount]atomic.Uint64
+	size            *prefixSize
+	rejectionCounts [limit.QuantityCount]atomic.Uint64
 
 	mutex sync.Mutex
 	// buckets has an element for each rate.
@@ -110,7 +110,7 @@ func (m *limitMeters) buildMeters(table *limit.Table) *meterSet {
 	return set
 }
 
-// newLimitMeter takes over the size and the refusals of previous, which may be nil.
+// newLimitMeter takes over the size and the rejections of previous, which may be nil.
 func newLimitMeter(metered *limit.Limit, previous *limitMeter) *limitMeter {
 	meter := &limitMeter{limit: metered}
 	if previous != nil && metered.MaxBytes != nil {
@@ -118,7 +118,7 @@ func newLimitMeter(metered *limit.Limit, previous *limitMeter) *limitMeter {
 	}
 	for quantity := range limit.QuantityCount {
 		if previous != nil {
-			meter.refusalCounts[quantity].Store(previous.refusalCounts[quantity].Load())
+			meter.rejectionCounts[quantity].Store(previous.rejectionCounts[quantity].Load())
 		}
 		if value := metered.GetValue(quantity); value != nil {
 			rate := float64(*value)
@@ -193,8 +193,8 @@ func (s *meterSet) takeWriteRates(now time.Duration, addition *state.Addition) e
 	return takeAll(now, s.appendWriteCharges(charges[:0], addition))
 }
 
-// recordForeignAddition counts an addition that another member has admitted.
-func (s *meterSet) recordForeignAddition(now time.Duration, addition *state.Addition) {
+// recordMismatchedAddition counts an addition that another member has admitted.
+func (s *meterSet) recordMismatchedAddition(now time.Duration, addition *state.Addition) {
 	var charges [4]rateCharge
 	for _, charge := range s.appendWriteCharges(charges[:0], addition) {
 		charge.take(now, 1)

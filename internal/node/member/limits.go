@@ -20,8 +20,8 @@ type commandAdmission struct {
 	reserve budgetShare
 }
 
-// admitCommand applies the limits and NOSPACE to command, and reserves its growth. It refuses what the applier
-// would refuse, because the log entry alone would take disk space. Unless it fails, releaseCommand must follow.
+// admitCommand applies the limits and NOSPACE to command, and reserves its growth. It rejects what the applier
+// would reject, because the log entry alone would take disk space. Unless it fails, releaseCommand must follow.
 func (n *node) admitCommand(ctx context.Context, command state.Command) (admitted commandAdmission, err error) {
 	admitted.growth, err = n.growth.reserve(ctx, command)
 	if err != nil || n.machine.GetLimits() == nil && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
@@ -42,7 +42,7 @@ func (n *node) admitCommand(ctx context.Context, command state.Command) (admitte
 	}
 	if err != nil {
 		n.growth.release(admitted.growth)
-		n.countRefusal(err)
+		n.countRejection(err)
 	}
 	return admitted, err
 }
@@ -87,21 +87,21 @@ func (m *Member) AdmitRead(key, user []byte) error {
 		}
 	}
 	err := takeAll(n.getTime(), charges)
-	n.countRefusal(err)
+	n.countRejection(err)
 	return err
 }
 
-// countRefusal ignores an err that is no limit.ExceededError.
-func (n *node) countRefusal(err error) {
+// countRejection ignores an err that is no limit.ExceededError.
+func (n *node) countRejection(err error) {
 	if exceeded, isExceeded := errors.AsType[limit.ExceededError](err); isExceeded {
 		if meter := n.quota.limits.getMeters().meters[exceeded.Limit]; meter != nil {
-			meter.refusalCounts[exceeded.Quantity].Add(1)
+			meter.rejectionCounts[exceeded.Quantity].Add(1)
 		}
 	}
 }
 
-// countForeignAdditions charges the rates and the reserve for an applied entry, so that each member's buckets follow the whole cluster.
-func (q *quota) countForeignAdditions(entry *raft.Entry) {
+// countMismatchedAdditions charges the rates and the reserve for an applied entry, so that each member's buckets follow the whole cluster.
+func (q *quota) countMismatchedAdditions(entry *raft.Entry) {
 	n := q.node
 	meters, hasAlarm := q.limits.getMeters(), n.machine.HasAlarm(pb.AlarmType_NOSPACE)
 	// The entries that preceded this start say nothing about the present rate.
@@ -109,10 +109,10 @@ func (q *quota) countForeignAdditions(entry *raft.Entry) {
 		return
 	}
 	now := n.getTime()
-	state.VisitForeignAdditions(entry, n.identity.ID, func(addition *state.Addition) {
-		meters.recordForeignAddition(now, addition)
+	state.VisitMismatchedAdditions(entry, n.identity.ID, func(addition *state.Addition) {
+		meters.recordMismatchedAddition(now, addition)
 		if hasAlarm {
-			q.reserve.recordForeignAddition(now, addition)
+			q.reserve.recordMismatchedAddition(now, addition)
 		}
 	})
 }
@@ -123,8 +123,8 @@ type LimitStatus struct {
 	UsedBytes  *int64 `json:"used_bytes,omitempty"`
 	UsedKeys   *int64 `json:"used_keys,omitempty"`
 	UsedLeases *int64 `json:"used_leases,omitempty"`
-	// RefusalCounts has the requests that this member has refused since its start, by limit.Quantity.
-	RefusalCounts map[string]uint64 `json:"refused,omitempty"`
+	// RejectionCounts has the requests that this member has rejected since its start, by limit.Quantity.
+	RejectionCounts map[string]uint64 `json:"refused,omitempty"`
 }
 
 // ListLimits returns the limits that this member has applied.
@@ -142,7 +142,7 @@ func (m *Member) ListLimits() []LimitStatus {
 }
 
 func (m *limitMeter) getStatus(machine *state.Machine) LimitStatus {
-	status := LimitStatus{Limit: *m.limit, RefusalCounts: map[string]uint64{}}
+	status := LimitStatus{Limit: *m.limit, RejectionCounts: map[string]uint64{}}
 	if m.size != nil {
 		<-m.size.ready
 	}
@@ -156,8 +156,8 @@ func (m *limitMeter) getStatus(machine *state.Machine) LimitStatus {
 		status.UsedLeases = new(machine.CountLeases(m.limit.User))
 	}
 	for quantity := range limit.QuantityCount {
-		if count := m.refusalCounts[quantity].Load(); count > 0 {
-			status.RefusalCounts[quantity.String()] = count
+		if count := m.rejectionCounts[quantity].Load(); count > 0 {
+			status.RejectionCounts[quantity.String()] = count
 		}
 	}
 	return status

@@ -73,14 +73,14 @@ func Start(config Config) (*Member, error) {
 	m := &Member{resources: resources{config: config, stopping: make(chan struct{})}, finished: make(chan struct{}), started: make(chan struct{})}
 	m.disk, m.hostRecords, m.lineage.config = newDiskState(&m.config), newHostRecords(&m.config), &m.config
 	m.leaseLister = newLeaseLister()
-	m.guard.foreignPeerFound = make(chan struct{}, 1)
+	m.guard.mismatchedPeerFound = make(chan struct{}, 1)
 	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
 	var err error
 	m.transport, err = transport.New(transport.Config{
 		ListenURLs: config.ListenPeerURLs, ServerTLS: config.PeerServerTLS, ClientTLS: config.PeerClientTLS, GetAuthorities: config.GetPeerAuthorities,
 		Describe: m.describeIdentity, DescribeToJoiner: m.describeToJoiner,
 		RejectsUnlisted: m.rejectsUnknownMembers, IgnoresDial: m.isRemovedPredecessor, LocalAddress: config.PeerLocalAddress, ReusesPorts: config.ReusesPorts,
-		Discover: m.answerDiscovery, Logger: config.Logger, Registerer: config.Registerer, WaitForTurn: m.priorityGate.WaitUntilOpen, MayBeClient: config.MayBeClient,
+		Discover: m.respondToDiscovery, Logger: config.Logger, Registerer: config.Registerer, WaitForTurn: m.priorityGate.WaitUntilOpen, MayBeClient: config.MayBeClient,
 	})
 	if err != nil {
 		return nil, err

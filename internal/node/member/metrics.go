@@ -89,12 +89,12 @@ func listMetrics() []metric {
 			return convertBool(s.node.isRepair || s.node.config.FollowsDiskFailure) * float64(s.node.startedAt.Unix())
 		}),
 		newGauge("steadykv_damaged_values", "Stored values that are known to be damaged and are not repaired yet.", func(s *sample) float64 {
-			damagedCount, _ := s.node.storage.CountDamagedValues()
-			return float64(damagedCount)
+			corruptedCount, _ := s.node.storage.CountCorruptedValues()
+			return float64(corruptedCount)
 		}),
 		newGauge("steadykv_unavailable_values", "Damaged values that no peer supplies.", func(s *sample) float64 { return float64(s.store.UnavailableValues) }),
 		newCounter("steadykv_repaired_values_total", "Damaged values that were rewritten durably.", func(s *sample) float64 {
-			_, repairedCount := s.node.storage.CountDamagedValues()
+			_, repairedCount := s.node.storage.CountCorruptedValues()
 			return float64(repairedCount)
 		}),
 		newGauge("steadykv_commits_blocked", "1 while full or hung disks leave no majority that can store a write.", func(s *sample) float64 { return convertBool(checkCommits(s.replica.Members) != nil) }),
@@ -171,8 +171,8 @@ func (c *collector) Collect(output chan<- prometheus.Metric) {
 	output <- prometheus.MustNewConstMetric(c.id, prometheus.GaugeValue, 1, replica.FormatID(n.identity.ID))
 	n.collectPrefixMetrics(output)
 	self := current.replica.Members[0]
-	if !self.Verdict.IsHealthy() {
-		output <- prometheus.MustNewConstMetric(c.degraded, prometheus.GaugeValue, 1, self.Verdict.Code.String())
+	if !self.HealthStatus.IsHealthy() {
+		output <- prometheus.MustNewConstMetric(c.degraded, prometheus.GaugeValue, 1, self.HealthStatus.Code.String())
 	}
 	for _, link := range self.Links {
 		output <- prometheus.MustNewConstMetric(c.linkLoss, prometheus.GaugeValue, link.ReceiveLoss, replica.FormatID(link.PeerID))

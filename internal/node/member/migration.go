@@ -34,10 +34,10 @@ func (n *node) waitForMigratingPeer() error {
 	defer n.disk.retriedError.Store(nil)
 	peers, waitLog := listAllPeers(directory), rate.Sometimes{Interval: waitLogInterval}
 	for startedAt := time.Now(); ; {
-		answers, queryErr := n.querier.queryPeers(n.ctx, peers)
-		hasMigratingPeer, err := findMigratingPeer(n.identity.ClusterID, answers, queryErr)
+		responses, queryErr := n.querier.queryPeers(n.ctx, peers)
+		hasMigratingPeer, err := findMigratingPeer(n.identity.ClusterID, responses, queryErr)
 		switch {
-		case err == nil && (hasMigratingPeer || directory.IsSoleVoter()):
+		case err == nil && (hasMigratingPeer || directory.IsSingleVoter()):
 			return nil
 		case err == nil:
 			err = errors.New("no other member answers; start this release on them too, and list a current one in --initial-cluster")
@@ -68,18 +68,18 @@ func listAllPeers(directory formation.Directory) []formation.Peer {
 
 // findMigratingPeer takes the results of queryPeers, and reports whether a member of clusterID is ready for the migration or past it.
 // The error names a member that runs below version.MinCluster, unless the cluster has left it behind.
-func findMigratingPeer(clusterID uint64, answers []formation.Identity, queryErr error) (isFound bool, err error) {
+func findMigratingPeer(clusterID uint64, responses []formation.Identity, queryErr error) (isFound bool, err error) {
 	if errors.Is(queryErr, transport.ErrOldRelease) {
 		err = queryErr
 	}
-	for _, answer := range answers {
-		if answer.ClusterID != clusterID {
+	for _, response := range responses {
+		if response.ClusterID != clusterID {
 			continue
 		}
-		switch versionErr := answer.CheckVersion(); {
+		switch versionErr := response.CheckVersion(); {
 		case versionErr != nil:
 			err = versionErr
-		case answer.Position.Configuration.GetVersion() >= version.MinCluster:
+		case response.Position.Configuration.GetVersion() >= version.MinCluster:
 			return true, nil
 		default:
 			isFound = true

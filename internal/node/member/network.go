@@ -30,7 +30,7 @@ func (n *network) GetUnacknowledgedAge(peer uint64) time.Duration {
 func (n *network) SetConfiguration(configuration *raft.Configuration) {
 	n.history.addMembers(configuration)
 	if configuration.CountVoters() > 1 {
-		// A deferred learner can now hear of commits from another leader, so its answer proves nothing.
+		// A deferred learner can now hear of commits from another leader, so its response proves nothing.
 		n.SetDeferred(nil)
 	}
 	n.mutex.Lock()
@@ -75,7 +75,7 @@ func (h peerHandler) HandleRejection(peer uint64, reason transport.Rejection) {
 		return
 	}
 	if reason == transport.RejectionCluster {
-		wait.Notify(h.node.guard.foreignPeerFound)
+		wait.Notify(h.node.guard.mismatchedPeerFound)
 	}
 	h.node.logger.Warn("a peer refused the connection", "peer", replica.FormatID(peer), "reason", reason.Error())
 }

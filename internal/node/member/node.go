@@ -73,7 +73,7 @@ type node struct {
 	runningClock        processors.RunningClock
 }
 
-func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isFounder bool) *node {
+func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isInitialMember bool) *node {
 	n := &node{
 		resources: &m.resources, member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
@@ -92,7 +92,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.runningClock.FirstPauseDuration = replica.MaxLeaseStepGap
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
-			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsFounder: isFounder,
+			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsInitialMember: isInitialMember,
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.lineage.getReinstatementMicros,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
@@ -122,7 +122,7 @@ func (n *node) run() {
 	var workers sync.WaitGroup
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
-		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectForeignDirectory, n.reportCongestion,
+		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory,
 		valueScrubber{n.machine.Store(), n.logger}.run,
 	} {

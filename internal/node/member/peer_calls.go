@@ -89,11 +89,11 @@ func (c peerClient) call(ctx context.Context, peer uint64, body []byte) ([]byte,
 	}
 	defer response.Body.Close()
 	response.Body = progressReader{response.Body, timer}
-	answer, err := readPeerResponse(response, maxPeerResponseBytes)
+	reply, err := readPeerResponse(response, maxPeerResponseBytes)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("peer %x answered %q", peer, answer)
+		return nil, fmt.Errorf("peer %x answered %q", peer, reply)
 	}
-	return answer, err
+	return reply, err
 }
 
 // readPeerResponse returns the body of response, or an error if it exceeds maxBytes.

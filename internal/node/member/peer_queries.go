@@ -20,12 +20,12 @@ type peerQuerier struct {
 
 // queryResult has the description of peer, or an error.
 type queryResult struct {
-	peer   formation.Peer
-	answer formation.Identity
-	err    error
+	peer     formation.Peer
+	response formation.Identity
+	err      error
 }
 
-// queryEach asks peers concurrently, for at most discoveryTimeout. An answer for which isDecisive holds ends the other queries.
+// queryEach asks peers concurrently, for at most discoveryTimeout. A response for which isDecisive holds ends the other queries.
 func (q peerQuerier) queryEach(ctx context.Context, peers []formation.Peer, isDecisive func(formation.Identity) bool) []queryResult {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
@@ -33,9 +33,9 @@ func (q peerQuerier) queryEach(ctx context.Context, peers []formation.Peer, isDe
 	var queries sync.WaitGroup
 	for i, peer := range peers {
 		queries.Go(func() {
-			answer, err := q.queryPeer(ctx, peer)
-			results[i] = queryResult{peer, answer, err}
-			if err == nil && isDecisive != nil && isDecisive(answer) {
+			response, err := q.queryPeer(ctx, peer)
+			results[i] = queryResult{peer, response, err}
+			if err == nil && isDecisive != nil && isDecisive(response) {
 				cancel()
 			}
 		})
@@ -45,14 +45,14 @@ func (q peerQuerier) queryEach(ctx context.Context, peers []formation.Peer, isDe
 }
 
 // splitResults returns the identities of the peers that have answered, and the errors of the others.
-func splitResults(results []queryResult) (answers []formation.Identity, err error) {
+func splitResults(results []queryResult) (responses []formation.Identity, err error) {
 	for _, result := range results {
 		if result.err == nil {
-			answers = append(answers, result.answer)
+			responses = append(responses, result.response)
 		}
 		err = errors.Join(err, result.err)
 	}
-	return answers, err
+	return responses, err
 }
 
 func (q peerQuerier) queryPeers(ctx context.Context, peers []formation.Peer) ([]formation.Identity, error) {
@@ -66,9 +66,9 @@ func (q peerQuerier) queryPeer(ctx context.Context, peer formation.Peer) (format
 	}
 	var err error
 	for _, url := range peer.PeerURLs {
-		var answer []byte
-		if answer, err = query(ctx, url); err == nil {
-			return formation.DecodeDescription(answer)
+		var response []byte
+		if response, err = query(ctx, url); err == nil {
+			return formation.DecodeDescription(response)
 		}
 	}
 	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)

@@ -13,7 +13,7 @@ import (
 const maxHistoryURLs = 1024
 
 // peerURLHistory has the peer URLs of the present and former members. The data directory keeps a copy,
-// so that a sole voter can tell an outdated --initial-cluster from one that is newer than the directory.
+// so that a single voter can tell an outdated --initial-cluster from one that is newer than the directory.
 type peerURLHistory struct {
 	mutex    sync.Mutex
 	peerURLs []string

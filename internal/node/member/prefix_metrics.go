@@ -13,17 +13,17 @@ var (
 	prefixKeysMetric   = prometheus.NewDesc("steadykv_prefix_keys", "Live keys of the largest prefixes, as of a recent scan.", prefixLabels, nil)
 	prefixCurrentBytes = prometheus.NewDesc("steadykv_prefix_current_bytes", "Stored bytes of those keys.", prefixLabels, nil)
 	prefixHistoryBytes = prometheus.NewDesc("steadykv_prefix_history_bytes", "Stored bytes of those prefixes that a compaction frees.", prefixLabels, nil)
-	limitRefusals      = prometheus.NewDesc("steadykv_limit_refusals_total", "Requests that this member refused for the current limits of a kind.", []string{"limit"}, nil)
+	limitRejections    = prometheus.NewDesc("steadykv_limit_refusals_total", "Requests that this member refused for the current limits of a kind.", []string{"limit"}, nil)
 )
 
 // collectPrefixMetrics reports the last survey, and requests the next one.
 func (n *node) collectPrefixMetrics(output chan<- prometheus.Metric) {
 	for quantity := range limit.QuantityCount {
-		var refusalCount uint64
+		var rejectionCount uint64
 		for _, meter := range n.quota.limits.getMeters().meters {
-			refusalCount += meter.refusalCounts[quantity].Load()
+			rejectionCount += meter.rejectionCounts[quantity].Load()
 		}
-		output <- prometheus.MustNewConstMetric(limitRefusals, prometheus.CounterValue, float64(refusalCount), quantity.String())
+		output <- prometheus.MustNewConstMetric(limitRejections, prometheus.CounterValue, float64(rejectionCount), quantity.String())
 	}
 	n.quota.survey.requestSurvey()
 	survey := n.quota.survey.latest.Load()

@@ -16,7 +16,7 @@ import (
 )
 
 // identifyDialer returns the dialer's identity if the member that it expects has this member's name.
-func (m *Member) identifyDialer(dial transport.ForeignDial) (dialer formation.Identity, isExpected bool) {
+func (m *Member) identifyDialer(dial transport.MismatchedDial) (dialer formation.Identity, isExpected bool) {
 	dialer, err := formation.DecodeDescription(dial.Description)
 	return dialer, err == nil && dialer.Expects(dial.ExpectedID, m.config.Name)
 }
@@ -24,8 +24,8 @@ func (m *Member) identifyDialer(dial transport.ForeignDial) (dialer formation.Id
 // takeDialers returns the identities of the members that have dialed a member which is not formed
 // yet. The error describes a cluster that expects its very ID, so that it must not form another.
 func (m *Member) takeDialers(own formation.Identity) (dialers []formation.Identity, expectation error) {
-	for range len(m.transport.ForeignDials()) {
-		dial := <-m.transport.ForeignDials()
+	for range len(m.transport.MismatchedDials()) {
+		dial := <-m.transport.MismatchedDials()
 		// The record of the removal can be newer than the dial.
 		if m.isRemovedPredecessor(dial.ClusterID, dial.ExpectedID) {
 			continue
@@ -54,8 +54,8 @@ func (n *node) checkPreviousCluster() error {
 		return err
 	}
 	dialerIDs := map[uint64]bool{}
-	for range len(n.transport.ForeignDials()) {
-		if err := n.checkForeignDial(<-n.transport.ForeignDials(), dialerIDs); err != nil {
+	for range len(n.transport.MismatchedDials()) {
+		if err := n.checkMismatchedDial(<-n.transport.MismatchedDials(), dialerIDs); err != nil {
 			return err
 		}
 	}
@@ -66,8 +66,8 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 	dialerIDs := map[uint64]bool{}
 	for {
 		select {
-		case dial := <-n.transport.ForeignDials():
-			if err := n.checkForeignDial(dial, dialerIDs); err != nil {
+		case dial := <-n.transport.MismatchedDials():
+			if err := n.checkMismatchedDial(dial, dialerIDs); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -76,9 +76,9 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 	}
 }
 
-// checkForeignDial stops a wiped founder, an outdated sole voter, and a member on another
+// checkMismatchedDial stops an erased initial member, an outdated single voter, and a member on another
 // machine's directory. dialerIDs collects the members of a previous cluster.
-func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64]bool) error {
+func (n *node) checkMismatchedDial(dial transport.MismatchedDial, dialerIDs map[uint64]bool) error {
 	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
 		return n.checkDeferredDial(dial)
 	}
@@ -103,8 +103,8 @@ func (n *node) checkForeignDial(dial transport.ForeignDial, dialerIDs map[uint64
 			"use this member's own directory, or an empty one", n.config.DataDirectory, n.identity.ClusterID, dial.ClusterID)
 	}
 	// A stale disk may lack the entries that added members.
-	mayBeWiped := status.DiskStatus != raft.DiskStale && directory.MayBeOfWipedFounder() && !n.member.describeSelf().HasServedSinceBefore(dialer)
-	if !mayBeWiped || !dialer.IsFormerClusterOf(n.config.describeFounder(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
+	mayBeErased := status.DiskStatus != raft.DiskStale && directory.MayBeOfErasedInitialMember() && !n.member.describeSelf().HasServedSinceBefore(dialer)
+	if !mayBeErased || !dialer.IsFormerClusterOf(n.config.describeInitialMember(n.config.InitialCluster), n.identity.ID, dial.ExpectedID) {
 		return nil
 	}
 	// One forgotten machine must not stop a cluster of three or more.

@@ -22,7 +22,7 @@ const toleratedGrowthDivisor = 32
 // Any of the full voters acts then. journal/quota.md has the reasons.
 type quota struct {
 	node *node
-	// checkNeeded holds a value when the store has grown or a peer's answer has changed.
+	// checkNeeded holds a value when the store has grown or a peer's response has changed.
 	checkNeeded chan struct{}
 	// uncheckedBytes belongs to the applier.
 	uncheckedBytes int64
@@ -68,7 +68,7 @@ func (q *quota) takeSample() quotaSample {
 
 // countAppliedEntry makes the frequency of checks follow the write rate.
 func (q *quota) countAppliedEntry(entry *raft.Entry) {
-	q.countForeignAdditions(entry)
+	q.countMismatchedAdditions(entry)
 	q.uncheckedBytes += int64(len(entry.Data))
 	if q.uncheckedBytes > q.node.growth.maxUnparsedBytes {
 		q.uncheckedBytes = 0
@@ -115,7 +115,7 @@ func (q *quota) checkUsage(ctx context.Context) {
 	}
 	level = q.peers.getClusterLevel(ctx, status.Configuration, level)
 	if status.Leader == n.identity.ID {
-		// The leader's configured quota needs no peer's answer.
+		// The leader's configured quota needs no peer's response.
 		configured := quotaSample{limit: unlimitedUsage, stats: sample.stats, compactRevision: sample.compactRevision, hasAwaitedTrim: sample.hasAwaitedTrim}
 		configured.limit.RetainedBytes = sample.limit.RetainedBytes
 		level = max(level, configured.getLevel(0))

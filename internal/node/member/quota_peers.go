@@ -16,19 +16,19 @@ import (
 )
 
 const (
-	// quotaCallTimeout bounds a request for a peer's level, and so the age of its last answer.
-	quotaCallTimeout   = 3 * time.Second
-	quotaAnswerVersion = 1
-	quotaRequestBytes  = 9
-	// maxQuotaSilence exceeds a restart. A voter that has not answered for longer cannot replace a full one in the quorum.
-	maxQuotaSilence = 2 * time.Minute
+	// quotaCallTimeout bounds a request for a peer's level, and so the age of its last response.
+	quotaCallTimeout     = 3 * time.Second
+	quotaResponseVersion = 1
+	quotaRequestBytes    = 9
+	// maxQuotaInactivity exceeds a restart. A voter that has not answered for longer cannot replace a full one in the quorum.
+	maxQuotaInactivity = 2 * time.Minute
 )
 
-// quotaAnswer is the response of transport.ServiceQuota, whose request is empty in release 0.4.0:
+// quotaResponse is the response of transport.ServiceQuota, whose request is empty in release 0.4.0:
 //
 //	request:  the sender's ID uint64, big-endian | its level byte
 //	response: version byte | level byte | is-disk-full byte | applied index uvarint
-type quotaAnswer struct {
+type quotaResponse struct {
 	level quotaLevel
 	// isDiskFull is true if the log cannot be written. That counts however far the member lags.
 	isDiskFull   bool
@@ -37,18 +37,18 @@ type quotaAnswer struct {
 	receivedAt time.Duration
 }
 
-func (a quotaAnswer) encode() []byte {
-	return binary.AppendUvarint(wire.AppendBool([]byte{quotaAnswerVersion, byte(a.level)}, a.isDiskFull), a.appliedIndex)
+func (a quotaResponse) encode() []byte {
+	return binary.AppendUvarint(wire.AppendBool([]byte{quotaResponseVersion, byte(a.level)}, a.isDiskFull), a.appliedIndex)
 }
 
-func decodeQuotaAnswer(data []byte) (quotaAnswer, error) {
+func decodeQuotaResponse(data []byte) (quotaResponse, error) {
 	reader := wire.NewReader(data)
-	reader.Version("quota answer", quotaAnswerVersion)
-	answer := quotaAnswer{level: quotaLevel(reader.Byte()), isDiskFull: reader.Bool(), appliedIndex: reader.Uvarint()}
-	if answer.level > levelFull {
+	reader.Version("quota answer", quotaResponseVersion)
+	response := quotaResponse{level: quotaLevel(reader.Byte()), isDiskFull: reader.Bool(), appliedIndex: reader.Uvarint()}
+	if response.level > levelFull {
 		reader.Fail("unknown quota level")
 	}
-	return answer, reader.Finish()
+	return response, reader.Finish()
 }
 
 func (q *quota) servePeers(ctx context.Context) error {
@@ -57,7 +57,7 @@ func (q *quota) servePeers(ctx context.Context) error {
 			q.peers.getPeer(binary.BigEndian.Uint64(request)).wasFull.Store(quotaLevel(request[quotaRequestBytes-1]) == levelFull)
 		}
 		sample, retried := q.takeSample(), q.node.disk.retriedError.Load()
-		return quotaAnswer{
+		return quotaResponse{
 			level: sample.getLevel(q.toleratedFileBytes.Load()), isDiskFull: retried != nil && vfs.IsNoSpace(*retried), appliedIndex: sample.appliedIndex,
 		}.encode(), nil
 	})
@@ -65,28 +65,28 @@ func (q *quota) servePeers(ctx context.Context) error {
 
 // quotaPeers collects the other voters' levels. Only a member that is near its own quota asks.
 type quotaPeers struct {
-	node          *node
-	client        peerClient
-	answerChanged chan struct{}
+	node            *node
+	client          peerClient
+	responseChanged chan struct{}
 	// peers has a *quotaPeer for the ID of each voter that was ever asked, or has asked.
 	peers sync.Map
-	// minAppliedIndex excludes the answers from before the last compaction or disarm.
+	// minAppliedIndex excludes the responses from before the last compaction or disarm.
 	minAppliedIndex atomic.Uint64
 }
 
 type quotaPeer struct {
 	isCallInFlight atomic.Bool
-	answer         atomic.Pointer[quotaAnswer]
+	response       atomic.Pointer[quotaResponse]
 	// wasFull refers to the last request or answer of the peer.
 	wasFull atomic.Bool
-	// failingSince is the start of the first call that has failed since the last answer, or 0.
+	// failingSince is the start of the first call that has failed since the last response, or 0.
 	failingSince atomic.Int64
 	// failedAt is the end of the last such call.
 	failedAt atomic.Int64
 }
 
-func newQuotaPeers(n *node, answerChanged chan struct{}) *quotaPeers {
-	return &quotaPeers{node: n, client: n.newPeerClient(transport.ServiceQuota, quotaCallTimeout), answerChanged: answerChanged}
+func newQuotaPeers(n *node, responseChanged chan struct{}) *quotaPeers {
+	return &quotaPeers{node: n, client: n.newPeerClient(transport.ServiceQuota, quotaCallTimeout), responseChanged: responseChanged}
 }
 
 func (p *quotaPeers) getPeer(id uint64) *quotaPeer {
@@ -95,7 +95,7 @@ func (p *quotaPeers) getPeer(id uint64) *quotaPeer {
 }
 
 // getClusterLevel returns the highest level, up to localLevel, below which no majority of the voters is.
-// It uses their last answers and asks again in the background.
+// It uses their last responses and asks again in the background.
 func (p *quotaPeers) getClusterLevel(ctx context.Context, configuration *raft.Configuration, localLevel quotaLevel) quotaLevel {
 	levels := []quotaLevel{localLevel}
 	for _, member := range configuration.Members {
@@ -113,20 +113,20 @@ func (p *quotaPeers) getClusterLevel(ctx context.Context, configuration *raft.Co
 }
 
 // getLevel takes a peer that does not answer for levelNormal, so that a restart raises no alarm. That
-// ends after maxQuotaSilence, and does not apply to a peer that was full, which may be out of memory.
+// ends after maxQuotaInactivity, and does not apply to a peer that was full, which may be out of memory.
 func (p *quotaPeer) getLevel(now time.Duration, minAppliedIndex uint64) quotaLevel {
 	failingSince := time.Duration(p.failingSince.Load())
-	switch answer := p.answer.Load(); {
-	case p.isFailing(now) && (p.wasFull.Load() || now-failingSince > maxQuotaSilence):
+	switch response := p.response.Load(); {
+	case p.isFailing(now) && (p.wasFull.Load() || now-failingSince > maxQuotaInactivity):
 		return levelFull
-	case answer == nil || now-answer.receivedAt > quotaCallTimeout:
+	case response == nil || now-response.receivedAt > quotaCallTimeout:
 		return levelNormal
-	case answer.isDiskFull:
+	case response.isDiskFull:
 		return levelFull
-	case answer.appliedIndex < minAppliedIndex:
+	case response.appliedIndex < minAppliedIndex:
 		return levelNormal
 	default:
-		return answer.level
+		return response.level
 	}
 }
 
@@ -136,8 +136,8 @@ func (p *quotaPeer) isFailing(now time.Duration) bool {
 }
 
 // recordCall takes a nil answer for a call that has failed.
-func (p *quotaPeer) recordCall(startTime, now time.Duration, answer *quotaAnswer) {
-	if answer == nil {
+func (p *quotaPeer) recordCall(startTime, now time.Duration, response *quotaResponse) {
+	if response == nil {
 		if !p.isFailing(startTime) {
 			// A call lasts beyond its timeout only while this member is paused.
 			p.failingSince.Store(int64(max(startTime, now-quotaCallTimeout)))
@@ -145,24 +145,24 @@ func (p *quotaPeer) recordCall(startTime, now time.Duration, answer *quotaAnswer
 		p.failedAt.Store(int64(now))
 		return
 	}
-	answer.receivedAt = now
-	p.answer.Store(answer)
-	p.wasFull.Store(answer.level == levelFull)
+	response.receivedAt = now
+	p.response.Store(response)
+	p.wasFull.Store(response.level == levelFull)
 	p.failingSince.Store(0)
 }
 
 func (p *quotaPeers) askPeer(ctx context.Context, id uint64, peer *quotaPeer, localLevel quotaLevel) {
 	defer peer.isCallInFlight.Store(false)
 	startTime := p.node.getTime()
-	var answer *quotaAnswer
+	var reply *quotaResponse
 	response, err := p.client.call(ctx, id, append(binary.BigEndian.AppendUint64(nil, p.node.identity.ID), byte(localLevel)))
-	if decoded, decodeErr := decodeQuotaAnswer(response); err == nil && decodeErr == nil {
-		answer = &decoded
+	if decoded, decodeErr := decodeQuotaResponse(response); err == nil && decodeErr == nil {
+		reply = &decoded
 	}
 	now, minAppliedIndex := p.node.getTime(), p.minAppliedIndex.Load()
 	previousLevel := peer.getLevel(now, minAppliedIndex)
-	peer.recordCall(startTime, now, answer)
+	peer.recordCall(startTime, now, reply)
 	if previousLevel < peer.getLevel(now, minAppliedIndex) {
-		wait.Notify(p.answerChanged)
+		wait.Notify(p.responseChanged)
 	}
 }

@@ -54,14 +54,14 @@ func TestQuotaLevels(t *testing.T) {
 }
 
 func FuzzDecodeQuotaAnswer(f *testing.F) {
-	f.Add(quotaAnswer{level: levelFull, isDiskFull: true, appliedIndex: 1 << 40}.encode())
+	f.Add(quotaResponse{level: levelFull, isDiskFull: true, appliedIndex: 1 << 40}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		answer, err := decodeQuotaAnswer(data)
+		response, err := decodeQuotaResponse(data)
 		if err != nil {
 			return
 		}
-		if decoded, err := decodeQuotaAnswer(answer.encode()); err != nil || decoded != answer || answer.level > levelFull {
-			t.Fatalf("%+v was decoded as %+v, %v", answer, decoded, err)
+		if decoded, err := decodeQuotaResponse(response.encode()); err != nil || decoded != response || response.level > levelFull {
+			t.Fatalf("%+v was decoded as %+v, %v", response, decoded, err)
 		}
 	})
 }

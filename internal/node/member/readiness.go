@@ -40,10 +40,10 @@ func (m *Member) IsBackfilling() bool {
 }
 
 // checkChangeKeepsHistory is Replica.CheckChangeKeepsHistory, with time for an outdated report to be replaced.
-func (n *node) checkChangeKeepsHistory(ctx context.Context, change raft.Change) (refusal error) {
+func (n *node) checkChangeKeepsHistory(ctx context.Context, change raft.Change) (rejection error) {
 	_ = wait.Until(ctx, historyReportTimeout, "the change keeps the history", func() bool {
-		refusal = n.replica.CheckChangeKeepsHistory(change)
-		return refusal == nil
+		rejection = n.replica.CheckChangeKeepsHistory(change)
+		return rejection == nil
 	})
-	return refusal
+	return rejection
 }

@@ -25,8 +25,8 @@ const (
 // identityGuard is the state of the checks against other clusters at this member's addresses.
 type identityGuard struct {
 	serving servingPeriod
-	// foreignPeerFound holds a value once a peer URL has rejected this member's cluster ID.
-	foreignPeerFound chan struct{}
+	// mismatchedPeerFound holds a value once a peer URL has rejected this member's cluster ID.
+	mismatchedPeerFound chan struct{}
 	// hasYielded is set if this member has stopped for the cluster that it was to replace.
 	hasYielded atomic.Bool
 	// formationWait, unless nil, is why the member has not formed or joined a cluster.
@@ -89,9 +89,9 @@ func (n *node) checkDialOfPredecessor(dialer formation.Identity) error {
 		return n.checkRestoreMistake(dialer)
 	}
 	peers := formation.ListPredecessorPeers(own, []formation.Identity{n.member.describeBackup()}, nil)
-	answers, _ := splitResults(n.querier.queryEach(n.ctx, peers, own.IsUndoneBy))
-	if index := slices.IndexFunc(answers, own.IsUndoneBy); index >= 0 {
-		return n.stopAsReplaced(own, answers[index])
+	responses, _ := splitResults(n.querier.queryEach(n.ctx, peers, own.IsUndoneBy))
+	if index := slices.IndexFunc(responses, own.IsUndoneBy); index >= 0 {
+		return n.stopAsReplaced(own, responses[index])
 	}
 	return nil
 }
@@ -116,19 +116,19 @@ func (n *node) checkReplacementAtStart() error {
 	defer cancel()
 	peers, _ := n.listUnconnectedPeers()
 	// While the cluster serves, this member adds no risk, and detectReplacement decides.
-	answers, _ := splitResults(n.querier.queryEach(ctx, peers, func(answer formation.Identity) bool {
-		return answer.ClusterID == n.identity.ClusterID && answer.IsServing
+	responses, _ := splitResults(n.querier.queryEach(ctx, peers, func(response formation.Identity) bool {
+		return response.ClusterID == n.identity.ClusterID && response.IsServing
 	}))
 	record, _ := n.hostRecords.readMembershipRecord()
 	own, reinstatement := *n.member.describeSelf(), n.lineage.current.Load().Reinstatement
-	survey := formation.Survey{Own: own, Answers: answers, HostRecord: record.Identity, IsStarting: true}
+	survey := formation.Survey{Own: own, Responses: responses, HostRecord: record.Identity, IsStarting: true}
 	if reinstatement.Epoch != 0 {
 		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))
 	}
 	if replacement := survey.FindReplacement(); replacement != nil {
 		return n.stopAsReplaced(own, *replacement)
 	}
-	succession := own.MergeSuccessions(answers).Merge(survey.Reinstatement)
+	succession := own.MergeSuccessions(responses).Merge(survey.Reinstatement)
 	if succession.Equal(own.Succession) {
 		return nil
 	}
@@ -142,13 +142,13 @@ func (n *node) checkReplacementAtStart() error {
 // The transport reports that only once, and the earlier session with that peer can still count as connected then.
 func (n *node) detectReplacement(ctx context.Context) error {
 	startedAt := time.Now()
-	wait.ForSignal(ctx, n.guard.foreignPeerFound)
+	wait.ForSignal(ctx, n.guard.mismatchedPeerFound)
 	for ; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 		if unconnected, _ := n.listUnconnectedPeers(); len(unconnected) == 0 {
 			continue
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
-		survey.Answers, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
+		survey.Responses, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
 		survey.Own = *n.member.describeSelf()
 		_, survey.ConnectedIDs = n.listUnconnectedPeers()
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {

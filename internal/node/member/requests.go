@@ -24,20 +24,20 @@ const (
 	handoffPollInterval = 2 * time.Millisecond
 )
 
-// LeaseAnswer is the leader's answer about a lease. Its TTL is 0 for an unknown lease.
-type LeaseAnswer = replica.Answer
+// LeaseResponse is the leader's response about a lease. Its TTL is 0 for an unknown lease.
+type LeaseResponse = replica.Response
 
 // ErrAuthOutdated is described in package replica.
 var ErrAuthOutdated = replica.ErrAuthOutdated
 
 // call receives the single callback of one request.
 type call struct {
-	done     chan struct{}
-	result   state.Result
-	answer   LeaseAnswer
-	err      error
-	onResult func(state.Result, error)
-	onAnswer func(LeaseAnswer, error)
+	done       chan struct{}
+	result     state.Result
+	response   LeaseResponse
+	err        error
+	onResult   func(state.Result, error)
+	onResponse func(LeaseResponse, error)
 }
 
 func newCallPool() *sync.Pool {
@@ -47,8 +47,8 @@ func newCallPool() *sync.Pool {
 			c.result, c.err = result, err
 			c.done <- struct{}{}
 		}
-		c.onAnswer = func(answer LeaseAnswer, err error) {
-			c.answer, c.err = answer, err
+		c.onResponse = func(response LeaseResponse, err error) {
+			c.response, c.err = response, err
 			c.done <- struct{}{}
 		}
 		return c
@@ -65,10 +65,10 @@ func WithoutEarlyReturn(ctx context.Context) context.Context {
 
 // execute submits a request and waits for it. The end of ctx is reported as a
 // timeout, because clientv3 repeats a write that ends as canceled.
-func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *call)) (state.Result, LeaseAnswer, error) {
+func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *call)) (state.Result, LeaseResponse, error) {
 	n := m.node.Load()
 	if n == nil {
-		return state.Result{}, LeaseAnswer{}, apierror.ErrRedirect
+		return state.Result{}, LeaseResponse{}, apierror.ErrRedirect
 	}
 	c := n.calls.Get().(*call)
 	submit(n.replica, c)
@@ -84,12 +84,12 @@ func (m *Member) execute(ctx context.Context, submit func(*replica.Replica, *cal
 			<-c.done
 			c.result.Txn.Release()
 		}()
-		return state.Result{}, LeaseAnswer{}, rpctypes.ErrGRPCTimeout
+		return state.Result{}, LeaseResponse{}, rpctypes.ErrGRPCTimeout
 	}
-	result, answer, err := c.result, c.answer, c.err
-	c.result, c.answer = state.Result{}, LeaseAnswer{}
+	result, response, err := c.result, c.response, c.err
+	c.result, c.response = state.Result{}, LeaseResponse{}
 	n.calls.Put(c)
-	return result, answer, err
+	return result, response, err
 }
 
 // Propose replicates command and returns its result; Result.Err is returned as
@@ -125,39 +125,39 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 
 // WaitLinearizable returns once Machine has every write that was acknowledged before the call.
 func (m *Member) WaitLinearizable(ctx context.Context) error {
-	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Read(c.onAnswer) })
+	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.Read(c.onResponse) })
 	return err
 }
 
 // WaitForAuthChanges is WaitLinearizable for the auth state alone.
 func (m *Member) WaitForAuthChanges(ctx context.Context) error {
-	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ReadAuth(c.onAnswer) })
+	_, _, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.ReadAuth(c.onResponse) })
 	return err
 }
 
 // RenewLease restarts the TTL of the lease with id. It calls done once, perhaps
 // before it returns and not in the order of the calls. done must not block or call the Member.
-func (m *Member) RenewLease(id int64, authStamp auth.Stamp, done func(LeaseAnswer, error)) {
+func (m *Member) RenewLease(id int64, authStamp auth.Stamp, done func(LeaseResponse, error)) {
 	if n := m.node.Load(); n != nil {
 		n.replica.RenewLease(id, authStamp, done)
 	} else {
-		done(LeaseAnswer{}, apierror.ErrRedirect)
+		done(LeaseResponse{}, apierror.ErrRedirect)
 	}
 }
 
 // RenewLeaseByDatagram is described in package replica.
-func (m *Member) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(LeaseAnswer, error)) {
+func (m *Member) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(LeaseResponse, error)) {
 	if n := m.node.Load(); n != nil {
 		n.replica.RenewLeaseByDatagram(id, authStamp, done)
 	} else {
-		done(LeaseAnswer{}, apierror.ErrRedirect)
+		done(LeaseResponse{}, apierror.ErrRedirect)
 	}
 }
 
 // GetLeaseRemaining asks the leader about the lease with id. It implies WaitLinearizable.
-func (m *Member) GetLeaseRemaining(ctx context.Context, id int64) (LeaseAnswer, error) {
-	_, answer, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.GetLeaseRemaining(id, c.onAnswer) })
-	return answer, err
+func (m *Member) GetLeaseRemaining(ctx context.Context, id int64) (LeaseResponse, error) {
+	_, response, err := m.execute(ctx, func(r *replica.Replica, c *call) { r.GetLeaseRemaining(id, c.onResponse) })
+	return response, err
 }
 
 // GetConfiguration returns the latest membership that this member knows, or nil before it belongs to a cluster.
@@ -168,7 +168,7 @@ func (m *Member) GetConfiguration() *raft.Configuration {
 	return nil
 }
 
-// ChangeMembership commits change. A refusal wraps one of package raft's errors.
+// ChangeMembership commits change. A rejection wraps one of package raft's errors.
 func (m *Member) ChangeMembership(ctx context.Context, change raft.Change) error {
 	if err := m.WaitLinearizable(ctx); err != nil {
 		return err
@@ -184,7 +184,7 @@ func (m *Member) ChangeMembership(ctx context.Context, change raft.Change) error
 		return err
 	}
 	_, _, err = m.execute(ctx, func(r *replica.Replica, c *call) {
-		r.ChangeMembershipFor(replica.Caller{Deadline: deadline, Canceled: ctx.Done()}, change, c.onAnswer)
+		r.ChangeMembershipFor(replica.Caller{Deadline: deadline, Canceled: ctx.Done()}, change, c.onResponse)
 	})
 	return err
 }

@@ -176,7 +176,7 @@ func (r *reserve) checkWrite(now time.Duration, write *reserveWrite, isFinal boo
 	}
 	hasSpareSpace := growth.total < tier.maxSpareGrowth && growth.files < 1
 	if !hasSpareSpace && !tier.ledger.isLight(now, &write.flow, cost, room) {
-		// Without this, a refused flood would be light again in each window.
+		// Without this, a rejected flood would be light again in each window.
 		tier.ledger.recordDemand(now, &write.flow, cost)
 		return false
 	}
@@ -200,8 +200,8 @@ func (r *reserve) weighCost(write *reserveWrite) float64 {
 	return float64(write.cost + growthCostFactor*write.growthBytes)
 }
 
-// recordForeignAddition counts an addition that another member has admitted.
-func (r *reserve) recordForeignAddition(now time.Duration, addition *state.Addition) {
+// recordMismatchedAddition counts an addition that another member has admitted.
+func (r *reserve) recordMismatchedAddition(now time.Duration, addition *state.Addition) {
 	// The large writes that were in flight at the alarm have failed, and must cause no debt.
 	if !r.machine.FitsReserve(addition) {
 		return

@@ -29,7 +29,7 @@ type restoreGate struct {
 	// recorded has the clusters of the backup and of the host record, and running the last ones that have answered or dialed.
 	recorded, running []formation.Identity
 	dialers           map[uint64]recentDialer
-	// isOpen saves the queries of unreachable machines while the founders finish their agreement.
+	// isOpen saves the queries of unreachable machines while the initial members finish their agreement.
 	isOpen bool
 }
 
@@ -57,7 +57,7 @@ func (g *restoreGate) listEarlierClusters() []formation.Identity {
 // takeDialers returns the members that have dialed within dialerLifetime.
 func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
 	maps.DeleteFunc(g.dialers, func(_ uint64, dialer recentDialer) bool { return time.Since(dialer.dialedAt) > dialerLifetime })
-	dials := g.member.transport.ForeignDials()
+	dials := g.member.transport.MismatchedDials()
 	for range len(dials) {
 		identity, err := formation.DecodeDescription((<-dials).Description)
 		if err == nil && len(g.dialers) < maxGateDialers {
@@ -71,11 +71,11 @@ func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
 }
 
 // checkPredecessors returns a reason to wait, or a conflict, with which the member exits. It decides only once enough
-// founders run, so that the members of a cluster can be restored one after the other.
-func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughFounders bool) (waitReason, conflict error) {
+// initial members run, so that the members of a cluster can be restored one after the other.
+func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitialMembers bool) (waitReason, conflict error) {
 	m, dialers := g.member, g.takeDialers()
-	g.isOpen = g.isOpen && hasEnoughFounders
-	if g.isOpen || !hasEnoughFounders {
+	g.isOpen = g.isOpen && hasEnoughInitialMembers
+	if g.isOpen || !hasEnoughInitialMembers {
 		return nil, nil
 	}
 	if m.transport.GetRemainingDialWait() > 0 {
@@ -85,15 +85,15 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughFounder
 	peers := formation.ListPredecessorPeers(own, slices.Concat(g.recorded, dialers), m.config.InitialCluster)
 	results := m.querier.queryEach(m.ctx, peers, nil)
 	for _, result := range results {
-		if result.err == nil && result.answer.IsFormed {
-			found.Running = append(found.Running, result.answer)
+		if result.err == nil && result.response.IsFormed {
+			found.Running = append(found.Running, result.response)
 		} else if errors.Is(result.err, transport.RejectionUnavailable) {
 			found.Loading = append(found.Loading, result.peer)
 		}
 	}
-	// A founder that has formed the new cluster meanwhile dials too.
+	// An initial member that has formed the new cluster meanwhile dials too.
 	found.Running = slices.DeleteFunc(append(found.Running, g.takeDialers()...), func(other formation.Identity) bool {
-		return slices.Contains(other.FounderNonces, own.Nonce)
+		return slices.Contains(other.InitialMemberNonces, own.Nonce)
 	})
 	// A cluster that the operator then stops is still an earlier one.
 	if len(found.Running) > 0 {
@@ -107,16 +107,16 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughFounder
 	if majority != nil {
 		return fmt.Errorf("this restore replaces a cluster of which a majority still runs; stop %s", formatPeers(majority)), nil
 	}
-	waitReason, conflict = g.checkSurvivors(results)
+	waitReason, conflict = g.checkRemainingMembers(results)
 	g.isOpen = waitReason == nil && conflict == nil
 	return waitReason, conflict
 }
 
-// checkSurvivors is the part of checkPredecessors for --force-new-cluster.
-func (g *restoreGate) checkSurvivors(results []queryResult) (waitReason, conflict error) {
-	answers, _ := splitResults(results)
-	for _, answer := range answers {
-		isFinal, err := g.member.lineage.current.Load().Forced.CheckSurvivor(answer)
+// checkRemainingMembers is the part of checkPredecessors for --force-new-cluster.
+func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, conflict error) {
+	responses, _ := splitResults(results)
+	for _, response := range responses {
+		isFinal, err := g.member.lineage.current.Load().Forced.CheckRemainingMember(response)
 		if isFinal {
 			return nil, g.member.recordConflict(g.store, err.Error(), formation.Succession{})
 		}

@@ -23,14 +23,14 @@ func (n *node) collectMaxVersions(ctx context.Context) error {
 				peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 			}
 		}
-		answers, _ := n.querier.queryPeers(ctx, peers) // A peer without an answer is silent.
+		responses, _ := n.querier.queryPeers(ctx, peers) // A peer without a response is unresponsive.
 		maxVersions := map[uint64]version.Cluster{n.identity.ID: n.config.getMaxVersion()}
-		for _, answer := range answers {
-			maxVersions[answer.ID] = answer.MaxVersion
+		for _, response := range responses {
+			maxVersions[response.ID] = response.MaxVersion
 		}
 		n.maxVersions.Store(&maxVersions)
 		interval := maxVersionsInterval
-		if len(answers) < len(peers) {
+		if len(responses) < len(peers) {
 			interval = directoryCheckInterval
 		}
 		_ = wait.Sleep(ctx, interval)
@@ -44,15 +44,15 @@ func (n *node) estimateRiseBlocker(member MemberStatus) raft.RiseBlocker {
 	if maxVersions == nil {
 		return ""
 	}
-	maxVersion, hasAnswered := (*maxVersions)[member.ID]
+	maxVersion, hasResponded := (*maxVersions)[member.ID]
 	switch {
-	case member.Role == "learner" && (!member.Health.IsHeard || !hasAnswered):
+	case member.Role == "learner" && (!member.Health.IsReachable || !hasResponded):
 		// The leader waits only briefly for it.
-	case !member.Health.IsHeard:
-		return raft.BlockerSilent
+	case !member.Health.IsReachable:
+		return raft.BlockerUnresponsive
 	case !member.Health.Report.IsPromoted && member.Role != "learner":
 		return raft.BlockerNotPromoted
-	case hasAnswered && maxVersion < version.MaxCluster:
+	case hasResponded && maxVersion < version.MaxCluster:
 		return raft.BlockerHeld
 	}
 	return ""

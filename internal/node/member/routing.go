@@ -30,8 +30,8 @@ func (m *Member) ListServingPeers() []uint64 {
 	return nil
 }
 
-// ListHeardPeers returns the peers that this member hears, whether or not they serve.
-func (m *Member) ListHeardPeers() (ids []uint64) {
+// ListReachablePeers returns the peers that this member hears, whether or not they serve.
+func (m *Member) ListReachablePeers() (ids []uint64) {
 	if n := m.node.Load(); n != nil {
 		n.replica.VisitPeerReports(func(id uint64, _ health.Report) { ids = append(ids, id) })
 	}

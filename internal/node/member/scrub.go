@@ -21,7 +21,7 @@ const (
 	maxScrubPause    = time.Minute
 )
 
-// valueScrubber finds the damaged values that no client reads, while other copies still exist. The storage then repairs them.
+// valueScrubber finds the corrupted values that no client reads, while other copies still exist. The storage then repairs them.
 type valueScrubber struct {
 	store  *mvcc.Store
 	logger *slog.Logger
@@ -44,7 +44,7 @@ func (s valueScrubber) runPass(ctx context.Context) {
 			lastErr = err
 		}
 		if isDone {
-			s.logger.Info("scrubbed the stored values", "values", pass.ValueCount, "bytes", pass.ByteCount, "damaged", pass.DamagedCount,
+			s.logger.Info("scrubbed the stored values", "values", pass.ValueCount, "bytes", pass.ByteCount, "damaged", pass.CorruptedCount,
 				"duration", time.Since(passStartTime).Round(time.Second), "error", lastErr)
 			return
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // maxServingGap is the longest pause or election that does not end a servingPeriod. A restored
-// member waits as long for the answer of a paused peer, so a cluster that it found paused never counts as having served.
+// member waits as long for the response of a paused peer, so a cluster that it found paused never counts as having served.
 const maxServingGap = discoveryTimeout
 
 // servingPeriod measures formation.Identity.ServingDuration.
@@ -67,9 +67,9 @@ func (n *node) inheritServingPeriod(ctx context.Context) {
 	// An unreachable peer must not cause a gap in this member's own period.
 	ctx, cancel := context.WithTimeout(ctx, maxServingGap/2)
 	defer cancel()
-	n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(answer formation.Identity) bool {
-		if answer.ClusterID == n.identity.ClusterID {
-			n.guard.serving.extendStart(time.Now().Add(-answer.ServingDuration))
+	n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(response formation.Identity) bool {
+		if response.ClusterID == n.identity.ClusterID {
+			n.guard.serving.extendStart(time.Now().Add(-response.ServingDuration))
 		}
 		return false
 	})

@@ -164,8 +164,8 @@ func (m *Member) describeState() Status {
 	if err := checkCommits(current.Members); err != nil {
 		status.Errors = append(status.Errors, err.Error())
 	}
-	if verdict := current.Members[0].Verdict; !verdict.IsHealthy() {
-		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", verdict))
+	if healthStatus := current.Members[0].HealthStatus; !healthStatus.IsHealthy() {
+		status.Errors = append(status.Errors, fmt.Sprintf("degraded: %v", healthStatus))
 	}
 	for _, member := range core.Configuration.Members {
 		status.Members = append(status.Members, n.describeMember(member, &current))
@@ -205,7 +205,7 @@ func (n *node) describeMember(member raft.Member, current *replica.Status) Membe
 		status.Role = "leader"
 	case member.IsPermanentLearner():
 		status.Role = "learner"
-	case status.Health.IsHeard && (!status.Health.Report.IsPromoted || !status.Health.Report.HasCompleteHistory):
+	case status.Health.IsReachable && (!status.Health.Report.IsPromoted || !status.Health.Report.HasCompleteHistory):
 		status.Role = "catching_up"
 	}
 	status.IsUnlinked = status.Health.ID == 0 && current.Raft.FeedConfiguration != nil

@@ -12,9 +12,9 @@ import (
 const (
 	// maxDiskReads bounds the goroutines, and their buffers, that wait for the disk.
 	maxDiskReads = 64
-	// Each read adds readAllowance, and its size at minReadBytesPerSecond, to the timeout of its series.
+	// Each read adds readBudget, and its size at minReadBytesPerSecond, to the timeout of its series.
 	// So a series of any length finishes on a healthy disk.
-	readAllowance         = 2 * time.Millisecond
+	readBudget            = 2 * time.Millisecond
 	minReadBytesPerSecond = 20 << 20
 	// slowDiskDuration is how long the peers are asked first after the end of a read that timed out.
 	slowDiskDuration = time.Second
@@ -80,7 +80,7 @@ func (s *readSeries) ReadValue(address uint64, destination []byte) error {
 	if s.hasTimedOut {
 		return mvcc.ErrReadTimeout
 	}
-	deadline := time.Now().Add(s.remaining + readAllowance + time.Duration(len(destination))*time.Second/minReadBytesPerSecond)
+	deadline := time.Now().Add(s.remaining + readBudget + time.Duration(len(destination))*time.Second/minReadBytesPerSecond)
 	timer := time.NewTimer(time.Until(deadline))
 	defer timer.Stop()
 	// result has no buffer, so exactly one side ends up with the bytes.

@@ -20,19 +20,19 @@ func (n *node) isServing(status raft.Status) bool {
 
 // canPeersReplaceData implements storage.Config.IsReplaceable. During an outage
 // of storage that the members share, too few of them serve, so each keeps its files.
-func (m *Member) canPeersReplaceData(encodedIdentity []byte, refusalLog *rate.Sometimes) bool {
+func (m *Member) canPeersReplaceData(encodedIdentity []byte, rejectionLog *rate.Sometimes) bool {
 	identity, err := formation.DecodeIdentity(encodedIdentity)
 	if err != nil || !identity.IsFormed {
 		return false
 	}
-	answers, _ := m.querier.queryPeers(m.ctx, slices.Concat(identity.ListPeers(), m.config.listOthers(m.config.InitialCluster)))
-	// The answers name the members that were added since.
-	if newest := identity.FindNewestAnswer(answers); newest != nil {
-		answers, _ = m.querier.queryPeers(m.ctx, newest.ListPeers())
+	responses, _ := m.querier.queryPeers(m.ctx, slices.Concat(identity.ListPeers(), m.config.listOthers(m.config.InitialCluster)))
+	// The responses name the members that were added since.
+	if newest := identity.FindNewestResponse(responses); newest != nil {
+		responses, _ = m.querier.queryPeers(m.ctx, newest.ListPeers())
 	}
-	hasQuorum := identity.HasServingQuorum(answers)
+	hasQuorum := identity.HasServingQuorum(responses)
 	if !hasQuorum {
-		refusalLog.Do(func() {
+		rejectionLog.Do(func() {
 			m.config.Logger.Warn("keeping the unreadable data, because too few other members serve to replace it")
 		})
 	}

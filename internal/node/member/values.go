@@ -50,7 +50,7 @@ func (p *valuePeers) FetchValues(peer uint64, request []byte) ([]byte, error) {
 	return response, err
 }
 
-// serveValues answers the peers whose copies of values are damaged.
+// serveValues answers the peers whose copies of values are corrupted.
 func (n *node) serveValues(ctx context.Context) error {
 	return n.servePeerCalls(ctx, transport.ServiceValues, n.machine.Store().ServeValues)
 }
@@ -64,7 +64,7 @@ func (n *node) describeUnavailableValues() (descriptions []string) {
 	if count := store.Stats().UnavailableValues; count > int64(len(descriptions)) {
 		descriptions = append(descriptions, fmt.Sprintf("no member supplies %d damaged values in all; if they are too many to replace, use `steadykv snapshot restore`", count))
 	}
-	if value, isBlocked := errors.AsType[*mvcc.ValueError](n.replica.Applier().GetBlockedEntry().Cause); isBlocked && errors.Is(value, mvcc.ErrDamaged) {
+	if value, isBlocked := errors.AsType[*mvcc.ValueError](n.replica.Applier().GetBlockedEntry().Cause); isBlocked && errors.Is(value, mvcc.ErrCorrupted) {
 		descriptions = append(descriptions, fmt.Sprintf("the next entry compares the damaged value of revision %d, so this member applies nothing; "+
 			"start all members, and use `steadykv snapshot export` and `steadykv snapshot restore` if all report this", value.Revision))
 	}

@@ -37,7 +37,7 @@ func (m *Member) CheckCommits() error {
 	return nil
 }
 
-// checkCommits uses no verdict, because verdicts are relative and ignore a shared fault.
+// checkCommits uses no health status, because health statuses are relative and ignore a shared fault.
 func checkCommits(members []health.MemberStatus) error {
 	var voterCount, writableCount int
 	var blockedIDs []uint64
@@ -46,25 +46,25 @@ func checkCommits(members []health.MemberStatus) error {
 			continue
 		}
 		voterCount++
-		if member.IsHeard && (member.Report.IsDiskFull || isSyncBlocked(member.Disk)) {
+		if member.IsReachable && (member.Report.IsDiskFull || isSyncBlocked(member.Disk)) {
 			blockedIDs = append(blockedIDs, member.ID)
-		} else if member.IsHeard || isHeardByPeer(members, member.ID) {
+		} else if member.IsReachable || isReachableByPeer(members, member.ID) {
 			writableCount++
 		}
 	}
-	if len(blockedIDs) == 0 || writableCount > voterCount/2 || members[0].Verdict.Has(health.CodeIsolated) {
+	if len(blockedIDs) == 0 || writableCount > voterCount/2 || members[0].HealthStatus.Has(health.CodeIsolated) {
 		return nil
 	}
 	return fmt.Errorf("no write can commit: %d of %d voters can store it; the disks of members %x are full or hung", writableCount, voterCount, blockedIDs)
 }
 
-func isHeardByPeer(members []health.MemberStatus, id uint64) bool {
+func isReachableByPeer(members []health.MemberStatus, id uint64) bool {
 	return slices.ContainsFunc(members, func(peer health.MemberStatus) bool {
-		return peer.IsHeard && slices.ContainsFunc(peer.Links, func(link health.LinkStatus) bool { return link.PeerID == id && !link.IsSilent })
+		return peer.IsReachable && slices.ContainsFunc(peer.Links, func(link health.LinkStatus) bool { return link.PeerID == id && !link.IsUnresponsive })
 	})
 }
 
-// CountShedWrites counts writes that were refused before Propose as failed proposals.
+// CountShedWrites counts writes that were rejected before Propose as failed proposals.
 func (m *Member) CountShedWrites(writeCount int) {
 	if n := m.node.Load(); n != nil {
 		n.failedProposalCount.Add(uint64(writeCount))

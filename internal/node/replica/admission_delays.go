@@ -21,7 +21,7 @@ type trailingMeter struct {
 }
 
 func servesWithoutFault(member *health.MemberStatus) bool {
-	return member.IsHeard && member.Verdict.IsHealthy() && member.Report.IsServing && !member.Report.RequestsDrain
+	return member.IsReachable && member.HealthStatus.IsHealthy() && member.Report.IsServing && !member.Report.RequestsDrain
 }
 
 // update runs at each tick.
@@ -42,7 +42,7 @@ func (m *trailingMeter) update(runningTime, quorumSyncDuration, quorumPendingAge
 		lowestIndex = min(lowestIndex, report.AppliedIndex)
 		if first := slices.IndexFunc(m.samples, func(sample lagSample) bool { return sample.index > report.AppliedIndex }); first >= 0 {
 			// An entry and the report of it each cross the peer's distance.
-			lag = max(lag, runningTime-m.samples[first].time-peer.Silence-peer.QuorumRoundTrip)
+			lag = max(lag, runningTime-m.samples[first].time-peer.Inactivity-peer.QuorumRoundTrip)
 		}
 	}
 	m.samples = slices.DeleteFunc(m.samples, func(sample lagSample) bool { return sample.index <= lowestIndex })

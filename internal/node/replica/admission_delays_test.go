@@ -16,12 +16,12 @@ func TestOnlyAHealthyVoterTrails(t *testing.T) {
 	}{
 		"healthy": {func(*health.MemberStatus) {}, (lagTicks - 1) * TickInterval},
 		"distant": {func(peer *health.MemberStatus) { peer.QuorumRoundTrip = lagTicks * TickInterval }, 0},
-		"lossy":   {func(peer *health.MemberStatus) { peer.Verdict.Code = health.CodeSendLoss }, 0},
+		"lossy":   {func(peer *health.MemberStatus) { peer.HealthStatus.Code = health.CodeSendLoss }, 0},
 		"learner": {func(peer *health.MemberStatus) { peer.IsLearner = true }, 0},
 		"drained": {func(peer *health.MemberStatus) { peer.Report.RequestsDrain = true }, 0},
 	} {
 		var meter trailingMeter
-		signals := &routing.Signals{Peers: []health.MemberStatus{{IsHeard: true, Report: health.Report{IsServing: true}}}}
+		signals := &routing.Signals{Peers: []health.MemberStatus{{IsReachable: true, Report: health.Report{IsServing: true}}}}
 		test.change(&signals.Peers[0])
 		for tick := range uint64(100) {
 			signals.Self.Report.AppliedIndex, signals.Peers[0].Report.AppliedIndex = tick+lagTicks, tick

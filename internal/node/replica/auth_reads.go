@@ -6,7 +6,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
-// ErrAuthOutdated is the leader's refusal of a renewal whose permission check may have missed an auth change.
+// ErrAuthOutdated is the leader's rejection of a renewal whose permission check may have missed an auth change.
 var ErrAuthOutdated = errors.New("the renewal was checked with an outdated auth state")
 
 // isAuthOutdated reports whether a committed entry can have taken away access that the state with stamp gave.
@@ -16,6 +16,6 @@ func (l *leaderRole) isAuthOutdated(stamp auth.Stamp) bool {
 
 // ReadAuth calls done once the state machine has every auth change that was acknowledged before
 // this call. Unlike Read, it does not wait for other entries, of which one can take seconds.
-func (r *Replica) ReadAuth(done func(Answer, error)) {
+func (r *Replica) ReadAuth(done func(Response, error)) {
 	r.inbox.submitQuery(query{kind: queryAuthRead, done: done})
 }

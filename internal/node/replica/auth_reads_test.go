@@ -18,9 +18,9 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 	isFinished := false
 	startRead := func(readIndex uint64) {
 		isFinished = false
-		r.ReadAuth(func(_ Answer, err error) { isFinished = err == nil })
+		r.ReadAuth(func(_ Response, err error) { isFinished = err == nil })
 		r.drainRequests()
-		r.queries.handleAnswer(queryResponse{id: r.queries.pending[0].id, index: readIndex})
+		r.queries.handleResponse(queryResponse{id: r.queries.pending[0].id, index: readIndex})
 	}
 	expectFinished := func(description string, expected bool) {
 		t.Helper()

@@ -85,8 +85,8 @@ func TestAcknowledgementsAndCommitsTakeWaitingRequestsAlong(t *testing.T) {
 
 func TestReadCompletesByTimersWhileNoDiskSyncs(t *testing.T) {
 	leader, follower := newBatchingCluster(t)
-	c, isAnswered := leader.cluster, false
-	follower.Read(func(_ Answer, err error) { isAnswered = err == nil })
+	c, hasResponse := leader.cluster, false
+	follower.Read(func(_ Response, err error) { hasResponse = err == nil })
 	for deadline := c.now + 5*testBatchDelay; c.now < deadline; c.now += testBatchDelay / 10 {
 		for _, m := range []*batchingMember{leader, follower} {
 			if len(m.StepNeeded()) > 0 || m.scheduledAt == c.now {
@@ -94,7 +94,7 @@ func TestReadCompletesByTimersWhileNoDiskSyncs(t *testing.T) {
 			}
 		}
 	}
-	if !isAnswered {
+	if !hasResponse {
 		t.Errorf("the read has no answer after %v", 5*testBatchDelay)
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A membership change is not idempotent, and its copies can be delayed without limit. It takes
-// effect at most once, and never after its refusal, by three rules:
+// effect at most once, and never after its rejection, by three rules:
 //
 //   - A request names a term, and the leaders of other terms drop it.
 //   - A process has one change in progress. The leader decides it once, repeats that answer, and drops earlier ones.
@@ -32,7 +32,7 @@ type changeAttempt struct {
 	term uint64
 	// reflectedIndex, unless 0, is a committed configuration of term that reflects the change.
 	reflectedIndex uint64
-	// hasSkippedEntries is set by an import, after which only the answer of term's leader tells the outcome.
+	// hasSkippedEntries is set by an import, after which only the response of term's leader tells the outcome.
 	hasSkippedEntries bool
 }
 
@@ -45,7 +45,7 @@ type leaderChange struct {
 	probe      raft.VoterProbe
 	// index is 0 until the change is appended.
 	index uint64
-	// response is nil until the change is refused or committed.
+	// response is nil until the change is rejected or committed.
 	response *queryResponse
 }
 
@@ -64,7 +64,7 @@ func (q *queries) prepareChange(pending *queryBatch, isImporting bool) bool {
 		return false
 	}
 	if pending.attempt.term == 0 {
-		// The IDs of a process's attempts ascend, and no answer to an earlier attempt matches.
+		// The IDs of a process's attempts ascend, and no response to an earlier attempt matches.
 		pending.id, pending.isSent = q.route.newQueryID(), false
 		pending.attempt = changeAttempt{term: q.status.Term, hasSkippedEntries: isImporting}
 	}
@@ -90,7 +90,7 @@ func (q *queries) resolveChange(committed []*raft.Entry, isImporting bool) {
 		}
 		switch {
 		case attempt.reflectedIndex != 0:
-			q.handleAnswer(queryResponse{id: pending.id, index: attempt.reflectedIndex})
+			q.handleResponse(queryResponse{id: pending.id, index: attempt.reflectedIndex})
 		case attempt.hasSkippedEntries:
 			q.failIf(func(other *queryBatch) bool { return other == pending }, rpctypes.ErrGRPCTimeout)
 		default:
@@ -112,7 +112,7 @@ func (l *leaderRole) enqueueChange(from uint64, request queryRequest) {
 	if index >= 0 {
 		known := &l.changes[index]
 		if known.id == request.id && known.response != nil {
-			l.sendAnswer(from, *known.response)
+			l.sendResponse(from, *known.response)
 		}
 		if known.id == request.id {
 			known.deadline = request.deadline // That of an earlier copy may have been too early.
@@ -126,7 +126,7 @@ func (l *leaderRole) enqueueChange(from uint64, request queryRequest) {
 	l.changes = append(l.changes[max(0, len(l.changes)+1-maxChangeSources):], leaderChange{queryRequest: request, from: from, receivedAt: l.now})
 }
 
-// proposeChange returns the reason to refuse pending, or nil.
+// proposeChange returns the reason to reject pending, or nil.
 func (l *leaderRole) proposeChange(pending *leaderChange) error {
 	configuration := l.core.Status().Configuration
 	if change := pending.change; change.Type == raft.ChangeAdd && change.Member.IsLearner && !change.Member.IsReplica && l.config.MaxLearners > 0 {

@@ -23,8 +23,8 @@ type changeCluster struct {
 	now     time.Duration
 	members []*changeMember
 	// requests has a function for each sent copy, which delivers it once more.
-	requests     []func()
-	dropsAnswers bool
+	requests       []func()
+	dropsResponses bool
 	// delaysRequests leaves their delivery to the test.
 	delaysRequests bool
 	// interceptFrame, unless it is nil, gets each frame instead of its receiver.
@@ -53,7 +53,7 @@ func (m *changeMember) advanceSync(now time.Duration) {
 
 func (*changeMember) LogApplied() {}
 
-func (*changeMember) GetAppendAllowance() int64 { return 1 << 40 }
+func (*changeMember) GetAppendBudget() int64 { return 1 << 40 }
 
 func (m *changeMember) Append(_ *raft.HardState, _ []*raft.Entry, writeID uint64) {
 	m.writeID = writeID
@@ -81,7 +81,7 @@ func (m *changeMember) Send(to uint64, parts ...[]byte) bool {
 				continue
 			}
 		}
-		if kind != frameAnswer || !c.dropsAnswers {
+		if kind != frameResponse || !c.dropsResponses {
 			deliver()
 		}
 	}
@@ -100,7 +100,7 @@ func newChangeCluster(t *testing.T, count uint64) *changeCluster {
 		t.Cleanup(machine.Close)
 		m.Replica = New(Config{
 			Raft: raft.Config{
-				ID: listed.ID, Incarnation: listed.ID, FirstGeneration: listed.ID, IsFounder: true, InitialConfiguration: raft.NewConfiguration(members),
+				ID: listed.ID, Incarnation: listed.ID, FirstGeneration: listed.ID, IsInitialMember: true, InitialConfiguration: raft.NewConfiguration(members),
 				Random: rand.New(rand.NewPCG(listed.ID, 1)), Logger: slog.New(slog.DiscardHandler),
 			},
 			MaxLearners: 1, Log: m, Machine: machine, Network: m,
@@ -141,18 +141,18 @@ func (c *changeCluster) moveLeader(id uint64) {
 	}
 }
 
-var errNotAnswered = errors.New("not answered")
+var errNoResponse = errors.New("not answered")
 
 // startChange returns the variable that receives the result.
 func (c *changeCluster) startChange(requester uint64, change raft.Change) *error {
-	result := errNotAnswered
-	c.members[requester-1].ChangeMembership(change, func(_ Answer, err error) { result = err })
+	result := errNoResponse
+	c.members[requester-1].ChangeMembership(change, func(_ Response, err error) { result = err })
 	return &result
 }
 
 func (c *changeCluster) requireResult(result *error, expected error) {
 	c.t.Helper()
-	for errors.Is(*result, errNotAnswered) {
+	for errors.Is(*result, errNoResponse) {
 		c.runFor(TickInterval)
 	}
 	if !errors.Is(*result, expected) {
@@ -191,7 +191,7 @@ func TestDelayedUpdateDoesNotUndoLaterOne(t *testing.T) {
 	}
 }
 
-func TestRefusedChangeDoesNotTakeEffectLater(t *testing.T) {
+func TestRejectedChangeDoesNotTakeEffectLater(t *testing.T) {
 	for _, change := range []raft.Change{
 		{Type: raft.ChangeRemove, Member: raft.Member{ID: 3}},
 		{Type: raft.ChangeAdd, Member: raft.Member{ID: 9, PeerURLs: []string{"9"}}},
@@ -205,12 +205,12 @@ func TestRefusedChangeDoesNotTakeEffectLater(t *testing.T) {
 	}
 }
 
-func TestRefusedPromotionDoesNotTakeEffectLater(t *testing.T) {
+func TestRejectedPromotionDoesNotTakeEffectLater(t *testing.T) {
 	c, learner := newChangeCluster(t, 3), raft.Member{ID: 4, PeerURLs: []string{"4"}, IsLearner: true}
 	c.requireResult(c.startChange(2, raft.Change{Type: raft.ChangeAdd, Member: learner}), nil)
 	c.requireResult(c.startChange(2, raft.Change{Type: raft.ChangePromote, Member: learner}), raft.ErrLearnerNotReady)
 	config, added := c.members[0].config, &changeMember{cluster: c}
-	config.Raft.ID, config.Raft.Incarnation, config.Raft.FirstGeneration, config.Raft.IsFounder = 4, 4, 4, false
+	config.Raft.ID, config.Raft.Incarnation, config.Raft.FirstGeneration, config.Raft.IsInitialMember = 4, 4, 4, false
 	config.Log, config.Machine, config.Network = added, state.NewMachine(state.Config{}), added
 	t.Cleanup(config.Machine.Close)
 	added.Replica = New(config, raft.Restored{DiskStatus: raft.DiskStale}, c.now)
@@ -219,15 +219,15 @@ func TestRefusedPromotionDoesNotTakeEffectLater(t *testing.T) {
 	c.requireResult(c.startChange(2, raft.Change{Type: raft.ChangePromote, Member: learner}), nil)
 }
 
-func TestChangeWithLostAnswerIsNotRepeated(t *testing.T) {
+func TestChangeWithLostResponseIsNotRepeated(t *testing.T) {
 	for _, leader := range []uint64{1, 3} {
 		c := newChangeCluster(t, 3)
-		c.dropsAnswers = true
+		c.dropsResponses = true
 		result := c.startChange(2, newUpdate("first"))
 		c.runFor(100 * time.Millisecond)
 		c.requireResult(c.startChange(1, newUpdate("second")), nil)
 		c.moveLeader(leader)
-		c.dropsAnswers = false
+		c.dropsResponses = false
 		c.requireResult(result, nil)
 		if actual := c.members[1].GetRaftStatus().Configuration.FindMember(3).PeerURLs[0]; actual != "second" {
 			t.Errorf("leader=%d: the peer URL is %q, expected that of the later update", leader, actual)
@@ -250,7 +250,7 @@ func TestChangeIsNotRequestedAgainAfterImport(t *testing.T) {
 	c.requireResult(result, rpctypes.ErrGRPCTimeout)
 }
 
-func TestRemovalIsRefusedBesideVoterThatCannotSync(t *testing.T) {
+func TestRemovalIsRejectedBesideVoterThatCannotSync(t *testing.T) {
 	removal := raft.Change{Type: raft.ChangeRemove, Member: raft.Member{ID: 2}}
 	for name, selectFault := range map[string]func(*changeMember) *bool{
 		"hung disk":    func(m *changeMember) *bool { return &m.isDiskHung },

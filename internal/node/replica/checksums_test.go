@@ -21,9 +21,9 @@ func (n *sendCounter) Send(_ uint64, parts ...[]byte) bool {
 }
 
 // encodeBatchFrames returns a proposal and an append from member 2 with one batch.
-func encodeBatchFrames(isDamaged bool) (proposalFrame, appendFrame []byte) {
+func encodeBatchFrames(isCorrupted bool) (proposalFrame, appendFrame []byte) {
 	data := state.AppendBatch(nil, state.BatchHeader{Member: 2, Incarnation: 2, Sequence: 1, HasChecksum: true}, []state.Command{state.NewCompactCommand(1)})
-	if isDamaged {
+	if isCorrupted {
 		data[len(data)-1] ^= 4
 	}
 	message := &raft.Message{
@@ -33,9 +33,9 @@ func encodeBatchFrames(isDamaged bool) (proposalFrame, appendFrame []byte) {
 	return sealFrame(append(newFrame(frameProposal, 0), data...)), sealFrame(raft.AppendMessage(newFrame(frameRaft, 0), message))
 }
 
-func TestDamagedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
-	for isDamaged, expected := range map[bool]int{false: 1, true: 0} {
-		proposalFrame, appendFrame := encodeBatchFrames(isDamaged)
+func TestCorruptedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
+	for isCorrupted, expected := range map[bool]int{false: 1, true: 0} {
+		proposalFrame, appendFrame := encodeBatchFrames(isCorrupted)
 		receive := func(r *Replica, frame []byte) {
 			t.Helper()
 			if err := r.dispatcher.receive(2, frame, frameRelayed); err != nil {
@@ -55,7 +55,7 @@ func TestDamagedBatchIsNotAppendedStoredOrRelayed(t *testing.T) {
 			counts = append(counts, network.partCount)
 		}
 		if slices.Min(counts) != expected || slices.Max(counts) != expected {
-			t.Errorf("isDamaged=%t: the leader, the follower and the two relays took %v batches, expected %d each", isDamaged, counts, expected)
+			t.Errorf("isDamaged=%t: the leader, the follower and the two relays took %v batches, expected %d each", isCorrupted, counts, expected)
 		}
 	}
 }

@@ -13,13 +13,13 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-func encodeDeadlineProposal(incarnation uint64, deadline time.Duration, isDamaged bool) []byte {
-	proposalFrame, _ := encodeBatchFrames(isDamaged)
+func encodeDeadlineProposal(incarnation uint64, deadline time.Duration, isCorrupted bool) []byte {
+	proposalFrame, _ := encodeBatchFrames(isCorrupted)
 	frame := binary.LittleEndian.AppendUint64(newFrame(frameDeadlineProposal, 0), incarnation)
 	return sealFrame(slices.Concat(binary.LittleEndian.AppendUint64(frame, uint64(deadline)), proposalFrame[frameHeaderBytes:]))
 }
 
-func newSoleLeader(t *testing.T) *Replica {
+func newSingleLeader(t *testing.T) *Replica {
 	config := newFollower(t, discardNetwork{}).config
 	config.Raft.InitialConfiguration = raft.NewConfiguration([]raft.Member{{ID: 1}})
 	r := New(config, raft.Restored{}, 0)
@@ -37,7 +37,7 @@ func newSoleLeader(t *testing.T) *Replica {
 }
 
 func TestLeaderAppendsBatchOnlyUntilItsDeadline(t *testing.T) {
-	r := newSoleLeader(t)
+	r := newSingleLeader(t)
 	checkAppended := func(remaining, backlogDelay time.Duration, expectedCount uint64) {
 		t.Helper()
 		lastIndex := r.core.Status().LastIndex
@@ -57,7 +57,7 @@ func TestLeaderAppendsBatchOnlyUntilItsDeadline(t *testing.T) {
 }
 
 func TestRestartedLeaderAppendsOnlyTheCopyWithItsOwnDeadline(t *testing.T) {
-	r := newSoleLeader(t)
+	r := newSingleLeader(t)
 	lastIndex := r.core.Status().LastIndex
 	for expectedCount, incarnation := range []uint64{r.config.Raft.Incarnation + 1, r.config.Raft.Incarnation} {
 		if err := r.dispatcher.receive(2, encodeDeadlineProposal(incarnation, r.now+time.Second, false), frameConfiguration); err != nil {
@@ -72,7 +72,7 @@ func TestRestartedLeaderAppendsOnlyTheCopyWithItsOwnDeadline(t *testing.T) {
 
 func TestRelayVerifiesBatchWithDeadline(t *testing.T) {
 	for _, expected := range []bool{false, true} {
-		if actual := newFollower(t, discardNetwork{}).hasDamagedBatch(2, encodeDeadlineProposal(1, 0, expected)); actual != expected {
+		if actual := newFollower(t, discardNetwork{}).hasCorruptedBatch(2, encodeDeadlineProposal(1, 0, expected)); actual != expected {
 			t.Errorf("hasDamagedBatch=%t, expected %t", actual, expected)
 		}
 	}
@@ -104,7 +104,7 @@ func TestProposalOfVersion3HasADeadlineOnlyAfterARecentProbe(t *testing.T) {
 
 // startGrant proposes the lease with id on member 2, and returns the variable that receives the result.
 func (c *changeCluster) startGrant(id int64, caller Caller) *error {
-	result := errNotAnswered
+	result := errNoResponse
 	c.members[1].ProposeFor(caller, state.NewLeaseGrantCommand(id, 600), func(_ state.Result, err error) { result = err })
 	return &result
 }
@@ -199,7 +199,7 @@ func TestFollowerWithoutAUsableClockSampleWritesPromptly(t *testing.T) {
 func TestDelayedChangeIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
 	c := newChangeCluster(t, 3)
 	c.requests, c.delaysRequests = nil, true
-	c.members[1].ChangeMembershipFor(Caller{Deadline: c.now + 100*time.Millisecond}, lateRemoval, func(Answer, error) {})
+	c.members[1].ChangeMembershipFor(Caller{Deadline: c.now + 100*time.Millisecond}, lateRemoval, func(Response, error) {})
 	c.runFor(101 * time.Millisecond)
 	c.delaysRequests = false
 	for _, deliver := range c.requests {

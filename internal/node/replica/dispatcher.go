@@ -60,7 +60,7 @@ func (d *dispatcher) receiveFrame(from uint64, kind frameKind, payload []byte) e
 		return d.receiveProbe(from, payload)
 	case frameProposal, frameDeadlineProposal, frameCommandDeadlines:
 		data, deadlines, err := d.decodeProposal(kind, payload)
-		if err != nil || d.isBatchDamaged(from, data) {
+		if err != nil || d.isBatchCorrupted(from, data) {
 			return err
 		}
 		if d.relay.relaysFor(from) {
@@ -69,10 +69,10 @@ func (d *dispatcher) receiveFrame(from uint64, kind frameKind, payload []byte) e
 		return d.leader.receiveProposal(data, deadlines)
 	case frameQuery:
 		return d.receiveQuery(from, payload)
-	case frameRelayedAnswer:
-		return d.receiveRelayedAnswer(payload)
-	case frameAnswer:
-		return d.receiveAnswer(from, payload)
+	case frameRelayedResponse:
+		return d.receiveRelayedResponse(payload)
+	case frameResponse:
+		return d.receiveResponse(from, payload)
 	case frameConfiguration:
 		return d.receiveConfiguration(from, payload)
 	case frameRenewals:
@@ -118,7 +118,7 @@ func (d *dispatcher) receiveProbe(from uint64, payload []byte) error {
 		}
 		peer, _ := d.monitor.GetPeer(d.now, from)
 		d.core.ObserveProbe(d.now, raft.Probe{
-			From: from, Incarnation: d.monitor.GetIncarnation(from), RoundTrip: d.monitor.GetRoundTrip(from), IsOneWay: d.monitor.IsSilentFor(from),
+			From: from, Incarnation: d.monitor.GetIncarnation(from), RoundTrip: d.monitor.GetRoundTrip(from), IsOneWay: d.monitor.IsUnresponsiveFor(from),
 			Term: peer.Report.Term, AppliedIndex: peer.Report.AppliedIndex, IsServing: peer.Report.IsServing, IsSlow: routing.Mode(peer.Report.Mode) != routing.ModeServe,
 		})
 	}
@@ -137,36 +137,36 @@ func (d *dispatcher) receiveQuery(from uint64, payload []byte) error {
 	return err
 }
 
-func (d *dispatcher) receiveAnswer(from uint64, payload []byte) error {
+func (d *dispatcher) receiveResponse(from uint64, payload []byte) error {
 	response, err := decodeQueryResponse(payload)
-	if err == nil && !d.clocks.recordClockAnswer(from, response) {
-		d.dispatchAnswer(response)
+	if err == nil && !d.clocks.recordClockResponse(from, response) {
+		d.dispatchResponse(response)
 	}
 	return err
 }
 
-func (d *dispatcher) receiveRelayedAnswer(payload []byte) error {
+func (d *dispatcher) receiveRelayedResponse(payload []byte) error {
 	reader := wire.NewReader(payload)
 	sourceTerm := reader.Uvarint()
 	response, err := decodeQueryResponse(reader.Raw(reader.Remaining()))
 	if err == nil && d.core.IsCoveredByReadIndex(sourceTerm) {
-		d.dispatchAnswer(response)
+		d.dispatchResponse(response)
 	}
 	return err
 }
 
-// dispatchAnswer passes response to the part that has asked.
-func (d *dispatcher) dispatchAnswer(response queryResponse) {
-	d.proposals.recordResumeAnswer(response)
-	d.queries.handleAnswer(response)
-	d.relay.handleAnswer(response)
+// dispatchResponse passes response to the part that has asked.
+func (d *dispatcher) dispatchResponse(response queryResponse) {
+	d.proposals.recordResumeResponse(response)
+	d.queries.handleResponse(response)
+	d.relay.handleResponse(response)
 }
 
 // receiveRelayRequest always uses the direct link, so that no frame can loop.
 func (d *dispatcher) receiveRelayRequest(from uint64, payload []byte) error {
 	reader := wire.NewReader(payload)
 	destination, isDatagram, frame := reader.Uint64(), reader.Bool(), reader.Raw(reader.Remaining())
-	if reader.Err() != nil || !d.monitor.HasLink(destination) || d.hasDamagedBatch(from, frame) {
+	if reader.Err() != nil || !d.monitor.HasLink(destination) || d.hasCorruptedBatch(from, frame) {
 		return reader.Err()
 	}
 	relayed := sealFrame(append(binary.LittleEndian.AppendUint64(d.outbox.newFrame(frameRelayed, 8+len(frame)), from), frame...))

@@ -18,7 +18,7 @@ import (
 
 type discardLog struct{}
 
-func (discardLog) GetAppendAllowance() int64 { return 1 << 40 }
+func (discardLog) GetAppendBudget() int64 { return 1 << 40 }
 
 func (discardLog) Append(*raft.HardState, []*raft.Entry, uint64) {}
 
@@ -43,7 +43,7 @@ func newFollower(t *testing.T, network Network) *Replica {
 	t.Cleanup(machine.Close)
 	return New(Config{
 		Raft: raft.Config{
-			ID: 1, Incarnation: 1, IsFounder: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
+			ID: 1, Incarnation: 1, IsInitialMember: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler),
 			InitialConfiguration: raft.NewConfiguration([]raft.Member{{ID: 1}, {ID: 2}, {ID: 3}}),
 		},
 		Log: discardLog{}, Machine: machine, Network: network,
@@ -57,13 +57,13 @@ func FuzzHandleMessage(f *testing.F) {
 	})))
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}})))
 	f.Add(sealFrame(appendQueryRequest(newFrame(frameQuery, 0), queryRequest{kind: queryRenewLease, leaseIDs: []int64{1}, authStamp: 3})))
-	f.Add(sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), queryResponse{answers: []Answer{{TTL: 1}}})))
+	f.Add(sealFrame(appendQueryResponse(newFrame(frameResponse, 0), queryResponse{responses: []Response{{TTL: 1}}})))
 	f.Add(sealFrame(state.AppendBatch(newFrame(frameProposal, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
 	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameDeadlineProposal, 0), make([]byte, deadlineBytes)...), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, nil)))
 	f.Add(sealFrame(state.AppendBatch(append(newFrame(frameCommandDeadlines, 0), 1, 0, 0, 0, 0, 0, 0, 0, 1, 9, 0, 0, 0, 0, 0, 0, 0), state.BatchHeader{Member: 2, Incarnation: 1, Sequence: 1}, []state.Command{state.SkippedCommand})))
 	f.Add(sealFrame(raft.AppendConfiguration(newFrame(frameConfiguration, 0), raft.NewConfiguration([]raft.Member{{ID: 2}}))))
-	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameAnswer), 0, 0, 0, 0)))
-	f.Add(sealFrame(appendQueryResponse(append(newFrame(frameRelayedAnswer, 0), 1), queryResponse{id: 1, index: 2})))
+	f.Add(sealFrame(append(newFrame(frameRelayRequest, 0), 3, 0, 0, 0, 0, 0, 0, 0, 1, frameVersion, byte(frameResponse), 0, 0, 0, 0)))
+	f.Add(sealFrame(appendQueryResponse(append(newFrame(frameRelayedResponse, 0), 1), queryResponse{id: 1, index: 2})))
 	f.Add(sealFrame(append(newFrame(frameRenewals, 0), make([]byte, renewalNoticeBytes)...)))
 	f.Add(sealFrame(append(newFrame(frameRelayed, 0), 3, 0, 0, 0, 0, 0, 0, 0, frameVersion, byte(frameRelayed), 0, 0, 0, 0)))
 	f.Add(slices.Concat(newAppendFrame(testTerm, 1, newReferenceTo(newTestBatch(1))), newCopyFrame(newTestKey(1), newTestBatch(1))))
@@ -83,7 +83,7 @@ func FuzzQueryEncodings(f *testing.F) {
 	f.Add(appendQueryRequest(nil, queryRequest{kind: queryRenewLease, leaseIDs: []int64{1, 2}, carriers: []leaseCarrier{{3, 1}, {4, 1}}}))
 	f.Add(appendQueryRequest(nil, queryRequest{id: 1, kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}}))
 	f.Add(appendQueryRequest(nil, queryRequest{kind: queryChange, change: &raft.Change{Type: raft.ChangeRemove}, scope: changeScope{1, 2}, deadline: PeerDeadline{3, 4}}))
-	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, answers: []Answer{{3, 4}}, refusal: raft.ErrQuorumLoss}))
+	f.Add(appendQueryResponse(nil, queryResponse{id: 1, index: 2, responses: []Response{{3, 4}}, rejection: raft.ErrQuorumLoss}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if request, err := decodeQueryRequest(data); err == nil {
 			encoded := appendQueryRequest(nil, request)
@@ -100,12 +100,12 @@ func FuzzQueryEncodings(f *testing.F) {
 	})
 }
 
-func TestRefusalKeepsCauseAndText(t *testing.T) {
-	for _, cause := range refusalCauses {
-		refusal := fmt.Errorf("%w: 2 of 5 voters", cause)
-		response, err := decodeQueryResponse(appendQueryResponse(nil, queryResponse{refusal: refusal}))
-		if err != nil || !errors.Is(response.refusal, cause) || response.refusal.Error() != refusal.Error() {
-			t.Errorf("refusal=%v err=%v, expected %v", response.refusal, err, refusal)
+func TestRejectionKeepsCauseAndText(t *testing.T) {
+	for _, cause := range rejectionCauses {
+		rejection := fmt.Errorf("%w: 2 of 5 voters", cause)
+		response, err := decodeQueryResponse(appendQueryResponse(nil, queryResponse{rejection: rejection}))
+		if err != nil || !errors.Is(response.rejection, cause) || response.rejection.Error() != rejection.Error() {
+			t.Errorf("refusal=%v err=%v, expected %v", response.rejection, err, rejection)
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (f *entryForwarder) receiveOrder(leader uint64, payload []byte) error {
 		return err
 	}
 	frame, data := f.newCopyFrame(&order)
-	hasData := frame != nil && !f.isBatchDamaged(leader, data)
+	hasData := frame != nil && !f.isBatchCorrupted(leader, data)
 	returnCopy := func(receiver uint64) {
 		f.outbox.add(leader, f.outbox.newCopyRequestFrame(copyRequest{key: order.key, receiver: receiver, forwarder: f.id, cause: copyLost}))
 	}

@@ -161,7 +161,7 @@ func (r *entryResolver) receiveCopy(from uint64, payload []byte) error {
 		if r.findData(key) == nil && key.index > r.status.CommitIndex {
 			r.dropHeld()
 		}
-	case !r.isBatchDamaged(from, data):
+	case !r.isBatchCorrupted(from, data):
 		r.addCopy(from, key, data)
 	}
 	return reader.Err()
@@ -252,7 +252,7 @@ func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Durat
 		switch {
 		case blockedDuration >= stuckBlockedDuration:
 			request.cause = copyStuck
-		case min(peer.Silence, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip:
+		case min(peer.Inactivity, r.runningTime-r.lastCopyAt[forwarder]) >= minCopyWait+roundTrip:
 			request.cause = copyLost
 		case blockedDuration >= minBlockedDuration:
 			request.cause = copyBlocking
@@ -261,7 +261,7 @@ func (r *entryResolver) requestLateCopies(held *heldAppend, roundTrip time.Durat
 	}
 }
 
-// discardCopies keeps a copy until the log has its entry, because the core may refuse the append and get it again.
+// discardCopies keeps a copy until the log has its entry, because the core may reject the append and get it again.
 func (r *entryResolver) discardCopies() {
 	for r.arrivals.Len() > 0 {
 		first := r.arrivals.Items()[0]

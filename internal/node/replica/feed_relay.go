@@ -134,18 +134,18 @@ func (f *feedRelay) removeBatch(index int) {
 	f.batches = slices.Delete(f.batches, index, index+1)
 }
 
-// handleAnswer ignores the answers to other queries. It does not wait for the local applier, because each learner waits for its own.
-func (f *feedRelay) handleAnswer(response queryResponse) {
+// handleResponse ignores the responses to other queries. It does not wait for the local applier, because each learner waits for its own.
+func (f *feedRelay) handleResponse(response queryResponse) {
 	index := slices.IndexFunc(f.batches, func(batch *relayBatch) bool { return batch.request.id == response.id })
 	if index < 0 {
 		return
 	}
-	answered, remaining := f.batches[index], response.answers
+	responded, remaining := f.batches[index], response.responses
 	f.removeBatch(index)
-	for _, part := range answered.parts {
+	for _, part := range responded.parts {
 		count := min(part.leaseCount, len(remaining))
-		response.id, response.answers, remaining = part.id, remaining[:count], remaining[count:]
-		frame := binary.AppendUvarint(f.outbox.newFrame(frameRelayedAnswer, 32+4*count), f.status.Term)
+		response.id, response.responses, remaining = part.id, remaining[:count], remaining[count:]
+		frame := binary.AppendUvarint(f.outbox.newFrame(frameRelayedResponse, 32+4*count), f.status.Term)
 		f.outbox.add(part.from, sealFrame(appendQueryResponse(frame, response)))
 	}
 }
@@ -158,7 +158,7 @@ func (r *Replica) updateFeed() {
 	r.core.SetApplierFull(r.applier.IsFull())
 	for _, pending := range r.queries.pending {
 		if pending.isSent && pending.requests[0].kind.getSentKind().isRelayed() && !pending.usesDatagrams() {
-			r.core.ReportUnansweredQuery(r.now - pending.sentAt)
+			r.core.ReportQueryTimeout(r.now - pending.sentAt)
 			return
 		}
 	}
@@ -171,7 +171,7 @@ func (r *Replica) ListGossipPeers() (ids []uint64) {
 	defer r.mutex.Unlock()
 	subscribers := r.core.ListSubscribers()
 	for _, peer := range r.monitor.ListPeers(r.now, nil) {
-		if peer.IsHeard && (peer.IsFed == r.isFed() || peer.ID == r.status.FeedSource || slices.Contains(subscribers, peer.ID)) {
+		if peer.IsReachable && (peer.IsFed == r.isFed() || peer.ID == r.status.FeedSource || slices.Contains(subscribers, peer.ID)) {
 			ids = append(ids, peer.ID)
 		}
 	}

@@ -36,7 +36,7 @@ func newFeedFixture(t *testing.T, id uint64) *feedFixture {
 	f := &feedFixture{t: t}
 	f.replica = New(Config{
 		Raft: raft.Config{
-			ID: id, Incarnation: 1, IsFounder: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), InitialConfiguration: configuration,
+			ID: id, Incarnation: 1, IsInitialMember: true, Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), InitialConfiguration: configuration,
 		},
 		Log: discardLog{}, Machine: machine, Network: f,
 	}, raft.Restored{}, 0)
@@ -86,16 +86,16 @@ func (f *feedFixture) requireOneQuery(to uint64) queryRequest {
 	return request
 }
 
-func (f *feedFixture) listRelayedAnswers(to uint64) (responses []queryResponse) {
-	for _, payload := range f.payloads[frameRelayedAnswer][to] {
+func (f *feedFixture) listRelayedResponses(to uint64) (responses []queryResponse) {
+	for _, payload := range f.payloads[frameRelayedResponse][to] {
 		response, _ := decodeQueryResponse(payload[1:]) // Term 1 takes one byte.
 		responses = append(responses, response)
 	}
 	return responses
 }
 
-func (f *feedFixture) deliverLeaderAnswer(response queryResponse) {
-	f.deliver(feedLeaderID, sealFrame(appendQueryResponse(newFrame(frameAnswer, 0), response)))
+func (f *feedFixture) deliverLeaderResponse(response queryResponse) {
+	f.deliver(feedLeaderID, sealFrame(appendQueryResponse(newFrame(frameResponse, 0), response)))
 	f.step()
 }
 
@@ -108,10 +108,10 @@ func TestSourceMergesOnlyReadsThatPrecedeItsQuery(t *testing.T) {
 	f.deliverQuery(4, queryRequest{id: 42})
 	f.step()
 	f.requireOneQuery(feedLeaderID)
-	f.deliverLeaderAnswer(queryResponse{id: first.id, index: 7})
+	f.deliverLeaderResponse(queryResponse{id: first.id, index: 7})
 	for learnerID, queryID := range map[uint64]uint64{4: 41, 5: 51} {
-		if answers := f.listRelayedAnswers(learnerID); len(answers) != 1 || answers[0].id != queryID || answers[0].index != 7 {
-			t.Errorf("learner %d got %+v, expected index 7 for query %d alone", learnerID, answers, queryID)
+		if responses := f.listRelayedResponses(learnerID); len(responses) != 1 || responses[0].id != queryID || responses[0].index != 7 {
+			t.Errorf("learner %d got %+v, expected index 7 for query %d alone", learnerID, responses, queryID)
 		}
 	}
 }
@@ -127,10 +127,10 @@ func TestSourceMergesRenewalsAndKeepsTheirCarriers(t *testing.T) {
 			t.Errorf("renewal %d has lease %d and carrier %d, expected carrier %d", index, merged.leaseIDs[index], carrier, expected)
 		}
 	}
-	answers := []Answer{{TTL: 1}, {TTL: 2}, {TTL: 3}}
-	f.deliverLeaderAnswer(queryResponse{id: merged.id, answers: answers})
-	for learnerID, expected := range map[uint64][]Answer{4: answers[:2], 5: answers[2:]} {
-		if actual := f.listRelayedAnswers(learnerID); len(actual) != 1 || !reflect.DeepEqual(actual[0].answers, expected) {
+	responses := []Response{{TTL: 1}, {TTL: 2}, {TTL: 3}}
+	f.deliverLeaderResponse(queryResponse{id: merged.id, responses: responses})
+	for learnerID, expected := range map[uint64][]Response{4: responses[:2], 5: responses[2:]} {
+		if actual := f.listRelayedResponses(learnerID); len(actual) != 1 || !reflect.DeepEqual(actual[0].responses, expected) {
 			t.Errorf("learner %d got %+v, expected %+v", learnerID, actual, expected)
 		}
 	}
@@ -154,17 +154,17 @@ func TestSourceRelaysProposalWithItsDeadlines(t *testing.T) {
 	}
 }
 
-func TestLearnerRefusesReadIndexFromBeyondARecovery(t *testing.T) {
-	f, isAnswered := newFeedFixture(t, 4), false
-	f.replica.Read(func(Answer, error) { isAnswered = true })
+func TestLearnerRejectsReadIndexFromBeyondARecovery(t *testing.T) {
+	f, hasResponse := newFeedFixture(t, 4), false
+	f.replica.Read(func(Response, error) { hasResponse = true })
 	f.step()
 	sourceID := f.replica.status.FeedSource
 	request := f.requireOneQuery(sourceID)
 	for _, sourceTerm := range []uint64{1 << 50, 2} {
-		f.deliver(sourceID, sealFrame(appendQueryResponse(binary.AppendUvarint(newFrame(frameRelayedAnswer, 0), sourceTerm), queryResponse{id: request.id})))
+		f.deliver(sourceID, sealFrame(appendQueryResponse(binary.AppendUvarint(newFrame(frameRelayedResponse, 0), sourceTerm), queryResponse{id: request.id})))
 		f.step()
-		if isAnswered == raft.MaySpanRecovery(1, sourceTerm) {
-			t.Fatalf("isAnswered=%t after an answer from term %d", isAnswered, sourceTerm)
+		if hasResponse == raft.MaySpanRecovery(1, sourceTerm) {
+			t.Fatalf("isAnswered=%t after an answer from term %d", hasResponse, sourceTerm)
 		}
 	}
 }

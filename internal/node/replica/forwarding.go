@@ -25,7 +25,7 @@ import (
 //     To the core, a held append is delayed, and one that is never completed is lost.
 //   - A reference is replaced only by the data of its entry. Index and term identify that, as they do for Raft.
 //     A proposer supplies the data only for a batch without skipped commands, of which there is one encoding.
-//     The proposer's checksum detects damage at each hop, and identifies nothing.
+//     The proposer's checksum detects corruption at each hop, and identifies nothing.
 //   - Progress needs no forwarder. The leader supplies every copy that blocks a follower for stuckBlockedDuration,
 //     and it sends by reference only what it has in memory.
 //   - Copies and held appends are bounded in size and age, and nothing of this is stored.
@@ -161,7 +161,7 @@ const (
 	copyLate copyCause = iota
 	// copyBlocking is late, and its receiver has completed no append for minBlockedDuration.
 	copyBlocking
-	// copyLost has a forwarder that is silent or cannot send it.
+	// copyLost has a forwarder that is unresponsive or cannot send it.
 	copyLost
 	// copyStuck is copyBlocking for stuckBlockedDuration.
 	copyStuck

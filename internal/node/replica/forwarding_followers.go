@@ -9,7 +9,7 @@ import (
 )
 
 // A delay that several forwarders share comes from the load, and would grow if fewer of them carried the entries.
-// So a follower is excluded only if it is an outlier, and a second one only for a verdict, a long stall or a stuck copy.
+// So a follower is excluded only if it is an outlier, and a second one only for a health status, a long stall or a stuck copy.
 const (
 	// An outlier's measure exceeds the others' by outlierFactor, and one of these minimums.
 	outlierFactor     = 4
@@ -19,13 +19,13 @@ const (
 	lateCountDecay = 0.9
 	// minDeliveryProgress exceeds the difference between the clocks of a Step and of the network.
 	minDeliveryProgress = time.Millisecond
-	// exclusionPeriod follows late copies, or the end of a stall or a verdict. The follower catches up meanwhile.
+	// exclusionPeriod follows late copies, or the end of a stall or a health status. The follower catches up meanwhile.
 	exclusionPeriod = 500 * time.Millisecond
-	// secondExclusionPeriod is longer, because each trial of that forwarder blocks the commits for stuckBlockedDuration.
+	// secondExclusionPeriod is longer, because each probe of that forwarder blocks the commits for stuckBlockedDuration.
 	secondExclusionPeriod = 5 * time.Second
 )
 
-// linkFaultCodes are the verdicts that load does not cause.
+// linkFaultCodes are the health statuses that load does not cause.
 var linkFaultCodes = []health.Code{health.CodeIsolated, health.CodeSendBlocked, health.CodeSendLoss, health.CodeReceiveLoss}
 
 // plannedFollower is what a leader knows about the forwarding of another voter.
@@ -44,8 +44,8 @@ type plannedFollower struct {
 
 	// These are as of the last tick. queueAge is the age of the oldest unacknowledged message, beyond two round trips.
 	// isDelivering says that the link has acknowledged some of that message since the tick before.
-	oldestSentAt, queueAge                                         time.Duration
-	isHeard, isRelayed, hasLinkFault, isCPUCongested, isDelivering bool
+	oldestSentAt, queueAge                                             time.Duration
+	isReachable, isRelayed, hasLinkFault, isCPUCongested, isDelivering bool
 }
 
 // followerSet has the other voters of a leader, and decides which of them may forward.
@@ -67,7 +67,7 @@ func (s *followerSet) find(id uint64) *plannedFollower {
 }
 
 func (s *followerSet) mayForward(follower *plannedFollower) bool {
-	return s.now >= follower.excludedUntil && follower.sentIndex >= s.status.CommitIndex && follower.isHeard && !follower.isRelayed
+	return s.now >= follower.excludedUntil && follower.sentIndex >= s.status.CommitIndex && follower.isReachable && !follower.isRelayed
 }
 
 func (s *followerSet) count(isCounted func(*plannedFollower) bool) (count int) {
@@ -122,8 +122,8 @@ func (s *followerSet) refresh() {
 		age := s.links.getUnacknowledgedAge(follower.id)
 		follower.isDelivering = s.now-age > follower.oldestSentAt+minDeliveryProgress || s.config.Network.HasPartialProgress(hop)
 		follower.oldestSentAt, follower.queueAge = s.now-age, age-2*monitor.GetRecentMinRoundTrip(hop)
-		follower.isHeard, follower.isRelayed, follower.isCPUCongested = peer.IsHeard, hop != follower.id, peer.Report.IsCPUCongested
-		follower.hasLinkFault = slices.Contains(linkFaultCodes, peer.Verdict.Code)
+		follower.isReachable, follower.isRelayed, follower.isCPUCongested = peer.IsReachable, hop != follower.id, peer.Report.IsCPUCongested
+		follower.hasLinkFault = slices.Contains(linkFaultCodes, peer.HealthStatus.Code)
 		follower.lateCount *= lateCountDecay
 		follower.loadBytes -= follower.loadBytes / egressDecayTicks
 	}
@@ -208,7 +208,7 @@ func (s *followerSet) getWindowLimit(id uint64) int {
 		return math.MaxInt
 	}
 	// With two followers out, the forwarders' queue lasts until one is back, so a healthy one must not wait for its end.
-	isOut := func(other *plannedFollower) bool { return other.isHeard && !s.mayForward(other) }
+	isOut := func(other *plannedFollower) bool { return other.isReachable && !s.mayForward(other) }
 	if !follower.hasLinkFault && s.count(isOut) > 1 {
 		return math.MaxInt
 	}

@@ -68,10 +68,10 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 			maxAge += congestedCPUEgressDelay
 		}
 		// A full interface keeps delivering. A stalled link or a paused process does not.
-		return follower.isHeard && follower.queueAge > maxAge && (follower.isDelivering || wasActive)
+		return follower.isReachable && follower.queueAge > maxAge && (follower.isDelivering || wasActive)
 	})
-	heardCount := followers.count(func(follower *plannedFollower) bool { return follower.isHeard })
-	p.egress.update(p.now, heardCount > 1 && 2*queueCount > heardCount)
+	reachableCount := followers.count(func(follower *plannedFollower) bool { return follower.isReachable })
+	p.egress.update(p.now, reachableCount > 1 && 2*queueCount > reachableCount)
 	if !wasActive && p.egress.isActive(p.now) {
 		p.logger.Info("the links to the followers have a queue; followers now forward entries")
 	}

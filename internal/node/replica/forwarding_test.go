@@ -92,8 +92,8 @@ func checkLastIndex(t *testing.T, r *Replica, expected uint64) {
 }
 
 func TestReferenceIsReplacedOnlyByTheCopyOfItsEntry(t *testing.T) {
-	batch, damaged := newTestBatch(1), newTestBatch(1)
-	damaged[len(damaged)-1] ^= 4
+	batch, corrupted := newTestBatch(1), newTestBatch(1)
+	corrupted[len(corrupted)-1] ^= 4
 	for name, test := range map[string]struct {
 		key               entryKey
 		data              []byte
@@ -104,7 +104,7 @@ func TestReferenceIsReplacedOnlyByTheCopyOfItsEntry(t *testing.T) {
 		"another term":    {entryKey{testLeaderIncarnation, testTerm - 1, 1}, batch, 0},
 		"another process": {entryKey{testLeaderIncarnation + 1, testTerm, 1}, batch, 0},
 		"another batch":   {newTestKey(1), newTestBatch(9), 0},
-		"damaged batch":   {newTestKey(1), damaged, 0},
+		"damaged batch":   {newTestKey(1), corrupted, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newFollower(t, discardNetwork{})
@@ -193,7 +193,7 @@ func newTestPlanner(t *testing.T, network Network) *forwardingPlanner {
 	p := &newFollower(t, network).planner
 	p.status.Term, p.egress = testTerm, egressMonitor{holdDeadline: time.Hour}
 	for id := uint64(2); id <= 5; id++ {
-		p.followers.members = append(p.followers.members, plannedFollower{id: id, isHeard: true})
+		p.followers.members = append(p.followers.members, plannedFollower{id: id, isReachable: true})
 	}
 	return p
 }
@@ -310,7 +310,7 @@ func TestWindowOfAnExcludedFollowerYieldsUnlessCommitsNeedIt(t *testing.T) {
 	if successors := p.preferForwarders([]uint64{2, 3}); !slices.Equal(successors, []uint64{3, 2}) {
 		t.Errorf("successors=%v, expected the excluded follower last", successors)
 	}
-	followers.find(4).isHeard, followers.find(5).isHeard = false, false
+	followers.find(4).isReachable, followers.find(5).isReachable = false, false
 	if limit := followers.getWindowLimit(2); limit != math.MaxInt {
 		t.Errorf("the limit is %d although the quorum needs the follower, expected none", limit)
 	}

@@ -23,7 +23,7 @@ const (
 	frameProbe                              // a health probe
 	frameProposal                           // state.AppendBatch
 	frameQuery                              // appendQueryRequest
-	frameAnswer                             // appendQueryResponse
+	frameResponse                           // appendQueryResponse
 	frameConfiguration                      // raft.AppendConfiguration
 	frameRelayRequest                       // destination uint64 | is datagram byte | one frame
 	frameRelayed                            // source uint64 | one frame
@@ -33,8 +33,8 @@ const (
 	frameCommandDeadlines // leader's incarnation uint64 | count uvarint | count * deadline in nanoseconds uint64 | state.AppendBatch
 	// frameRenewals requires cluster version 4.
 	frameRenewals // see lease_carriers.go
-	// frameRelayedAnswer requires cluster version 4. It is valid wherever frameAnswer is.
-	frameRelayedAnswer // source's term uvarint | appendQueryResponse
+	// frameRelayedResponse requires cluster version 4. It is valid wherever frameResponse is.
+	frameRelayedResponse // source's term uvarint | appendQueryResponse
 	// The frames of forwarding.go require cluster version 4.
 	frameForwardOrder // forwardOrder
 	frameEntryCopy    // entryKey | state.AppendBatch, or nothing if the leader has trimmed the entry
@@ -59,7 +59,7 @@ func isUrgentMessage(message []byte) bool {
 	for reader := wire.NewReader(message); reader.Remaining() > 0; {
 		_, kind := reader.Byte(), frameKind(reader.Byte())
 		switch kind {
-		case frameRaft, frameProbe, frameAnswer, frameRelayedAnswer, frameRelayRequest, frameRelayed, frameForwardOrder, frameEntryCopy, frameCopyRequest:
+		case frameRaft, frameProbe, frameResponse, frameRelayedResponse, frameRelayRequest, frameRelayed, frameForwardOrder, frameEntryCopy, frameCopyRequest:
 			return true
 		default:
 			reader.Raw(int(reader.Uint32()))

@@ -15,13 +15,13 @@ const maxLeaseOverdueTime = time.Minute
 
 // updateHealth exchanges probes, and hands off leadership if the policy has decided so.
 func (r *Replica) updateHealth() {
-	previous := r.monitor.GetVerdict()
+	previous := r.monitor.GetHealthStatus()
 	r.monitor.Tick(r.now, r.buildReport(), r.serving.output.Slowness, r.outbox.sendProbe)
-	r.logVerdictChange(previous)
+	r.logHealthStatusChange(previous)
 	r.clocks.update()
 	r.updateHandoffSignals()
 	self := r.peers.FindMember(r.id)
-	r.core.SetDegraded(!r.monitor.GetVerdict().IsHealthy() || r.environment.IsStopping || self != nil && self.IsCordoned)
+	r.core.SetDegraded(!r.monitor.GetHealthStatus().IsHealthy() || r.environment.IsStopping || self != nil && self.IsCordoned)
 	r.core.SetQuorumSyncDuration(r.monitor.MeasureQuorumSyncDuration(r.now))
 	if r.environment.IsStopping {
 		r.core.AnnounceStop()
@@ -48,13 +48,13 @@ func (r *Replica) updateTakeover() {
 	}
 }
 
-func (r *Replica) logVerdictChange(previous health.Verdict) {
-	switch verdict := r.monitor.GetVerdict(); {
-	case verdict.Code == previous.Code:
-	case verdict.IsHealthy():
+func (r *Replica) logHealthStatusChange(previous health.HealthStatus) {
+	switch healthStatus := r.monitor.GetHealthStatus(); {
+	case healthStatus.Code == previous.Code:
+	case healthStatus.IsHealthy():
 		r.logger.Info("member is healthy again", "previous_verdict", previous.String(), "duration", previous.Duration)
 	default:
-		r.logger.Warn("member is degraded", "verdict", verdict.String())
+		r.logger.Warn("member is degraded", "verdict", healthStatus.String())
 	}
 }
 
@@ -63,7 +63,7 @@ func (r *Replica) updateHandoffSignals() {
 	signals, slowness := &r.serving.signals, r.serving.output.Slowness
 	signals.Configuration = r.peers
 	// The count visits each queue of leases, so only a leader that may soon be slow takes it.
-	signals.HasOverdueLease = r.isLeader() && slowness.Time > slowness.Threshold/4 && r.leases.keeper.CountOverdue(r.leases.clock.Now()-maxLeaseOverdueTime) > 0
+	signals.HasOverdueLease = r.isLeader() && slowness.Time > slowness.Threshold/4 && r.leases.expiryTracker.CountOverdue(r.leases.clock.Now()-maxLeaseOverdueTime) > 0
 }
 
 // CheckSuccessor returns the reason why the voter with id would decline the leadership, or nil.
@@ -77,8 +77,8 @@ func (r *Replica) CheckSuccessor(id uint64) error {
 		return raft.ErrMemberNotFound
 	case member.IsCordoned:
 		return fmt.Errorf("member %q is cordoned", member.Name)
-	case !peer.Verdict.IsHealthy():
-		return fmt.Errorf("member %q is degraded: %v", member.Name, peer.Verdict)
+	case !peer.HealthStatus.IsHealthy():
+		return fmt.Errorf("member %q is degraded: %v", member.Name, peer.HealthStatus)
 	case !peer.Report.IsPromoted || !peer.Report.IsServing:
 		return fmt.Errorf("member %q is catching up or stopping", member.Name)
 	default:

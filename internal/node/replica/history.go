@@ -67,7 +67,7 @@ func (r *Replica) IsHistoryUnreachable() bool {
 	return r.runningTime-r.importState.historyReachableAt >= lostHistoryDelay
 }
 
-// CheckChangeKeepsHistory refuses to promote a learner before its backfill ends, and
+// CheckChangeKeepsHistory rejects to promote a learner before its backfill ends, and
 // to remove the only running member with complete history.
 func (r *Replica) CheckChangeKeepsHistory(change raft.Change) error {
 	r.mutex.Lock()
@@ -117,7 +117,7 @@ func (r *Replica) compactLostHistory() {
 
 // findLastLostRevision returns the end of the intersection of all members' gaps, or 0 on a follower.
 // It returns 0 for an empty intersection too: two gaps are then disjoint, and those members backfill each other.
-// A member that is silent or reports no gap may have all history.
+// A member that is unresponsive or reports no gap may have all history.
 func (r *Replica) findLastLostRevision() int64 {
 	lost := r.environment.historyGap
 	if lost.Last == 0 || !r.isLeader() {
@@ -128,7 +128,7 @@ func (r *Replica) findLastLostRevision() int64 {
 			continue
 		}
 		peer, _ := r.monitor.GetPeer(r.now, member.ID)
-		if !peer.IsHeard {
+		if !peer.IsReachable {
 			return 0
 		}
 		lost.First, lost.Last = max(lost.First, peer.Report.HistoryGap.First), min(lost.Last, peer.Report.HistoryGap.Last)

@@ -17,6 +17,6 @@ func (r *Replica) publishIdentity() {
 		change = raft.Change{Type: raft.ChangeZone, Member: raft.Member{ID: r.id, Placement: raft.Placement{Zone: r.config.Zone}}}
 	}
 	if !change.IsReflectedIn(configuration) && !r.isPublishing.Swap(true) {
-		r.ChangeMembership(change, func(Answer, error) { r.isPublishing.Store(false) })
+		r.ChangeMembership(change, func(Response, error) { r.isPublishing.Store(false) })
 	}
 }

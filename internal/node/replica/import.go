@@ -19,9 +19,9 @@ type importState struct {
 	// isDrained is set once the applier has finished, so that the importer is
 	// the only writer of the state machine.
 	isDrained bool
-	// minIndex is not 0 if importPastDamagedValue started the import.
+	// minIndex is not 0 if importPastCorruptedValue started the import.
 	minIndex uint64
-	// applierProgressAt is the last running time at which the applier waited for no damaged value.
+	// applierProgressAt is the last running time at which the applier waited for no corrupted value.
 	applierProgressAt time.Duration
 	// leaderConfiguration, if not nil, names the sources of the import. The members
 	// in the local log may all have been replaced or have moved.
@@ -47,7 +47,7 @@ func (r *Replica) updateImport() {
 		r.logger.Info("the leader no longer has the entries that this member needs; importing state from a peer",
 			"last_index", r.status.LastIndex, "min_index", r.status.MinSnapshotIndex)
 	}
-	r.importPastDamagedValue()
+	r.importPastCorruptedValue()
 	if i.isActive && !i.isDrained && !r.applier.HasBacklog() {
 		i.isDrained = true
 		// The imported state may include these batches, and does not have their results.
@@ -81,7 +81,7 @@ func (r *Replica) FinishImport() {
 	r.environment.ObserveHistory(r.config.Machine.Store())
 	r.applier.FinishImport()
 	r.absorbApplied()
-	r.leases.keeper.Load(r.leases.clock.Now(), r.config.Machine.Leases())
+	r.leases.expiryTracker.Load(r.leases.clock.Now(), r.config.Machine.Leases())
 	r.inbox.wake.notify()
 }
 

@@ -169,35 +169,35 @@ func (i *inbox) finishProposal(request proposal, result state.Result, err error)
 }
 
 // Read calls done once the state machine has every write that was acknowledged before this call.
-func (r *Replica) Read(done func(Answer, error)) {
+func (r *Replica) Read(done func(Response, error)) {
 	r.inbox.submitQuery(query{kind: queryRead, done: done})
 }
 
 // RenewLease restarts the TTL of the lease with id on the leader, which fails with ErrAuthOutdated unless
 // its auth state upholds authStamp. Below cluster version 4, that must be auth.NoStamp.
-func (r *Replica) RenewLease(id int64, authStamp auth.Stamp, done func(Answer, error)) {
+func (r *Replica) RenewLease(id int64, authStamp auth.Stamp, done func(Response, error)) {
 	r.inbox.submitQuery(query{kind: queryRenewLease, leaseID: id, authStamp: authStamp, done: done})
 }
 
 // RenewLeaseByDatagram is RenewLease in every serving mode. It does not wait behind sequenced messages.
-func (r *Replica) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(Answer, error)) {
+func (r *Replica) RenewLeaseByDatagram(id int64, authStamp auth.Stamp, done func(Response, error)) {
 	r.inbox.submitQuery(query{kind: queryRenewLease, usesDatagrams: true, leaseID: id, authStamp: authStamp, done: done})
 }
 
 // GetLeaseRemaining asks the leader for the remaining time of the lease with id.
 // The local state machine is as recent as after Read when done is called.
-func (r *Replica) GetLeaseRemaining(id int64, done func(Answer, error)) {
+func (r *Replica) GetLeaseRemaining(id int64, done func(Response, error)) {
 	r.inbox.submitQuery(query{kind: queryLeaseRemaining, leaseID: id, done: done})
 }
 
 // ChangeMembership calls done once change is committed and, unless it removes
-// this member, applied here. A refusal wraps one of raft's errors.
-func (r *Replica) ChangeMembership(change raft.Change, done func(Answer, error)) {
+// this member, applied here. A rejection wraps one of raft's errors.
+func (r *Replica) ChangeMembership(change raft.Change, done func(Response, error)) {
 	r.ChangeMembershipFor(Caller{}, change, done)
 }
 
 // ChangeMembershipFor is ChangeMembership for a caller that may abandon change.
-func (r *Replica) ChangeMembershipFor(caller Caller, change raft.Change, done func(Answer, error)) {
+func (r *Replica) ChangeMembershipFor(caller Caller, change raft.Change, done func(Response, error)) {
 	r.inbox.submitQuery(query{kind: queryChange, change: &change, caller: caller, done: done})
 }
 
@@ -211,7 +211,7 @@ func (i *inbox) submitQuery(request query) {
 
 func (i *inbox) finishQuery(request query, err error) {
 	i.pendingQueryCount.Add(-1)
-	request.done(request.answer, err)
+	request.done(request.response, err)
 }
 
 func (r *Replica) drainMessages() {

@@ -27,7 +27,7 @@ type lagMeter struct {
 func (m *lagMeter) measureLag(runningTime time.Duration, appliedIndex uint64, peers []health.MemberStatus, quorum int) time.Duration {
 	m.peerIndexes = m.peerIndexes[:0]
 	for i := range peers {
-		if peer := &peers[i]; peer.IsHeard && !peer.IsLearner {
+		if peer := &peers[i]; peer.IsReachable && !peer.IsLearner {
 			m.peerIndexes = append(m.peerIndexes, peer.Report.AppliedIndex)
 		}
 	}
@@ -50,7 +50,7 @@ func (m *lagMeter) discardAbandonedSamples(status *raft.Status, peers []health.M
 	}
 	maxIndex := max(status.CommitIndex, status.LeaderCommitIndex)
 	for i := range peers {
-		if report := &peers[i].Report; peers[i].IsHeard && report.Term >= status.Term && report.IsPromoted {
+		if report := &peers[i].Report; peers[i].IsReachable && report.Term >= status.Term && report.IsPromoted {
 			maxIndex = max(maxIndex, report.AppliedIndex)
 		}
 	}

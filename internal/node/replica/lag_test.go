@@ -11,7 +11,7 @@ import (
 func TestAbandonedPeerCausesNoLag(t *testing.T) {
 	var meter lagMeter
 	peers := make([]health.MemberStatus, 1)
-	peers[0].IsHeard, peers[0].Report = true, health.Report{Term: 2, AppliedIndex: 200}
+	peers[0].IsReachable, peers[0].Report = true, health.Report{Term: 2, AppliedIndex: 200}
 	meter.measureLag(0, 10, peers, 2)
 	meter.discardAbandonedSamples(&raft.Status{Term: 1 << 30, Leader: 1, LeaderCommitIndex: 12}, peers)
 	if lag := meter.measureLag(time.Second, 11, nil, 2); lag != time.Second {

@@ -40,6 +40,6 @@ func (p *proposals) hasLargeBatch() bool {
 
 // expectsLargeCopy follows collectSignals.
 func (r *Replica) expectsLargeCopy() bool {
-	hasProposal := func(member health.MemberStatus) bool { return member.IsHeard && member.Report.HasLargeProposal }
+	hasProposal := func(member health.MemberStatus) bool { return member.IsReachable && member.Report.HasLargeProposal }
 	return r.serving.signals.Self.Report.HasLargeProposal || slices.ContainsFunc(r.serving.signals.Peers, hasProposal)
 }

@@ -12,34 +12,34 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-// silenceNetwork measures how many bytes its member copies between two heartbeats to member 2.
-type silenceNetwork struct {
+// inactivityNetwork measures how many bytes its member copies between two heartbeats to member 2.
+type inactivityNetwork struct {
 	discardNetwork
-	totalBytes, silentBytes, maxSilentBytes int
+	totalBytes, unresponsiveBytes, maxUnreportedBytes int
 }
 
-func (n *silenceNetwork) Send(_ uint64, parts ...[]byte) bool {
-	n.totalBytes, n.silentBytes = n.totalBytes+wire.CountBytes(parts), n.silentBytes+wire.CountBytes(parts)
-	n.maxSilentBytes = max(n.maxSilentBytes, n.silentBytes)
+func (n *inactivityNetwork) Send(_ uint64, parts ...[]byte) bool {
+	n.totalBytes, n.unresponsiveBytes = n.totalBytes+wire.CountBytes(parts), n.unresponsiveBytes+wire.CountBytes(parts)
+	n.maxUnreportedBytes = max(n.maxUnreportedBytes, n.unresponsiveBytes)
 	return true
 }
 
-func (n *silenceNetwork) SendDatagram(to uint64, frame []byte) {
+func (n *inactivityNetwork) SendDatagram(to uint64, frame []byte) {
 	if message, err := raft.DecodeMessage(frame[frameHeaderBytes:]); err == nil && to == 2 && message.Type == raft.MessageHeartbeat {
-		n.silentBytes = 0
+		n.unresponsiveBytes = 0
 	}
 }
 
 func TestLeaderSendsHeartbeatsBetweenCopiesOfLargeEntry(t *testing.T) {
-	c, network := newChangeCluster(t, 5), &silenceNetwork{}
+	c, network := newChangeCluster(t, 5), &inactivityNetwork{}
 	leader := c.members[0]
 	leader.config.Network = network
 	if err := leader.core.Propose(make([]byte, largeCopyBytes)); err != nil {
 		t.Fatal(err)
 	}
 	leader.Step(c.now)
-	if network.totalBytes < 4*largeCopyBytes || network.maxSilentBytes >= 2*largeCopyBytes {
-		t.Errorf("totalBytes=%d maxSilentBytes=%d, expected four copies with a heartbeat after each", network.totalBytes, network.maxSilentBytes)
+	if network.totalBytes < 4*largeCopyBytes || network.maxUnreportedBytes >= 2*largeCopyBytes {
+		t.Errorf("totalBytes=%d maxSilentBytes=%d, expected four copies with a heartbeat after each", network.totalBytes, network.maxUnreportedBytes)
 	}
 }
 

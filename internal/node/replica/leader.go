@@ -27,8 +27,8 @@ type leaderRole struct {
 	outbox  *outbox
 	clocks  *peerClocks
 	leases  *leaseDeadlines
-	// answerLocally receives the answers to this member's own queries.
-	answerLocally func(queryResponse)
+	// respondLocally receives the responses to this member's own queries.
+	respondLocally func(queryResponse)
 
 	leadership
 }
@@ -175,29 +175,29 @@ func (l *leaderRole) advanceChanges() {
 		if pending.response != nil || l.now-pending.receivedAt >= l.config.RequestTimeout {
 			continue
 		}
-		var refusal error
+		var rejection error
 		if pending.index == 0 && l.clocks.readClock() <= l.ConvertToLocalClock(pending.deadline) {
-			refusal = l.proposeChange(pending)
+			rejection = l.proposeChange(pending)
 		}
 		status := l.core.Status()
 		// A second voter cannot commit its own addition before it is started, and the
-		// operator starts it after the answer. No other leader can overwrite the entry.
+		// operator starts it after the response. No other leader can overwrite the entry.
 		addsSecondVoter := pending.change.Type == raft.ChangeAdd && status.Configuration.CountVoters() == 2 &&
 			status.Configuration.IsVoter(pending.change.Member.ID)
 		switch {
-		case refusal != nil || pending.index != 0 && pending.index <= status.CommitIndex:
-			pending.response = &queryResponse{id: pending.id, index: pending.index, refusal: refusal}
+		case rejection != nil || pending.index != 0 && pending.index <= status.CommitIndex:
+			pending.response = &queryResponse{id: pending.id, index: pending.index, rejection: rejection}
 		case addsSecondVoter && pending.index != 0 && pending.index <= status.DurableIndex:
 			pending.response = &queryResponse{id: pending.id}
 		default:
 			continue
 		}
-		l.sendAnswer(pending.from, *pending.response)
+		l.sendResponse(pending.from, *pending.response)
 	}
 }
 
-// answerConfirmedQueries answers the queries whose round a quorum has confirmed.
-func (l *leaderRole) answerConfirmedQueries() {
+// respondToConfirmedQueries answers the queries whose round a quorum has confirmed.
+func (l *leaderRole) respondToConfirmedQueries() {
 	if !l.isLeader() || len(l.queries) == 0 && l.leases.expiry == nil {
 		return
 	}
@@ -207,7 +207,7 @@ func (l *leaderRole) answerConfirmedQueries() {
 		if pending.index == 0 && pending.round != 0 && pending.round <= round {
 			pending.index = index
 		}
-		if !l.answerQuery(pending) {
+		if !l.respondToQuery(pending) {
 			remaining = append(remaining, pending)
 		}
 	}
@@ -218,36 +218,36 @@ func (l *leaderRole) answerConfirmedQueries() {
 	}
 }
 
-// answerQuery returns false if pending must wait.
-func (l *leaderRole) answerQuery(pending leaderQuery) bool {
+// respondToQuery returns false if pending must wait.
+func (l *leaderRole) respondToQuery(pending leaderQuery) bool {
 	if pending.kind != queryRenewLease && !l.core.HasMatchingPrefix(pending.from) {
 		// The sender may have reached the index with entries that a recovery gave up.
 		return l.now-pending.receivedAt >= l.config.RequestTimeout
 	}
 	if l.isAuthOutdated(pending.authStamp) {
-		// A refusal needs no round. An answer repeats this check once every entry up to its read index is known.
-		l.sendAnswer(pending.from, queryResponse{id: pending.id, refusal: ErrAuthOutdated})
+		// A rejection needs no round. A response repeats this check once every entry up to its read index is known.
+		l.sendResponse(pending.from, queryResponse{id: pending.id, rejection: ErrAuthOutdated})
 		return true
 	}
-	response, isAnswered := queryResponse{id: pending.id, index: max(pending.index, l.applied.Index)}, pending.index != 0
-	if isAnswered && pending.kind != queryRead {
-		response.answers, isAnswered = l.leases.answerQuery(pending)
+	response, hasResponse := queryResponse{id: pending.id, index: max(pending.index, l.applied.Index)}, pending.index != 0
+	if hasResponse && pending.kind != queryRead {
+		response.responses, hasResponse = l.leases.respondToQuery(pending)
 	}
-	if isAnswered {
-		l.sendAnswer(pending.from, response)
+	if hasResponse {
+		l.sendResponse(pending.from, response)
 	}
-	return isAnswered
+	return hasResponse
 }
 
-func (l *leaderRole) sendAnswer(to uint64, response queryResponse) {
+func (l *leaderRole) sendResponse(to uint64, response queryResponse) {
 	if to == l.id {
-		l.answerLocally(response)
+		l.respondLocally(response)
 		return
 	}
-	frame := l.outbox.newAnswerFrame(response)
+	frame := l.outbox.newResponseFrame(response)
 	l.outbox.add(to, frame)
 	// A renewal does not need the entries that a slow link has yet to deliver.
-	if count := len(response.answers); count > 0 && count <= maxDatagramRenewals && l.links.getUnacknowledgedAge(to) >= resendInterval {
+	if count := len(response.responses); count > 0 && count <= maxDatagramRenewals && l.links.getUnacknowledgedAge(to) >= resendInterval {
 		l.outbox.sendDatagram(to, frame)
 	}
 }

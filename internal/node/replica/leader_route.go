@@ -58,7 +58,7 @@ func (r *leaderRoute) needsResend(sentAt time.Duration) bool {
 	if r.resendsAll || r.now-sentAt < resendInterval {
 		return r.resendsAll
 	}
-	// An answer takes a round trip to the leader, and one from there to a quorum.
+	// A response takes a round trip to the leader, and one from there to a quorum.
 	interval := resendInterval + 2*r.monitor.GetRoundTrip(r.status.Leader)
 	return r.now-sentAt >= interval && !r.applier.HasBacklog() && len(r.leader.backlog) == 0 && r.links.getUnacknowledgedAge(r.getUpstream()) < interval/2
 }

@@ -21,7 +21,7 @@ const (
 
 // renewLease restarts the TTL of the lease with id, whose client sent the renewal to the member carrierID.
 func (d *leaseDeadlines) renewLease(id int64, carrierID uint64) (ttl int64, status lease.Status) {
-	ttl, status = d.keeper.Renew(d.clock.Now(), id, carrierID)
+	ttl, status = d.expiryTracker.Renew(d.clock.Now(), id, carrierID)
 	if status != lease.StatusLive {
 		return ttl, status
 	}
@@ -53,14 +53,14 @@ func (d *leaseDeadlines) receiveRenewalNotices(payload []byte) error {
 	}
 	for reader := wire.NewReader(payload); reader.Remaining() > 0 && !d.isLeader(); {
 		carrierID, id := reader.Uint64(), int64(reader.Uint64())
-		d.keeper.Renew(d.clock.Now(), id, carrierID)
+		d.expiryTracker.Renew(d.clock.Now(), id, carrierID)
 	}
 	return nil
 }
 
 // updateCarriers runs at each tick of a leader.
 func (d *leaseDeadlines) updateCarriers(monitor *health.Monitor) {
-	d.keeper.UpdateCarriers(d.clock.Now(), func(id uint64) lease.CarrierHealth {
+	d.expiryTracker.UpdateCarriers(d.clock.Now(), func(id uint64) lease.CarrierHealth {
 		member := d.peers.FindMember(id)
 		if member == nil {
 			return lease.CarrierRemoved
@@ -70,7 +70,7 @@ func (d *leaseDeadlines) updateCarriers(monitor *health.Monitor) {
 			status, _ = monitor.GetPeer(d.now, id)
 		}
 		// A renewal does not wait for the disk. A drain that no operator caused shows a fault between the member and its clients.
-		if status.Verdict.HasLinkFault() || status.Verdict.Has(health.CodeCPUStarved) || !status.Report.IsServing || status.Report.RequestsDrain && !member.IsCordoned {
+		if status.HealthStatus.HasLinkFault() || status.HealthStatus.Has(health.CodeCPUStarved) || !status.Report.IsServing || status.Report.RequestsDrain && !member.IsCordoned {
 			return lease.CarrierUnhealthy
 		}
 		return lease.CarrierHealthy

@@ -12,7 +12,7 @@ const MaxLeaseStepGap = TickInterval * 3 / 2
 // newLeaseClock returns a clock that counts all the time of a healthy leader, which
 // steps, and hears from a quorum, once a tick.
 func newLeaseClock() lease.Clock {
-	return lease.Clock{MaxStepGap: MaxLeaseStepGap, MaxSilence: TickInterval * 5 / 2, MinRoundTime: TickInterval * 2 / 5}
+	return lease.Clock{MaxStepGap: MaxLeaseStepGap, MaxInactivity: TickInterval * 5 / 2, MinRoundTime: TickInterval * 2 / 5}
 }
 
 // takeRunningTime returns gap, the time since the previous step, without the known pauses of the process.
@@ -24,12 +24,12 @@ func (d *leaseDeadlines) takeRunningTime(gap time.Duration) time.Duration {
 }
 
 // isOverloaded reports whether entries are in progress while every quorum has a member whose goroutines queue for a processor.
-// The leader then serves, although its steps and the quorum's answers are late.
+// The leader then serves, although its steps and the quorum's responses are late.
 func (r *Replica) isOverloaded() bool {
 	congestedCount, uncongestedCount := 0, 1
 	for i := range r.serving.signals.Peers {
 		switch peer := &r.serving.signals.Peers[i]; {
-		case !peer.IsHeard || peer.IsLearner:
+		case !peer.IsReachable || peer.IsLearner:
 		case peer.Report.IsCPUCongested:
 			congestedCount++
 		default:
@@ -43,7 +43,7 @@ func (r *Replica) isOverloaded() bool {
 // pollQuorum makes the voters answer, even if they are idle. The heartbeat interval is too long
 // to reveal a short outage. The sequenced channel would not do: with loss it delivers only in bursts.
 func (d *leaseDeadlines) pollQuorum() {
-	if d.keeper.Len() > 0 {
+	if d.expiryTracker.Len() > 0 {
 		d.core.RequestHeartbeats()
 	}
 }

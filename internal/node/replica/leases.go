@@ -17,7 +17,7 @@ const (
 	// defaultMaxExpiryCost takes a few milliseconds to apply. At most one expiry starts
 	// in a tick, and only after the leader has applied the previous one.
 	defaultMaxExpiryCost = 4096
-	// undecidedTTL in the answer to a renewal asks the member to repeat it.
+	// undecidedTTL in the response to a renewal asks the member to repeat it.
 	undecidedTTL = -1
 )
 
@@ -28,8 +28,8 @@ type leaseDeadlines struct {
 	applier *apply.Applier
 	core    *raft.Core
 
-	keeper lease.Keeper
-	clock  lease.Clock
+	expiryTracker lease.ExpiryTracker
+	clock         lease.Clock
 	// renewalNotices is the payload of the next frameRenewals.
 	renewalNotices []byte
 	renewalCount   uint64
@@ -53,7 +53,7 @@ type leaseRequest struct {
 }
 
 // unappliedLeases has the grants and revocations that committed under this leader and that the
-// keeper lacks. The keeper is current for every other lease, however far the applier lags.
+// expiry tracker lacks. The expiry tracker is current for every other lease, however far the applier lags.
 type unappliedLeases struct {
 	scannedIndex uint64
 	// requests is in log order. The limit of the applier's queue bounds it.
@@ -87,47 +87,47 @@ func (u *unappliedLeases) removeApplied(appliedIndex uint64) {
 
 // absorbChanges takes the grants and revocations up to the applied index.
 func (d *leaseDeadlines) absorbChanges(changes []lease.Change) {
-	d.keeper.Apply(d.clock.Now(), changes)
+	d.expiryTracker.Apply(d.clock.Now(), changes)
 	d.unappliedLeases.removeApplied(d.applied.Index)
 }
 
 // startTermIfApplied restarts every TTL, or what its checkpoint leaves of it, once a leader has applied an entry of its term.
 func (d *leaseDeadlines) startTermIfApplied() {
 	if d.config.EnableLeaseCheckpoints && d.config.Machine.ClusterVersion() >= version.Cluster4 {
-		d.keeper.EnableCheckpoints()
+		d.expiryTracker.EnableCheckpoints()
 	}
 	if !d.keepsLeases && d.applied.Term == d.status.Term {
 		d.keepsLeases = true
-		d.keeper.StartTerm(d.clock.Now())
+		d.expiryTracker.StartTerm(d.clock.Now())
 	}
 }
 
-// answerQuery returns false if pending, whose round is confirmed, must wait.
-func (d *leaseDeadlines) answerQuery(pending leaderQuery) (answers []Answer, isAnswered bool) {
+// respondToQuery returns false if pending, whose round is confirmed, must wait.
+func (d *leaseDeadlines) respondToQuery(pending leaderQuery) (responses []Response, hasResponse bool) {
 	if !d.keepsLeases || d.unappliedLeases.scannedIndex < pending.index {
 		d.applier.WakeFeederAt(pending.index)
 		return nil, false
 	}
-	answers = make([]Answer, len(pending.leaseIDs))
+	responses = make([]Response, len(pending.leaseIDs))
 	undecidedCount, carriers := 0, slices.Clone(pending.listCarriers(pending.from))
 	for i, id := range pending.leaseIDs {
 		var status lease.Status
 		if pending.kind == queryRenewLease {
-			answers[i].TTL, status = d.renewLease(id, takeCarrier(&carriers))
+			responses[i].TTL, status = d.renewLease(id, takeCarrier(&carriers))
 		} else {
-			answers[i].Remaining, answers[i].TTL, status = d.keeper.GetRemaining(d.clock.Now(), id)
+			responses[i].Remaining, responses[i].TTL, status = d.expiryTracker.GetRemaining(d.clock.Now(), id)
 		}
 		// An expiry that is proposed can still be lost, so neither answer is true yet.
 		if status == lease.StatusExpiring || d.unappliedLeases.counts[id] > 0 && !d.hasLeasesAsOf(pending.index) {
-			answers[i].TTL = undecidedTTL
+			responses[i].TTL = undecidedTTL
 			undecidedCount++
 		}
 	}
-	allowsPartialAnswer := pending.kind == queryRenewLease
-	return answers, undecidedCount == 0 || allowsPartialAnswer && undecidedCount < len(answers)
+	allowsPartialResponse := pending.kind == queryRenewLease
+	return responses, undecidedCount == 0 || allowsPartialResponse && undecidedCount < len(responses)
 }
 
-// hasLeasesAsOf reports whether the keeper has every grant and revocation up to
+// hasLeasesAsOf reports whether the expiry tracker has every grant and revocation up to
 // index. If not, the applier requests a Step once it has applied index.
 func (d *leaseDeadlines) hasLeasesAsOf(index uint64) bool {
 	if d.keepsLeases && d.applied.Index >= index {
@@ -147,7 +147,7 @@ type expiryAttempt struct {
 
 // isExpiryDue reports whether a lease is due while no expiry is in progress.
 func (d *leaseDeadlines) isExpiryDue() bool {
-	return d.keepsLeases && d.expiry == nil && d.keeper.HasDue(d.clock.GetExpiryTime())
+	return d.keepsLeases && d.expiry == nil && d.expiryTracker.HasDue(d.clock.GetExpiryTime())
 }
 
 // startExpiry requests the round that must precede an expiry.
@@ -156,7 +156,7 @@ func (d *leaseDeadlines) startExpiry() {
 }
 
 func (d *leaseDeadlines) newExpiryCommand(taken []lease.Lease) state.Command {
-	expired, checkpoints := d.keeper.SplitCheckpoints(taken)
+	expired, checkpoints := d.expiryTracker.SplitCheckpoints(taken)
 	if len(checkpoints) == 0 {
 		return state.NewLeaseExpiryCommand(d.status.Term, expired)
 	}
@@ -165,14 +165,14 @@ func (d *leaseDeadlines) newExpiryCommand(taken []lease.Lease) state.Command {
 }
 
 // advanceExpiry expires the leases that were due when a now confirmed round
-// began. Renewals that arrived before that round have been applied to the keeper.
+// began. Renewals that arrived before that round have been applied to the expiry tracker.
 func (d *leaseDeadlines) advanceExpiry(confirmedRound, confirmedIndex uint64) {
 	attempt := d.expiry
 	if attempt.result != nil {
 		select {
 		case err := <-attempt.result:
 			if err != nil {
-				d.keeper.RetryExpiry(attempt.leases)
+				d.expiryTracker.RetryExpiry(attempt.leases)
 			}
 			d.expiry = nil
 		default:
@@ -185,7 +185,7 @@ func (d *leaseDeadlines) advanceExpiry(confirmedRound, confirmedIndex uint64) {
 	if attempt.index == 0 || !d.hasLeasesAsOf(attempt.index) {
 		return
 	}
-	attempt.leases = d.keeper.TakeExpired(attempt.roundStart, d.config.MaxExpiryCost, d.config.Machine.Store().CountLeaseKeys)
+	attempt.leases = d.expiryTracker.TakeExpired(attempt.roundStart, d.config.MaxExpiryCost, d.config.Machine.Store().CountLeaseKeys)
 	if len(attempt.leases) == 0 {
 		d.expiry = nil
 		return

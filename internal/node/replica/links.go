@@ -78,7 +78,7 @@ func (l *links) getReturnHop(destination uint64) uint64 {
 	return 0
 }
 
-// recordReturnRoute sends the answers to source through hop. The monitor selects relays only to the other members.
+// recordReturnRoute sends the responses to source through hop. The monitor selects relays only to the other members.
 func (l *links) recordReturnRoute(source, hop uint64) {
 	routes := slices.DeleteFunc(l.returnRoutes, func(route returnRoute) bool { return route.destination == source })
 	if len(routes) < maxReturnRoutes {

@@ -127,6 +127,6 @@ func (o *outbox) newCopyRequestFrame(request copyRequest) []byte {
 	return sealFrame(appendCopyRequest(o.newFrame(frameCopyRequest, maxCopyRequestBytes), request))
 }
 
-func (o *outbox) newAnswerFrame(response queryResponse) []byte {
-	return sealFrame(appendQueryResponse(o.newFrame(frameAnswer, 24+4*len(response.answers)), response))
+func (o *outbox) newResponseFrame(response queryResponse) []byte {
+	return sealFrame(appendQueryResponse(o.newFrame(frameResponse, 24+4*len(response.responses)), response))
 }

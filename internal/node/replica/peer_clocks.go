@@ -10,11 +10,11 @@ import (
 // the deadline as long as the peer's clock is at most 1/maxDriftDivisor slower than the local one.
 //
 // Each probe is a sample. Probes are not relayed, so a member also sends a clock answer to each peer behind
-// a relay, and the leader to a member whose request lacks a deadline on its clock. That is a frameAnswer:
+// a relay, and the leader to a member whose request lacks a deadline on its clock. That is a frameResponse:
 //
-//	ID clockAnswerID | index: the sender's incarnation | one answer, whose remaining time is the sender's clock
+//	ID clockResponseID | index: the sender's incarnation | one response, whose remaining time is the sender's clock
 const (
-	clockAnswerID   = 0
+	clockResponseID = 0
 	maxDriftDivisor = 100
 	// clockSamplesPerTimeout is the number of relayed samples in Config.RequestTimeout.
 	clockSamplesPerTimeout = 70
@@ -77,17 +77,17 @@ func (c *peerClocks) recordSample(peer, incarnation uint64, sentAt time.Duration
 	c.samples[peer] = clockSample{incarnation, sentAt, c.readClock()}
 }
 
-// recordClockAnswer returns false if response is not a clock answer.
-func (c *peerClocks) recordClockAnswer(from uint64, response queryResponse) bool {
-	if response.id != clockAnswerID || len(response.answers) != 1 {
+// recordClockResponse returns false if response is not a clock answer.
+func (c *peerClocks) recordClockResponse(from uint64, response queryResponse) bool {
+	if response.id != clockResponseID || len(response.responses) != 1 {
 		return false
 	}
-	c.recordSample(from, response.index, response.answers[0].Remaining)
+	c.recordSample(from, response.index, response.responses[0].Remaining)
 	return true
 }
 
-func (c *peerClocks) newClockAnswer() []byte {
-	return c.outbox.newAnswerFrame(queryResponse{id: clockAnswerID, index: c.config.Raft.Incarnation, answers: []Answer{{Remaining: c.now}}})
+func (c *peerClocks) newClockResponse() []byte {
+	return c.outbox.newResponseFrame(queryResponse{id: clockResponseID, index: c.config.Raft.Incarnation, responses: []Response{{Remaining: c.now}}})
 }
 
 // update runs at each tick. Followers send their clocks too, so that a sample exists when one of them is elected.
@@ -100,7 +100,7 @@ func (c *peerClocks) update() {
 		return
 	}
 	c.nextRelayTime = c.now + c.config.RequestTimeout/clockSamplesPerTimeout
-	frame := c.newClockAnswer()
+	frame := c.newClockResponse()
 	for _, route := range c.links.relays {
 		c.outbox.sendDatagram(route.destination, frame)
 	}
@@ -109,7 +109,7 @@ func (c *peerClocks) update() {
 // supplyClock answers a request of peer whose deadline, as a result of ConvertToLocalClock, was not on this leader's clock.
 func (c *peerClocks) supplyClock(peer uint64, deadline time.Duration) {
 	if peer != c.id && deadline == expiredDeadline {
-		c.outbox.add(peer, c.newClockAnswer())
+		c.outbox.add(peer, c.newClockResponse())
 	}
 }
 

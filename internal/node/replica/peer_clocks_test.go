@@ -11,7 +11,7 @@ import (
 func TestRelayedClockYieldsDeadlineWhileItIsRecent(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.now, r.status.Leader, r.peers.Version = time.Second, 2, version.Cluster3
-	frame := r.outbox.newAnswerFrame(queryResponse{id: clockAnswerID, index: 7, answers: []Answer{{Remaining: time.Hour}}})
+	frame := r.outbox.newResponseFrame(queryResponse{id: clockResponseID, index: 7, responses: []Response{{Remaining: time.Hour}}})
 	if err := r.dispatcher.receive(2, frame, frameConfiguration); err != nil {
 		t.Fatal(err)
 	}

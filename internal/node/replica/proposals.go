@@ -22,9 +22,9 @@ const (
 	// The rest wait here, where they can still be shed or redirected, and where
 	// they neither fill the leader's links nor are sent again after an election.
 	maxSentBytes = 4 << 20
-	// maxUnsyncedAllowance bounds how far the local unsynced entries widen that
+	// maxUnsyncedBudget bounds how far the local unsynced entries widen that
 	// window. They have left the network, so slow syncs alone shed nothing.
-	maxUnsyncedAllowance = 64 << 20
+	maxUnsyncedBudget = 64 << 20
 	// The window is also limited to minSentBytes plus what commits in commitDelayTarget.
 	// A batch that is sent cannot be shed, so it must commit within its caller's timeout.
 	minSentBytes      = 1 << 20
@@ -194,7 +194,7 @@ func (p *proposals) send(isImporting bool) {
 		p.outageAt = p.now // The wait is not overload.
 		return
 	}
-	windowBytes := min(maxSentBytes+min(p.status.UnsyncedBytes, maxUnsyncedAllowance), minSentBytes+p.recentBytes)
+	windowBytes := min(maxSentBytes+min(p.status.UnsyncedBytes, maxUnsyncedBudget), minSentBytes+p.recentBytes)
 	for len(p.unsent) > 0 && (p.sentBytes < windowBytes || p.unsent[0].isExpiry) && !p.awaitsNotice(p.unsent[0]) {
 		pending := p.unsent[0]
 		p.unsent[0], p.unsent = nil, p.unsent[1:]

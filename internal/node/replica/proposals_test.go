@@ -47,8 +47,8 @@ func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 	checkSent(1, 2)
 
 	first := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, r.proposals.sent[0].header, nil)}
-	foreign := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 3, Sequence: 2}, nil)}
-	r.proposals.markAppended([]*raft.Entry{first, foreign}, r.config.Raft.Incarnation)
+	mismatched := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 3, Sequence: 2}, nil)}
+	r.proposals.markAppended([]*raft.Entry{first, mismatched}, r.config.Raft.Incarnation)
 	r.now += resendInterval
 	checkSent(2)
 	checkSent()
@@ -223,7 +223,7 @@ func requireRedirectAtImport(t *testing.T, staleEntryCount uint64, isolationDura
 
 func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 	const readIndex = 615
-	for _, isAnswered := range []bool{true, false} {
+	for _, hasResponse := range []bool{true, false} {
 		r := newFollower(t, discardNetwork{})
 		r.serving.mode, r.status.Leader = routing.ModeServe, 2
 		r.proposals.leaderSeenAt, r.now = TickInterval, TickInterval+minOutageDuration
@@ -231,12 +231,12 @@ func TestWriteAfterAnOutageWaitsForAReadIndex(t *testing.T) {
 		checkSent := func(step string, expected bool) {
 			r.proposals.send(r.importState.isActive)
 			if (r.proposals.countSent() > 0) != expected {
-				t.Fatalf("isAnswered=%v, %s: hasSent=%v, expected %v", isAnswered, step, !expected, expected)
+				t.Fatalf("isAnswered=%v, %s: hasSent=%v, expected %v", hasResponse, step, !expected, expected)
 			}
 		}
 		checkSent("before the answer", false)
-		if isAnswered {
-			if err := r.dispatcher.receiveAnswer(2, appendQueryResponse(nil, queryResponse{id: r.route.lastQueryID, index: readIndex})); err != nil {
+		if hasResponse {
+			if err := r.dispatcher.receiveResponse(2, appendQueryResponse(nil, queryResponse{id: r.route.lastQueryID, index: readIndex})); err != nil {
 				t.Fatal(err)
 			}
 			checkSent("before the commit of the read index", false)

@@ -16,12 +16,12 @@ import (
 const (
 	// maxQueryBatchLength bounds the lease queries in one message.
 	maxQueryBatchLength = 4096
-	// maxDatagramRenewals and their answers fit in a datagram, also through a relay.
+	// maxDatagramRenewals and their responses fit in a datagram, also through a relay.
 	maxDatagramRenewals = 128
 )
 
-// Answer is the result of a lease query. Both fields are 0 for an unknown lease.
-type Answer struct {
+// Response is the result of a lease query. Both fields are 0 for an unknown lease.
+type Response struct {
 	// TTL is the granted TTL in seconds.
 	TTL       int64
 	Remaining time.Duration
@@ -55,13 +55,13 @@ type query struct {
 	authStamp     auth.Stamp
 	change        *raft.Change
 	// caller is used only for a membership change.
-	caller Caller
-	done   func(Answer, error)
-	answer Answer
+	caller   Caller
+	done     func(Response, error)
+	response Response
 }
 
 // queryBatch is queries of one kind that arrived before the batch was first
-// sent, so that the answer to any attempt is recent enough for all of them.
+// sent, so that the response to any attempt is recent enough for all of them.
 type queryBatch struct {
 	id                uint64
 	requests          []query
@@ -117,7 +117,7 @@ func (q *queries) send(isImporting bool) {
 	q.applier.FinishAuthWaiters()
 	if q.serving.mode == routing.ModeUnavailable {
 		q.redirect()
-	} else if q.route.isDiverting() && q.serving.isQuorumSilent() {
+	} else if q.route.isDiverting() && q.serving.isQuorumUnresponsive() {
 		q.failIf(func(pending *queryBatch) bool { return pending.requests[0].kind.getSentKind() == queryRead }, apierror.ErrRedirect)
 	}
 	if q.status.Leader == 0 {
@@ -153,28 +153,28 @@ func (b *queryBatch) buildRequest() queryRequest {
 	return request
 }
 
-func (q *queries) handleAnswer(response queryResponse) {
+func (q *queries) handleResponse(response queryResponse) {
 	index := slices.IndexFunc(q.pending, func(pending *queryBatch) bool { return pending.id == response.id })
 	if index < 0 {
 		return
 	}
-	answered := q.pending[index]
+	responded := q.pending[index]
 	q.pending = slices.Delete(q.pending, index, index+1)
-	for i := range min(len(response.answers), len(answered.requests)) {
-		answered.requests[i].answer = response.answers[i]
+	for i := range min(len(response.responses), len(responded.requests)) {
+		responded.requests[i].response = response.responses[i]
 	}
-	first := answered.requests[0]
+	first := responded.requests[0]
 	removesSelf := first.kind == queryChange && first.change.Type == raft.ChangeRemove && first.change.Member.ID == q.id
 	if first.kind == queryRenewLease {
-		q.repeatUndecidedRenewals(answered)
+		q.repeatUndecidedRenewals(responded)
 	}
 	switch {
-	case response.refusal != nil || first.kind == queryRenewLease || removesSelf:
-		answered.Finish(response.refusal)
+	case response.rejection != nil || first.kind == queryRenewLease || removesSelf:
+		responded.Finish(response.rejection)
 	case first.kind == queryAuthRead:
-		q.applier.AddAuthWaiter(response.index, answered)
+		q.applier.AddAuthWaiter(response.index, responded)
 	default:
-		q.applier.AddWaiter(response.index, answered)
+		q.applier.AddWaiter(response.index, responded)
 	}
 }
 
@@ -221,20 +221,20 @@ func (q *queries) failIf(isSelected func(*queryBatch) bool, err error) {
 }
 
 // repeatUndecidedRenewals moves the renewals that the leader could not answer yet to a new batch.
-func (q *queries) repeatUndecidedRenewals(answered *queryBatch) {
+func (q *queries) repeatUndecidedRenewals(responded *queryBatch) {
 	var undecided []query
-	decided := answered.requests[:0]
-	for _, request := range answered.requests {
-		if request.answer.TTL == undecidedTTL {
-			request.answer = Answer{}
+	decided := responded.requests[:0]
+	for _, request := range responded.requests {
+		if request.response.TTL == undecidedTTL {
+			request.response = Response{}
 			undecided = append(undecided, request)
 		} else {
 			decided = append(decided, request)
 		}
 	}
-	answered.requests = decided
+	responded.requests = decided
 	if len(undecided) > 0 {
-		q.addBatch(answered.createdAt).requests = undecided
+		q.addBatch(responded.createdAt).requests = undecided
 		q.inbox.wake.notify()
 	}
 }

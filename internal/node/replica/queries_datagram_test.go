@@ -26,15 +26,15 @@ func (n *saturatedNetwork) SendDatagram(_ uint64, message []byte) {
 func (*saturatedNetwork) GetUnacknowledgedAge(uint64) time.Duration { return time.Minute }
 
 func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
-	network, answeredCount := new(saturatedNetwork), 0
+	network, respondedCount := new(saturatedNetwork), 0
 	r := newFollower(t, network)
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeUnavailable, 2, false
 	r.links.setNextHop(2, 3)
 	for range maxDatagramRenewals + 1 {
-		r.RenewLeaseByDatagram(7, auth.NoStamp, func(answer Answer, err error) {
-			answeredCount++
-			if answer.TTL != lease.MaxTTL || err != nil {
-				t.Fatalf("answer %+v and error %v, expected the TTL %d", answer, err, lease.MaxTTL)
+		r.RenewLeaseByDatagram(7, auth.NoStamp, func(response Response, err error) {
+			respondedCount++
+			if response.TTL != lease.MaxTTL || err != nil {
+				t.Fatalf("answer %+v and error %v, expected the TTL %d", response, err, lease.MaxTTL)
 			}
 		})
 	}
@@ -48,13 +48,13 @@ func TestRenewalsAndTheirAnswersPassASaturatedLinkAsDatagrams(t *testing.T) {
 	}
 
 	network.datagrams = nil
-	r.leader.sendAnswer(3, queryResponse{id: r.queries.pending[0].id, answers: slices.Repeat([]Answer{{TTL: lease.MaxTTL}}, maxDatagramRenewals)})
+	r.leader.sendResponse(3, queryResponse{id: r.queries.pending[0].id, responses: slices.Repeat([]Response{{TTL: lease.MaxTTL}}, maxDatagramRenewals)})
 	for _, datagram := range slices.Repeat(network.datagrams, 2) {
 		if err := r.dispatcher.receive(2, datagram, frameRelayed); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if answeredCount != maxDatagramRenewals {
-		t.Errorf("answeredCount is %d, expected %d", answeredCount, maxDatagramRenewals)
+	if respondedCount != maxDatagramRenewals {
+		t.Errorf("answeredCount is %d, expected %d", respondedCount, maxDatagramRenewals)
 	}
 }

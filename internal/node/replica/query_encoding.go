@@ -51,26 +51,26 @@ func takeCarrier(carriers *[]leaseCarrier) uint64 {
 type queryResponse struct {
 	id uint64
 	// index is at least every index that was committed when the request arrived.
-	index   uint64
-	answers []Answer
-	// refusal is the leader's reason to refuse a membership change or a renewal.
-	refusal error
+	index     uint64
+	responses []Response
+	// rejection is the leader's reason to reject a membership change or a renewal.
+	rejection error
 }
 
-// refusalCauses is indexed by the cause byte of a response, so only appending to it is compatible.
-var refusalCauses = []error{
+// rejectionCauses is indexed by the cause byte of a response, so only appending to it is compatible.
+var rejectionCauses = []error{
 	raft.ErrInvalidChange, raft.ErrMemberExists, raft.ErrPeerURLExists, raft.ErrMemberNotFound,
 	raft.ErrMemberNotLearner, raft.ErrLearnerNotReady, raft.ErrQuorumLoss, raft.ErrTooManyLearners, ErrAuthOutdated,
 }
 
-// remoteRefusal is an error of the leader's core, with its text and cause.
-type remoteRefusal struct {
+// remoteRejection is an error of the leader's core, with its text and cause.
+type remoteRejection struct {
 	cause error
 	text  string
 }
 
-func (e *remoteRefusal) Error() string { return e.text }
-func (e *remoteRefusal) Unwrap() error { return e.cause }
+func (e *remoteRejection) Error() string { return e.text }
+func (e *remoteRejection) Unwrap() error { return e.cause }
 
 // appendQueryRequest appends the payload of a frameQuery:
 //
@@ -151,34 +151,34 @@ func decodeQueryRequest(payload []byte) (queryRequest, error) {
 	return request, reader.Finish()
 }
 
-// appendQueryResponse appends the payload of a frameAnswer:
+// appendQueryResponse appends the payload of a frameResponse:
 //
 //	ID uint64 | index uvarint | count uvarint | count * (TTL varint | remaining nanoseconds varint) |
-//	is refused bool | if refused: cause byte | text
+//	is rejected bool | if rejected: cause byte | text
 func appendQueryResponse(destination []byte, response queryResponse) []byte {
 	destination = binary.AppendUvarint(binary.LittleEndian.AppendUint64(destination, response.id), response.index)
-	destination = binary.AppendUvarint(destination, uint64(len(response.answers)))
-	for _, answer := range response.answers {
-		destination = binary.AppendVarint(binary.AppendVarint(destination, answer.TTL), int64(answer.Remaining))
+	destination = binary.AppendUvarint(destination, uint64(len(response.responses)))
+	for _, reply := range response.responses {
+		destination = binary.AppendVarint(binary.AppendVarint(destination, reply.TTL), int64(reply.Remaining))
 	}
-	destination = wire.AppendBool(destination, response.refusal != nil)
-	if response.refusal == nil {
+	destination = wire.AppendBool(destination, response.rejection != nil)
+	if response.rejection == nil {
 		return destination
 	}
-	cause := slices.IndexFunc(refusalCauses, func(cause error) bool { return errors.Is(response.refusal, cause) })
-	return wire.AppendString(append(destination, byte(max(cause, 0))), response.refusal.Error())
+	cause := slices.IndexFunc(rejectionCauses, func(cause error) bool { return errors.Is(response.rejection, cause) })
+	return wire.AppendString(append(destination, byte(max(cause, 0))), response.rejection.Error())
 }
 
 func decodeQueryResponse(payload []byte) (queryResponse, error) {
 	reader := wire.NewReader(payload)
 	response := queryResponse{id: reader.Uint64(), index: reader.Uvarint()}
-	response.answers = make([]Answer, reader.Count())
-	for i := range response.answers {
-		response.answers[i] = Answer{TTL: reader.Varint(), Remaining: time.Duration(reader.Varint())}
+	response.responses = make([]Response, reader.Count())
+	for i := range response.responses {
+		response.responses[i] = Response{TTL: reader.Varint(), Remaining: time.Duration(reader.Varint())}
 	}
 	if reader.Bool() {
-		if cause := int(reader.Byte()); cause < len(refusalCauses) {
-			response.refusal = &remoteRefusal{refusalCauses[cause], reader.Text()}
+		if cause := int(reader.Byte()); cause < len(rejectionCauses) {
+			response.rejection = &remoteRejection{rejectionCauses[cause], reader.Text()}
 		} else {
 			reader.Fail("unknown refusal cause")
 		}

@@ -59,7 +59,7 @@ func (r *Replica) AcceptDisksForLog(minLog raft.LogEnd) error {
 		return fmt.Errorf("member %s has a longer log with other users or passwords; send the command to it", FormatID(r.core.FindNewerCredentials()))
 	}
 	for _, id := range r.core.ListUnreportedVoters() {
-		if peer, isKnown := r.monitor.GetPeer(r.now, id); isKnown && peer.IsHeard && r.status.Leader == 0 {
+		if peer, isKnown := r.monitor.GetPeer(r.now, id); isKnown && peer.IsReachable && r.status.Leader == 0 {
 			return fmt.Errorf("member %s is running, but has not reported its log; repair its disk and its peer links", FormatID(id))
 		}
 	}

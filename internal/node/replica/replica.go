@@ -45,8 +45,8 @@ type Log interface {
 	Append(hardState *raft.HardState, entries []*raft.Entry, writeID uint64)
 	// LogApplied makes a restart replay the entries that the state machine has applied, once the record is synced.
 	LogApplied()
-	// GetAppendAllowance returns the argument of raft.Core.SetAppendAllowance.
-	GetAppendAllowance() int64
+	// GetAppendBudget returns the argument of raft.Core.SetAppendBudget.
+	GetAppendBudget() int64
 }
 
 // Network connects the members. No method blocks.
@@ -107,7 +107,7 @@ type Config struct {
 // Replica is the logic of one member.
 //
 // Step calls its parts in a fixed order. Each part owns some state and has pointers to the parts that it uses, which
-// are declared before it. None refers to the Replica. Only callbacks lead the other way: leaderRole.answerLocally,
+// are declared before it. None refers to the Replica. Only callbacks lead the other way: leaderRole.respondLocally,
 // entryResolver.deliver, dispatcher.receiveConfiguration, the core's getWindowLimit, and the applier's proposals.complete.
 type Replica struct {
 	stepState
@@ -146,7 +146,7 @@ type Replica struct {
 	lastHandoff  *HandoffRecord
 	stopError    error
 
-	damagedEntryError error
+	corruptedEntryError error
 }
 
 // published has the values that request handlers read without a lock.
@@ -174,7 +174,7 @@ func New(config Config, restored raft.Restored, now time.Duration) *Replica {
 	r.core = raft.New(config.Raft, restored, now)
 	r.serving.mode, r.serving.policy = routing.ModeUnavailable, routing.NewPolicy(config.Routing, now)
 	r.initializeParts()
-	r.leases.keeper.Load(0, config.Machine.Leases())
+	r.leases.expiryTracker.Load(0, config.Machine.Leases())
 	r.importState.isActive, r.importState.isDrained = restored.IsImporting, restored.IsImporting
 	r.published.decision.Store(&publishedDecision{routing.Decision{Mode: routing.ModeUnavailable}, make(chan struct{})})
 	r.refreshStatus()
@@ -198,7 +198,7 @@ func (r *Replica) initializeParts() {
 	r.leases = leaseDeadlines{stepState: step, inbox: &r.inbox, applier: r.applier, core: r.core, clock: newLeaseClock()}
 	r.leader = leaderRole{
 		stepState: step, applier: r.applier, core: r.core, links: &r.links, outbox: &r.outbox, clocks: &r.clocks, leases: &r.leases,
-		answerLocally: r.dispatcher.dispatchAnswer,
+		respondLocally: r.dispatcher.dispatchResponse,
 	}
 	r.route = leaderRoute{
 		stepState: step, applier: r.applier, monitor: r.monitor, serving: &r.serving, links: &r.links, outbox: &r.outbox, leader: &r.leader,
@@ -249,9 +249,9 @@ func (r *Replica) Step(now time.Duration) {
 		return
 	}
 	gap := r.advanceClock(now)
-	r.core.SetAppendAllowance(r.config.Log.GetAppendAllowance())
+	r.core.SetAppendBudget(r.config.Log.GetAppendBudget())
 	r.drainMessages()
-	r.leases.clock.Advance(gap, r.leases.takeRunningTime(gap), r.core.MeasureQuorumSilence(now))
+	r.leases.clock.Advance(gap, r.leases.takeRunningTime(gap), r.core.MeasureQuorumInactivity(now))
 	r.absorbApplied()
 	// Ticks that are slightly early count, or every other one would be skipped.
 	isTick := now >= r.nextTickAt-TickInterval/4
@@ -289,7 +289,7 @@ func (r *Replica) Step(now time.Duration) {
 	}
 	r.leader.advance(isTick)
 	r.executeOutput()
-	r.leader.answerConfirmedQueries()
+	r.leader.respondToConfirmedQueries()
 	if hasRequests {
 		r.startLearnerDelay()
 	}
@@ -301,8 +301,8 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	gap = now - r.now
 	r.now, r.runningTime = now, r.runningTime+min(gap, maxStepGap)
 	// The lease clock skips every pause. One that the followers tolerate can recur, so it must not restart the TTLs.
-	if gap > raft.MaxSilenceTimeouts*r.config.Raft.ElectionTimeout && r.leases.keepsLeases {
-		r.leases.keeper.Extend(r.leases.clock.Now())
+	if gap > raft.MaxInactivityTimeouts*r.config.Raft.ElectionTimeout && r.leases.keepsLeases {
+		r.leases.expiryTracker.Extend(r.leases.clock.Now())
 	}
 	if pause := gap - TickInterval; pause > 0 {
 		// Before its first tick, the member waited for its peers or its disk, and not for a processor.
@@ -315,9 +315,9 @@ func (r *Replica) advanceClock(now time.Duration) (gap time.Duration) {
 	return gap
 }
 
-// deliverRaftMessage is the only way into the core for entries. A reference counts as a damaged entry here.
+// deliverRaftMessage is the only way into the core for entries. A reference counts as a corrupted entry here.
 func (r *Replica) deliverRaftMessage(message raft.Message) {
-	if len(message.Entries) > 0 && r.applier.IsFull() || r.hasDamagedEntry(message.From, message.Entries) {
+	if len(message.Entries) > 0 && r.applier.IsFull() || r.hasCorruptedEntry(message.From, message.Entries) {
 		return // The leader sends the entries again.
 	}
 	r.core.Step(r.now, message)

@@ -12,7 +12,7 @@ const resumeQueryTimeout = 2 * time.Second
 // resumeQuery asks for a read index after an outage. The leader's first messages may
 // have waited in the link since the outage began, so their commit index can be that old.
 type resumeQuery struct {
-	// id is 0 unless an answer is awaited.
+	// id is 0 unless a response is awaited.
 	id               uint64
 	sentAt, deadline time.Duration
 }
@@ -54,14 +54,14 @@ func (p *proposals) sendResumeQuery() {
 	p.outbox.add(p.status.Leader, p.outbox.newQueryFrame(queryRequest{id: q.id, kind: queryRead}))
 }
 
-// recordResumeAnswer ignores the answers to other queries.
-func (p *proposals) recordResumeAnswer(response queryResponse) {
+// recordResumeResponse ignores the responses to other queries.
+func (p *proposals) recordResumeResponse(response queryResponse) {
 	if q := &p.resumeQuery; q.id != 0 && q.id == response.id {
 		q.id, p.resumeIndex = 0, max(p.resumeIndex, response.index)
 	}
 }
 
-// awaitsResumeQuery reports whether the query has no answer, or one that this member has not committed.
+// awaitsResumeQuery reports whether the query has no response, or one that this member has not committed.
 func (p *proposals) awaitsResumeQuery() bool {
 	return p.now < p.resumeQuery.deadline && (p.resumeQuery.id != 0 || p.status.CommitIndex < p.resumeIndex)
 }

@@ -20,9 +20,9 @@ type serving struct {
 	trailing trailingMeter
 	// leaderContactAt and quorumProbedAt are running times.
 	leaderContactAt, quorumProbedAt time.Duration
-	// pause and lateness become those of the next routing.Signals.
-	pause    time.Duration
-	lateness atomic.Int64
+	// pause and delay become those of the next routing.Signals.
+	pause time.Duration
+	delay atomic.Int64
 	// takeover is the latest routing.Output.Takeover that was not zero.
 	takeover health.HandoffRecord
 	// isDisabled is the argument of ResetRouting.
@@ -43,8 +43,8 @@ func (r *Replica) GetDecision() (routing.Decision, <-chan struct{}) {
 // IsConfirmingSlowness returns routing.Output.IsConfirming of the last tick. Only the caller of Step may use it.
 func (r *Replica) IsConfirmingSlowness() bool { return r.serving.output.IsConfirming }
 
-// ReportLateness reports that the caller of Step was woken lateness after its timer was due.
-func (r *Replica) ReportLateness(lateness time.Duration) { r.serving.lateness.Add(int64(lateness)) }
+// ReportDelay reports that the caller of Step was woken delay after its timer was due.
+func (r *Replica) ReportDelay(delay time.Duration) { r.serving.delay.Add(int64(delay)) }
 
 // ResetRouting discards the effects of earlier faults, between the runs of a benchmark. With
 // isDisabled the member then reacts to no slowness, which is the baseline in journal/routing-policy.md.
@@ -68,20 +68,20 @@ func (r *Replica) updateRouting() {
 
 func (r *Replica) collectSignals() {
 	s := &r.serving.signals
-	s.Now, s.Pause, s.Lateness, r.serving.pause = r.now, r.serving.pause, time.Duration(r.serving.lateness.Swap(0)), 0
-	s.Delays, s.CurrentVerdict, s.LastHandoff = r.monitor.MeasureDelays(r.now), r.monitor.GetCurrentVerdict(), r.monitor.GetLastHandoff()
+	s.Now, s.Pause, s.Delay, r.serving.pause = r.now, r.serving.pause, time.Duration(r.serving.delay.Swap(0)), 0
+	s.Delays, s.CurrentHealthStatus, s.LastHandoff = r.monitor.MeasureDelays(r.now), r.monitor.GetCurrentHealthStatus(), r.monitor.GetLastHandoff()
 	s.Self, s.Peers, s.Clients = r.monitor.GetSelf(), r.monitor.ListRoutingPeers(r.now, s.Peers), r.environment.Clients
 	s.Self.Report = r.buildReport()
 
-	quorum, heardCount := r.peers.CountVoters()/2+1, 0
+	quorum, reachableCount := r.peers.CountVoters()/2+1, 0
 	if r.peers.IsVoter(r.id) {
-		heardCount++
+		reachableCount++
 	}
-	recentCount := heardCount
+	recentCount := reachableCount
 	for i := range s.Peers {
-		if peer := &s.Peers[i]; peer.IsHeard && !peer.IsLearner {
-			heardCount++
-			if peer.Silence < 2*TickInterval {
+		if peer := &s.Peers[i]; peer.IsReachable && !peer.IsLearner {
+			reachableCount++
+			if peer.Inactivity < 2*TickInterval {
 				recentCount++
 			}
 		}
@@ -89,10 +89,10 @@ func (r *Replica) collectSignals() {
 	if recentCount >= quorum {
 		r.serving.quorumProbedAt = r.runningTime
 	}
-	s.HasQuorum, s.QuorumSilence, s.LeaderSilence = heardCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
+	s.HasQuorum, s.QuorumInactivity, s.LeaderInactivity = reachableCount >= quorum, r.runningTime-r.serving.quorumProbedAt, r.runningTime-r.serving.leaderContactAt
 	if !s.HasQuorum {
 		// An isolated leader keeps its term for long, but can serve no more than an isolated follower.
-		s.LeaderSilence = max(s.LeaderSilence, r.core.MeasureQuorumSilence(r.now))
+		s.LeaderInactivity = max(s.LeaderInactivity, r.core.MeasureQuorumInactivity(r.now))
 	}
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
@@ -141,6 +141,6 @@ func (r *Replica) publishDecision(decision routing.Decision) {
 	close(r.published.decision.Swap(&publishedDecision{decision, make(chan struct{})}).changed)
 }
 
-func (s *serving) isQuorumSilent() bool {
-	return s.signals.QuorumSilence > routing.MaxQuorumSilence
+func (s *serving) isQuorumUnresponsive() bool {
+	return s.signals.QuorumInactivity > routing.MaxQuorumInactivity
 }

@@ -1,6 +1,6 @@
 package replica
 
-// HasSentProposals reports whether a write of this member may have committed and has no answer yet.
+// HasSentProposals reports whether a write of this member may have committed and has no response yet.
 func (r *Replica) HasSentProposals() bool {
 	r.proposals.mutex.Lock()
 	defer r.proposals.mutex.Unlock()

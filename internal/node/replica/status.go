@@ -83,7 +83,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	status.ExpiredLeases, status.RenewedLeases = r.applier.CountExpiredLeases(), r.leases.renewalCount
 	if r.isLeader() {
-		status.OverdueLeases = r.leases.keeper.CountOverdue(r.leases.clock.Now())
+		status.OverdueLeases = r.leases.expiryTracker.CountOverdue(r.leases.clock.Now())
 	}
 	return status
 }
@@ -101,7 +101,7 @@ func (r *Replica) VisitPeerReports(visit func(id uint64, report health.Report)) 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, member := range r.peers.Members {
-		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard {
+		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsReachable {
 			visit(member.ID, peer.Report)
 		}
 	}
@@ -115,7 +115,7 @@ func (r *Replica) ListServingPeers() (ids []uint64) {
 	var learnerIDs []uint64
 	peers := r.monitor.ListRoutingPeers(r.now, nil)
 	for _, peer := range peers {
-		if !peer.IsHeard || !peer.Report.IsServing || peer.Report.RequestsDrain {
+		if !peer.IsReachable || !peer.Report.IsServing || peer.Report.RequestsDrain {
 			continue
 		}
 		ids = append(ids, peer.ID)
@@ -141,7 +141,7 @@ const firstProbesTimeout = 500 * time.Millisecond
 
 // ListSources returns the peers that can serve state, best first: healthy before
 // faulty, and followers before the leader. A fed learner prefers its group and then its zone, and a voter prefers voters.
-// A peer with a gap in its history can serve the revisions outside it, and refuses the others.
+// A peer with a gap in its history can serve the revisions outside it, and rejects the others.
 func (r *Replica) ListSources() []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -149,7 +149,7 @@ func (r *Replica) ListSources() []uint64 {
 	// Learners that join at once wait for each other's streams, and must not all turn to the leader then.
 	awaitsProbes := r.runningTime < firstProbesTimeout && r.peers.CountVoters() > 1
 	sparesLeader := r.isFed() && (awaitsProbes || slices.ContainsFunc(peers, func(peer health.MemberStatus) bool {
-		return peer.ID != r.status.Leader && peer.Report.IsServing && peer.Verdict.IsHealthy() && peer.Report.HasCompleteHistory && !r.monitor.IsSilentFor(peer.ID)
+		return peer.ID != r.status.Leader && peer.Report.IsServing && peer.HealthStatus.IsHealthy() && peer.Report.HasCompleteHistory && !r.monitor.IsUnresponsiveFor(peer.ID)
 	}))
 	var ids []uint64
 	for _, peer := range peers {
@@ -170,7 +170,7 @@ func (r *Replica) SelectForwardTarget(needsCompleteHistory bool) uint64 {
 func (r *Replica) selectForwardTarget(needsCompleteHistory bool) uint64 {
 	for _, peer := range r.rankPeers(needsCompleteHistory) {
 		// A forwarded call needs both directions of the direct link.
-		if peer.Report.IsServing && !r.monitor.IsSilentFor(peer.ID) {
+		if peer.Report.IsServing && !r.monitor.IsUnresponsiveFor(peer.ID) {
 			return peer.ID
 		}
 	}
@@ -186,26 +186,26 @@ func (r *Replica) IsClusterLeaderless() bool {
 }
 
 func isLeaderExcluded(members []health.MemberStatus) bool {
-	voterCount, silentCount := 0, 0
+	voterCount, unresponsiveCount := 0, 0
 	for _, member := range members {
-		if member.IsHeard && member.Report.LeaderID != 0 {
+		if member.IsReachable && member.Report.LeaderID != 0 {
 			return false
 		}
 		if member.IsLearner {
 			continue
 		}
 		voterCount++
-		if !member.IsHeard {
-			silentCount++
+		if !member.IsReachable {
+			unresponsiveCount++
 		}
 	}
-	return silentCount <= voterCount/2
+	return unresponsiveCount <= voterCount/2
 }
 
 func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 	var peers []health.MemberStatus
 	for _, member := range r.peers.Members {
-		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsHeard && (peer.Report.HasCompleteHistory || !needsCompleteHistory) {
+		if peer, ok := r.monitor.GetPeer(r.now, member.ID); ok && peer.IsReachable && (peer.Report.HasCompleteHistory || !needsCompleteHistory) {
 			peers = append(peers, peer)
 		}
 	}
@@ -216,7 +216,7 @@ func (r *Replica) rankPeers(needsCompleteHistory bool) []health.MemberStatus {
 	getPenalty := func(peer health.MemberStatus) (penalty int) {
 		isOtherTier, isRemote := peer.IsFed != r.isFed(), r.isFed() && r.peers.FindMember(peer.ID).Zone != r.config.Zone
 		for _, isWorse := range [...]bool{
-			!peer.Report.IsServing, !peer.Verdict.IsHealthy(), !peer.Report.HasCompleteHistory, peer.ID == r.status.Leader, isOtherTier, isRemote,
+			!peer.Report.IsServing, !peer.HealthStatus.IsHealthy(), !peer.Report.HasCompleteHistory, peer.ID == r.status.Leader, isOtherTier, isRemote,
 		} {
 			penalty *= 2
 			if isWorse {

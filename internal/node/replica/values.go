@@ -10,7 +10,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
-// blockedApplyTimeout is how long the applier waits for a damaged value before the member
+// blockedApplyTimeout is how long the applier waits for a corrupted value before the member
 // imports instead. The peers may have compacted the value.
 const blockedApplyTimeout = 2 * time.Second
 
@@ -32,11 +32,11 @@ func (r *Replica) hasPeerApplied(index uint64) bool {
 	return slices.ContainsFunc(r.rankPeers(false), func(peer health.MemberStatus) bool { return peer.Report.AppliedIndex >= index })
 }
 
-// importPastDamagedValue starts an import if the applier has waited too long for a
-// damaged value, and a peer has applied the entry that needs it. It also releases an import that waits for the applier.
-func (r *Replica) importPastDamagedValue() {
+// importPastCorruptedValue starts an import if the applier has waited too long for a
+// corrupted value, and a peer has applied the entry that needs it. It also releases an import that waits for the applier.
+func (r *Replica) importPastCorruptedValue() {
 	i, blocked := &r.importState, r.applier.GetBlockedEntry()
-	if i.isDrained || i.minIndex != 0 || !errors.Is(blocked.Cause, mvcc.ErrDamaged) {
+	if i.isDrained || i.minIndex != 0 || !errors.Is(blocked.Cause, mvcc.ErrCorrupted) {
 		i.applierProgressAt = r.runningTime
 		return
 	}

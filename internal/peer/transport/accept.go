@@ -47,7 +47,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 	err := runHandshake(t.ctx, socket, stream, func(socket *peerSocket, stream net.Conn) error {
 		var request handshakeRequest
 		err := readRequest(stream, &request)
-		t.reportDamage(socket, err)
+		t.reportCorruption(socket, err)
 		isValid := err == nil
 		if isValid {
 			err = t.acceptRequest(socket, stream, &request)
@@ -57,7 +57,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 			// The dialer may be gone, and the rejection is the more useful error.
 			_ = writeResponse(stream, &request, handshakeResponse{rejection: rejection})
 			if isValid {
-				t.receiveForeignDial(stream, &request, rejection)
+				t.receiveMismatchedDial(stream, &request, rejection)
 			}
 		}
 		return err
@@ -73,12 +73,12 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 // acceptRequest completes the handshake, or returns a Rejection unsent.
 func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	if request.purpose == purposeQuery {
-		answer := t.answerQuery(request)
-		if answer == nil {
+		response := t.respondToQuery(request)
+		if response == nil {
 			return RejectionUnavailable
 		}
 		defer socket.Close()
-		return writeResponse(stream, request, handshakeResponse{answer: answer})
+		return writeResponse(stream, request, handshakeResponse{response: response})
 	}
 	if t.shaper.isBlocked(inbound, request.from) || t.shaper.isBlocked(outbound, request.from) {
 		return errBlocked
@@ -98,11 +98,11 @@ func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *
 	return l.acceptService(socket, stream, request)
 }
 
-// answerQuery returns nil if this member has no answer for request.
-func (t *Transport) answerQuery(request *handshakeRequest) []byte {
+// respondToQuery returns nil if this member has no response for request.
+func (t *Transport) respondToQuery(request *handshakeRequest) []byte {
 	switch {
 	case request.to == queryKeys:
-		return t.peerKeys.answerQuery()
+		return t.peerKeys.respondToQuery()
 	case request.to == queryDescription && request.from == dialerJoiner && t.config.DescribeToJoiner != nil:
 		return t.config.DescribeToJoiner()
 	case request.to == queryDescription && t.config.Describe != nil:

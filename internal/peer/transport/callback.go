@@ -17,9 +17,9 @@ import (
 // flagCallback whose payload is the service (1 byte) and a random ID (8 bytes).
 // The peer dials with purposeCallback and that ID as the resume token, and then
 // serves the connection as if it had accepted it. A peer without the service answers
-// with such a frame, in which the service is callbackRefusal.
+// with such a frame, in which the service is callbackRejection.
 
-const callbackRefusal Service = 0
+const callbackRejection Service = 0
 
 // callbackDelay is how long one direction is tried alone.
 const callbackDelay = 500 * time.Millisecond
@@ -122,7 +122,7 @@ func (s *session) handleCallbackFrame(payload []byte) error {
 	if reader.Err() != nil {
 		return fmt.Errorf("callback request of %d bytes: %w", len(payload), reader.Err())
 	}
-	if service == callbackRefusal {
+	if service == callbackRejection {
 		if waiter, isWaiting := l.callbacks.takeWaiter(id); isWaiting {
 			waiter.cancel(RejectionUnavailable)
 		}
@@ -130,7 +130,7 @@ func (s *session) handleCallbackFrame(payload []byte) error {
 	}
 	listener := l.transport.findListener(service)
 	if listener == nil {
-		s.sendCallbackFrame(callbackRefusal, id)
+		s.sendCallbackFrame(callbackRejection, id)
 		return nil
 	}
 	if l.callbacks.dialCount.Add(1) > maxCallbackDials {

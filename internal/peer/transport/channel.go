@@ -5,10 +5,10 @@ import "time"
 const (
 	// keepaliveInterval is the silence after which a session sends a ping.
 	keepaliveInterval = 100 * time.Millisecond
-	// silenceTimeout is the silence after which a protocol counts as not working.
-	silenceTimeout = time.Second
+	// inactivityTimeout is the silence after which a protocol counts as not working.
+	inactivityTimeout = time.Second
 	// tcpPongTimeout is the wait for a pong after which the TCP connection is replaced.
-	// TLS waits indefinitely for the rest of a record whose length was damaged.
+	// TLS waits indefinitely for the rest of a record whose length was corrupted.
 	tcpPongTimeout = 5 * time.Second
 
 	// acknowledgementDelay is how long TCP data waits for a piggybacked
@@ -34,7 +34,7 @@ const (
 	// maxFrameBytes bounds the data that a datagram can wait for on TCP.
 	maxFrameBytes = 128 << 10
 	// A connection's frames start at initialFrameBytes, and grow by what it has carried.
-	// Some data thus passes even if every connection soon ends at a damaged frame.
+	// Some data thus passes even if every connection soon ends at a corrupted frame.
 	initialFrameBytes = 4 << 10
 )
 
@@ -93,7 +93,7 @@ func (c *channel) attachConnection(now time.Duration, maxSegmentSize int) {
 	c.fallback.copyOffset = c.queue.start
 	c.tcpPingSentAt, c.isTCPPongDue, c.isTCPPingDue = never, false, true
 	c.frameBytes = initialFrameBytes
-	c.path.lastHeard, c.path.lastFrame = now, now
+	c.path.lastContact, c.path.lastFrame = now, now
 	if !c.path.isDegraded {
 		c.sendOffset = c.queue.start
 	}
@@ -137,7 +137,7 @@ func (c *channel) handlePacket(now time.Duration, p *packet) bool {
 	if p.number == c.replay.largest {
 		c.largestReceivedAt = now
 	}
-	c.path.lastHeard = now
+	c.path.lastContact = now
 	c.acknowledgeOffset(now, p.receivedOffset)
 	if c.detector.handleAcknowledgement(now, p) {
 		c.path.lastConfirmed, c.fallback.unconfirmedSince = now, never
@@ -159,7 +159,7 @@ func (c *channel) handlePacket(now time.Duration, p *packet) bool {
 
 // handleFrame processes a TCP frame, except for its payload.
 func (c *channel) handleFrame(now time.Duration, f *frame) {
-	c.path.lastHeard, c.path.lastFrame = now, now
+	c.path.lastContact, c.path.lastFrame = now, now
 	c.acknowledgeOffset(now, f.receivedOffset)
 	if f.flags&flagPing != 0 {
 		c.isTCPPongDue = true
@@ -387,7 +387,7 @@ func (c *channel) getStats(now time.Duration) LinkStats {
 		QueuedBytes:          c.queue.getSize(),
 		RetransmittedPackets: c.retransmitted,
 	}
-	if now-c.path.lastHeard > silenceTimeout {
+	if now-c.path.lastContact > inactivityTimeout {
 		stats.Mode = ModeDown
 	} else if c.isTCPOnly(now) {
 		stats.Mode, stats.RoundTrip = ModeTCP, c.tcpRoundTrip

@@ -12,7 +12,7 @@ const checksumBytes = 4
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errDamaged = errors.New("checksum mismatch: the data was damaged in transit")
+	errCorrupted = errors.New("checksum mismatch: the data was damaged in transit")
 )
 
 // computeChecksum returns the checksum of the concatenation of parts.
@@ -37,10 +37,10 @@ func cutChecksum(data []byte) (content []byte, isValid bool) {
 	return data[:end], computeChecksum(data[:end]) == binary.LittleEndian.Uint32(data[end:])
 }
 
-// reportDamage counts and logs err if it is a checksum mismatch on socket.
-func (t *Transport) reportDamage(socket *peerSocket, err error) {
-	if errors.Is(err, errDamaged) {
-		t.metrics.damagedFrames.Inc()
+// reportCorruption counts and logs err if it is a checksum mismatch on socket.
+func (t *Transport) reportCorruption(socket *peerSocket, err error) {
+	if errors.Is(err, errCorrupted) {
+		t.metrics.corruptedFrames.Inc()
 		t.logLimiter.Do(func() {
 			t.logger.Warn("closing a peer connection that delivered damaged data", "address", socket.RemoteAddr().String())
 		})

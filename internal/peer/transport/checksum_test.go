@@ -17,9 +17,9 @@ import (
 func invertEachBit(data []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		for bit := range 8 * len(data) {
-			damaged := slices.Clone(data)
-			damaged[bit/8] ^= 1 << (bit % 8)
-			if !yield(bit, damaged) {
+			corrupted := slices.Clone(data)
+			corrupted[bit/8] ^= 1 << (bit % 8)
+			if !yield(bit, corrupted) {
 				return
 			}
 		}
@@ -40,49 +40,49 @@ func newSentRequest(purpose byte) *handshakeRequest {
 
 var allPurposes = []byte{purposeSession, byte(ServiceCatchUp), byte(ServiceForward), byte(ServiceHistory), purposeQuery}
 
-func TestDamagedRequestIsRefused(t *testing.T) {
+func TestCorruptedRequestIsRejected(t *testing.T) {
 	for _, purpose := range allPurposes {
 		sent := newSentRequest(purpose)
-		for first, damaged := range invertEachBit(sent.encoded) {
+		for first, corrupted := range invertEachBit(sent.encoded) {
 			var received handshakeRequest
-			if readRequest(bytes.NewReader(damaged), &received) == nil {
+			if readRequest(bytes.NewReader(corrupted), &received) == nil {
 				t.Fatalf("purpose %d: a request with bit %d inverted was accepted", purpose, first)
 			}
 			// Two bits can make a request pass for one of release 0.2.0. The dialer must not believe the rejection.
-			for second, damaged := range invertEachBit(damaged) {
+			for second, corrupted := range invertEachBit(corrupted) {
 				if second <= first {
 					continue
 				}
-				err := readRequest(bytes.NewReader(damaged), &received)
+				err := readRequest(bytes.NewReader(corrupted), &received)
 				if err == nil {
 					t.Fatalf("purpose %d: a request with bits %d and %d inverted was accepted", purpose, first, second)
 				}
 				_, err = readResponse(bytes.NewReader(encodeResponse(&received, handshakeResponse{rejection: RejectionVersion})), sent)
-				if !errors.Is(err, errDamaged) {
-					t.Fatalf("purpose %d, bits %d and %d: the dialer got %v, expected %v", purpose, first, second, err, errDamaged)
+				if !errors.Is(err, errCorrupted) {
+					t.Fatalf("purpose %d, bits %d and %d: the dialer got %v, expected %v", purpose, first, second, err, errCorrupted)
 				}
 			}
 		}
 	}
 }
 
-// A member stops when it reads RejectionRemoved, so damage must not yield a Rejection either.
-func TestDamagedResponseIsRefused(t *testing.T) {
+// A member stops when it reads RejectionRemoved, so corruption must not yield a Rejection either.
+func TestCorruptedResponseIsRejected(t *testing.T) {
 	firstFrame := appendFrameHeader(nil, &frame{flags: flagPing})
 	for _, purpose := range allPurposes {
 		for _, response := range []handshakeResponse{{}, {rejection: RejectionCluster}, {rejection: RejectionUnavailable}} {
 			if purpose == purposeQuery && response.rejection == 0 {
-				response.answer = []byte("members")
+				response.response = []byte("members")
 			}
 			request := newSentRequest(purpose)
-			for first, damagedOnce := range invertEachBit(encodeResponse(request, response)) {
-				for second, damaged := range invertEachBit(damagedOnce) {
+			for first, corruptedOnce := range invertEachBit(encodeResponse(request, response)) {
+				for second, corrupted := range invertEachBit(corruptedOnce) {
 					if second > first {
 						break
 					} else if second == first {
-						damaged = damagedOnce
+						corrupted = corruptedOnce
 					}
-					_, err := readResponse(bytes.NewReader(slices.Concat(damaged, firstFrame)), request)
+					_, err := readResponse(bytes.NewReader(slices.Concat(corrupted, firstFrame)), request)
 					if err == nil || errors.As(err, new(Rejection)) {
 						t.Fatalf("purpose %d, response %+v, bits %d and %d: the error is %v", purpose, response, first, second, err)
 					}
@@ -92,34 +92,34 @@ func TestDamagedResponseIsRefused(t *testing.T) {
 	}
 }
 
-// errDamaged, and not io.EOF, shows that the reader does not wait for a damaged length.
-func TestDamagedFrameIsRefused(t *testing.T) {
+// errCorrupted, and not io.EOF, shows that the reader does not wait for a corrupted length.
+func TestCorruptedFrameIsRejected(t *testing.T) {
 	payload := []byte("payload")
 	encoded := append(appendFrameHeader(nil, &frame{length: len(payload), offset: 9}, payload[:3], payload[3:]), payload...)
 	if _, actual, err := readFrame(bufio.NewReader(bytes.NewReader(encoded))); err != nil || !bytes.Equal(actual, payload) {
 		t.Fatalf("the intact frame has payload %q and error %v", actual, err)
 	}
-	for bit, damaged := range invertEachBit(encoded) {
-		if _, _, err := readFrame(bufio.NewReader(bytes.NewReader(damaged))); !errors.Is(err, errDamaged) {
-			t.Fatalf("bit %d: the error is %v, expected %v", bit, err, errDamaged)
+	for bit, corrupted := range invertEachBit(encoded) {
+		if _, _, err := readFrame(bufio.NewReader(bytes.NewReader(corrupted))); !errors.Is(err, errCorrupted) {
+			t.Fatalf("bit %d: the error is %v, expected %v", bit, err, errCorrupted)
 		}
 	}
 }
 
-func TestDamagedPacketIsRefused(t *testing.T) {
+func TestCorruptedPacketIsRejected(t *testing.T) {
 	codec := packetCodec{token: 1}
 	encoded := codec.appendPacket(nil, &packet{number: 1, kind: kindData}, []byte("payload"))
 	if _, payload, ok := codec.decodePacket(encoded); !ok || string(payload) != "payload" {
 		t.Fatalf("decodePacket of the intact packet returned %q and %v", payload, ok)
 	}
-	for bit, damaged := range invertEachBit(encoded) {
-		if _, _, ok := codec.decodePacket(damaged); ok {
+	for bit, corrupted := range invertEachBit(encoded) {
+		if _, _, ok := codec.decodePacket(corrupted); ok {
 			t.Fatalf("a packet with bit %d inverted was accepted", bit)
 		}
 	}
 }
 
-func TestChannelRepeatsDamagedData(t *testing.T) {
+func TestChannelRepeatsCorruptedData(t *testing.T) {
 	t.Parallel()
 	secured := generateTLSConfig(t)
 	for name, config := range map[string]Config{"plain": {}, "tcp only": {DisableUDP: true}, "tls": {ServerTLS: secured, ClientTLS: secured}} {
@@ -127,7 +127,7 @@ func TestChannelRepeatsDamagedData(t *testing.T) {
 			t.Parallel()
 			first, second := startPair(t, config)
 			original := getConnection(first, second)
-			first.SetFault(LinkFault{DamageIn: 0.05, DamageOut: 0.05})
+			first.SetFault(LinkFault{CorruptionIn: 0.05, CorruptionOut: 0.05})
 			exchangeMessages(t, first, second, generateMessages(1, 400, 8<<10))
 			expectNoReset(t, first, second)
 			waitUntil(t, "a new connection", func() bool { return getConnection(first, second) != original })
@@ -142,7 +142,7 @@ func getConnection(from, to *testMember) *connection {
 	return s.connection
 }
 
-func TestConnectionWithDamagedTLSRecordLengthIsReplaced(t *testing.T) {
+func TestConnectionWithCorruptedTLSRecordLengthIsReplaced(t *testing.T) {
 	t.Parallel()
 	secured := generateTLSConfig(t)
 	first, second := startPair(t, Config{ServerTLS: secured, ClientTLS: secured})
@@ -156,7 +156,7 @@ func TestConnectionWithDamagedTLSRecordLengthIsReplaced(t *testing.T) {
 	expectNoReset(t, first, second)
 }
 
-func TestServiceDeliversNoDamagedByte(t *testing.T) {
+func TestServiceDeliversNoCorruptedByte(t *testing.T) {
 	t.Parallel()
 	registry := prometheus.NewRegistry()
 	sender, receiver := startMember(t, Config{ID: 1}), startMember(t, Config{ID: 2, Registerer: registry})
@@ -170,13 +170,13 @@ func TestServiceDeliversNoDamagedByte(t *testing.T) {
 		}
 		accepted, acceptErr := listener.Accept()
 		_, intactErr := dialed.Write([]byte("intact"))
-		sender.SetFault(LinkFault{DamageOut: 1})
-		_, damagedErr := dialed.Write([]byte("damaged"))
-		if err := errors.Join(acceptErr, intactErr, damagedErr, dialed.Close()); err != nil {
+		sender.SetFault(LinkFault{CorruptionOut: 1})
+		_, corruptedErr := dialed.Write([]byte("damaged"))
+		if err := errors.Join(acceptErr, intactErr, corruptedErr, dialed.Close()); err != nil {
 			t.Fatal(err)
 		}
-		if data, err := io.ReadAll(accepted); string(data) != "intact" || !errors.Is(err, errDamaged) {
-			t.Errorf("service %d delivered %q with error %v, expected %q with %v", service, data, err, "intact", errDamaged)
+		if data, err := io.ReadAll(accepted); string(data) != "intact" || !errors.Is(err, errCorrupted) {
+			t.Errorf("service %d delivered %q with error %v, expected %q with %v", service, data, err, "intact", errCorrupted)
 		}
 	}
 	if count := getCounter(t, registry, "steadykv_network_peer_damaged_frames_total"); count < 3 {

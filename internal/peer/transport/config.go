@@ -44,12 +44,12 @@ type Handler interface {
 	// sent before it, in either direction, may have been lost. It precedes the
 	// session's first HandleMessage, and follows the previous session's last.
 	HandleReset(peer uint64)
-	// HandleRejection reports that peer refused a session. It is called when the
+	// HandleRejection reports that peer rejected a session. It is called when the
 	// reason changes, not for every attempt.
 	HandleRejection(peer uint64, reason Rejection)
 }
 
-// Rejection is the reason for which a member refuses a connection.
+// Rejection is the reason for which a member rejects a connection.
 type Rejection byte
 
 // The values are part of the handshake format.
@@ -104,7 +104,7 @@ type Config struct {
 	// They use TLS if ServerTLS is set. UDP is bound to the same addresses.
 	Listeners []net.Listener
 	// ServerTLS is used for https:// listeners, and ClientTLS to dial https://
-	// peers. If ClientTLS is set, http:// peers are refused.
+	// peers. If ClientTLS is set, http:// peers are rejected.
 	ServerTLS, ClientTLS *tls.Config
 	// GetAuthorities, if set, replaces the RootCAs of ClientTLS at each dial.
 	GetAuthorities func() *x509.CertPool
@@ -112,16 +112,16 @@ type Config struct {
 	MayBeClient func(tls.ConnectionState) bool
 	// Handler may be nil until SetIdentity.
 	Handler Handler
-	// Discover returns the answer to a Query. Nil, or a nil result, rejects the
+	// Discover returns the response to a Query. Nil, or a nil result, rejects the
 	// query with RejectionUnavailable.
 	Discover func() []byte
-	// Describe, if set, replaces Discover for Transport.Query, and returns the Description of this member's ForeignDials.
+	// Describe, if set, replaces Discover for Transport.Query, and returns the Description of this member's MismatchedDials.
 	Describe func() []byte
 	// DescribeToJoiner, if set, replaces Describe for Transport.QueryAsJoiner. It may block.
 	DescribeToJoiner func() []byte
-	// RejectsUnlisted, if set, reports whether the dials of members that SetPeers did not list are rejected, and go to ForeignDials.
+	// RejectsUnlisted, if set, reports whether the dials of members that SetPeers did not list are rejected, and go to MismatchedDials.
 	RejectsUnlisted func() bool
-	// IgnoresDial, if set, reports whether a dial that expects this member of this cluster is omitted from ForeignDials.
+	// IgnoresDial, if set, reports whether a dial that expects this member of this cluster is omitted from MismatchedDials.
 	IgnoresDial func(clusterID, expectedID uint64) bool
 	// LocalAddress, if valid, is the source address of TCP connections to addresses of its family.
 	LocalAddress netip.Addr
@@ -145,12 +145,12 @@ const (
 	ServiceForward
 	// ServiceHistory carries watch history that a member has not backfilled.
 	ServiceHistory
-	// ServiceValues carries copies of values that are damaged on a member.
+	// ServiceValues carries copies of values that are corrupted on a member.
 	ServiceValues
 	// ServiceQuota tells how near a member is to its quota.
 	ServiceQuota
-	// ServiceCensus carries the counts of a member's clients.
-	ServiceCensus
+	// ServiceConnectionCounts carries the counts of a member's clients.
+	ServiceConnectionCounts
 	// ServiceTokens carries the extensions of simple tokens.
 	ServiceTokens
 	// ServiceIdleWatches carries the records from which idle watches resume after a compaction.
@@ -165,7 +165,7 @@ const (
 type Mode string
 
 const (
-	// ModeDown means that there is no session, or that the peer is silent.
+	// ModeDown means that there is no session, or that the peer is unresponsive.
 	ModeDown Mode = "down"
 	// ModeUDP means that UDP works, so the link tolerates packet loss.
 	ModeUDP Mode = "udp"
@@ -203,9 +203,9 @@ type LinkFault struct {
 	LossOut float64 `json:"loss_out,omitempty"`
 	// BurstLength is the mean number of consecutive packets lost, if above 1.
 	BurstLength float64 `json:"burst_length,omitempty"`
-	// DamageIn and DamageOut are the probabilities that one bit of a packet, UDP or TCP, is inverted.
-	DamageIn  float64 `json:"damage_in,omitempty"`
-	DamageOut float64 `json:"damage_out,omitempty"`
+	// CorruptionIn and CorruptionOut are the probabilities that one bit of a packet, UDP or TCP, is inverted.
+	CorruptionIn  float64 `json:"damage_in,omitempty"`
+	CorruptionOut float64 `json:"damage_out,omitempty"`
 	// Delay is added to outgoing traffic.
 	Delay time.Duration `json:"delay,omitempty"`
 	// BytesPerSecond caps the outgoing traffic to all peers together, and

@@ -18,7 +18,7 @@ import (
 //	 5  received offset  8  the sender has every channel byte below it
 //	13  offset           8  of the payload in the channel's stream
 //	21  payload checksum 4
-//	25  header checksum  4  of bytes 0 to 24, so that no reader waits for a damaged length
+//	25  header checksum  4  of bytes 0 to 24, so that no reader waits for a corrupted length
 //	29  payload
 const (
 	frameHeaderBytes = 29
@@ -59,7 +59,7 @@ func readFrame(source *bufio.Reader) (f frame, payload []byte, err error) {
 		return f, nil, err
 	}
 	if _, isValid := cutChecksum(header); !isValid {
-		return f, nil, errDamaged
+		return f, nil, errCorrupted
 	}
 	reader := wire.NewReader(header)
 	f = frame{flags: reader.Byte() ^ flagChecksums, length: int(reader.Uint32()), receivedOffset: reader.Uint64(), offset: reader.Uint64()}
@@ -73,7 +73,7 @@ func readFrame(source *bufio.Reader) (f frame, payload []byte, err error) {
 	}
 	payload = data[frameHeaderBytes:]
 	if computeChecksum(payload) != payloadChecksum {
-		return f, nil, errDamaged
+		return f, nil, errCorrupted
 	}
 	_, err = source.Discard(len(data))
 	return f, payload, err
@@ -217,7 +217,7 @@ func (r deliveringReader) Read(buffer []byte) (int, error) {
 	return r.source.Read(buffer)
 }
 
-// readFrames processes frames until source fails or a frame is damaged. The
+// readFrames processes frames until source fails or a frame is corrupted. The
 // next connection repeats what was not acknowledged.
 func (s *session) readFrames(source io.Reader) error {
 	defer s.link.handler.FinishDelivery()

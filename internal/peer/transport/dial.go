@@ -107,7 +107,7 @@ func (d peerDialer) connectTCP(ctx context.Context, host, port string) (net.Conn
 	if d.segmentLimit > 0 && d.segmentLimit < maxSegmentLimit {
 		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 			return raw.Control(func(descriptor uintptr) {
-				// A system that refuses the option depends on ICMP.
+				// A system that rejects the option depends on ICMP.
 				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, d.segmentLimit)
 			})
 		}
@@ -220,7 +220,7 @@ func (l *link) dial(ctx context.Context, segmentLimit int, handshake handshakeFu
 		err := dialer.dialURL(ctx, (*urls)[index], func(socket *peerSocket, stream net.Conn) error {
 			socket.shaper, socket.peer = shaper, l.peer
 			err := handshake(socket, stream)
-			l.transport.reportDamage(socket, err)
+			l.transport.reportCorruption(socket, err)
 			return err
 		})
 		if err == nil || errors.Is(err, errSuperseded) {
@@ -240,7 +240,7 @@ func (t *Transport) Query(ctx context.Context, peerURL string) ([]byte, error) {
 	return t.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{to: queryDescription})
 }
 
-// QueryAsJoiner is Query for a caller that may join the cluster of the answer.
+// QueryAsJoiner is Query for a caller that may join the cluster of the response.
 func (t *Transport) QueryAsJoiner(ctx context.Context, peerURL string) ([]byte, error) {
 	return t.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{from: dialerJoiner, to: queryDescription})
 }
@@ -254,13 +254,13 @@ func Query(ctx context.Context, peerURL string, clientTLS *tls.Config) ([]byte, 
 	return peerDialer{resolver: newHostResolver(), clientTLS: clientTLS}.queryURL(ctx, peerURL, handshakeRequest{})
 }
 
-func (d peerDialer) queryURL(ctx context.Context, peerURL string, request handshakeRequest) (answer []byte, err error) {
+func (d peerDialer) queryURL(ctx context.Context, peerURL string, request handshakeRequest) (reply []byte, err error) {
 	request.purpose = purposeQuery
 	err = d.dialURL(ctx, peerURL, func(socket *peerSocket, stream net.Conn) error {
 		defer socket.Close()
 		response, err := exchangeHandshake(stream, &request)
-		answer = response.answer
+		reply = response.response
 		return err
 	})
-	return answer, err
+	return reply, err
 }

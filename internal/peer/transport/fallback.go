@@ -7,9 +7,9 @@ const (
 	impairmentMemory = 2 * time.Second
 	// comparisonPeriod is the time over which the progress of UDP and TCP is compared.
 	comparisonPeriod = time.Second
-	// maxDatagramSilence is how long datagrams use only UDP without an acknowledgement.
+	// maxDatagramInactivity is how long datagrams use only UDP without an acknowledgement.
 	// It is well below every election timeout.
-	maxDatagramSilence = 40 * time.Millisecond
+	maxDatagramInactivity = 40 * time.Millisecond
 	// sparseAcknowledgementDelay is the time that a sparse link may take to carry an acknowledgement on its next datagram.
 	sparseAcknowledgementDelay = 2 * keepaliveInterval
 	// maxPongDelay is the delay, beyond two round trips, from which TCP counts as stalled.
@@ -97,13 +97,13 @@ func (c *channel) routeDatagram(now time.Duration, size int) (usesUDP, usesTCP b
 		return false, true
 	}
 	f.unconfirmedSince = min(f.unconfirmedSince, now)
-	isSilent := now-f.unconfirmedSince >= maxDatagramSilence+f.getAcknowledgementDelay()
-	if isSilent {
+	isUnresponsive := now-f.unconfirmedSince >= maxDatagramInactivity+f.getAcknowledgementDelay()
+	if isUnresponsive {
 		f.lastUDPDelay = now
 	}
 	// Moderate loss that TCP shares gets no copies, because the peer measures it by the missing probes.
 	isTCPClean := now-max(f.lastTCPStall, f.lastTCPLoss) >= impairmentMemory
-	return true, c.isUDPImpaired(now) && (isTCPClean || isSilent || f.isUDPInferior || c.detector.lossRate >= minLossForReduction)
+	return true, c.isUDPImpaired(now) && (isTCPClean || isUnresponsive || f.isUDPInferior || c.detector.lossRate >= minLossForReduction)
 }
 
 // observeTCPRetransmissions takes the kernel's count for the current connection.

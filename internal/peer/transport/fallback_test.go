@@ -63,18 +63,18 @@ func TestResolverUsesThePreviousAddressDuringSlowLookups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		resolver := newHostResolver()
 		for i, step := range []struct {
-			answer, expected []string
-			err              error
+			response, expected []string
+			err                error
 		}{
-			{answer: []string{"first"}},
+			{response: []string{"first"}},
 			{err: errors.New("no name server answers"), expected: []string{"first"}},
-			{answer: []string{"second"}, expected: []string{"first"}},
+			{response: []string{"second"}, expected: []string{"first"}},
 			{err: &net.DNSError{IsNotFound: true}, expected: []string{"second"}},
-			{answer: []string{"third"}},
+			{response: []string{"third"}},
 		} {
 			resolver.lookupHost = func(context.Context, string) ([]string, error) {
 				time.Sleep(5 * time.Second)
-				return step.answer, step.err
+				return step.response, step.err
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			actual, _ := resolver.resolveHost(ctx, "peer")

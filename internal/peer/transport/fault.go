@@ -72,7 +72,7 @@ func (t *Transport) SetFault(fault LinkFault) {
 		}
 	}
 	s.hasFault.Store(fault.LossIn > 0 || fault.LossOut > 0 || fault.Delay > 0 || fault.BytesPerSecond > 0 ||
-		fault.DamageIn > 0 || fault.DamageOut > 0 || len(fault.BlockedIn) > 0 || len(fault.BlockedOut) > 0)
+		fault.CorruptionIn > 0 || fault.CorruptionOut > 0 || len(fault.BlockedIn) > 0 || len(fault.BlockedOut) > 0)
 }
 
 func releasePackets(queue chan delayedPacket, stop <-chan struct{}) {
@@ -104,16 +104,16 @@ func (s *shaper) isActive() bool { return s != nil && s.hasFault.Load() }
 
 // linkEffect is the part of a LinkFault for one peer and direction.
 type linkEffect struct {
-	isBlocked      bool
-	loss, damage   float64
-	delay          time.Duration
-	bytesPerSecond int64
+	isBlocked        bool
+	loss, corruption float64
+	delay            time.Duration
+	bytesPerSecond   int64
 }
 
 func (f *LinkFault) getEffect(way direction, peer uint64) linkEffect {
-	effect, blocked := linkEffect{loss: f.LossIn, damage: f.DamageIn, bytesPerSecond: f.BytesPerSecond}, f.BlockedIn
+	effect, blocked := linkEffect{loss: f.LossIn, corruption: f.CorruptionIn, bytesPerSecond: f.BytesPerSecond}, f.BlockedIn
 	if way == outbound {
-		effect.loss, effect.damage, effect.delay, blocked = f.LossOut, f.DamageOut, f.Delay, f.BlockedOut
+		effect.loss, effect.corruption, effect.delay, blocked = f.LossOut, f.CorruptionOut, f.Delay, f.BlockedOut
 	}
 	if len(f.Peers) > 0 && !slices.Contains(f.Peers, peer) {
 		effect = linkEffect{}
@@ -157,24 +157,24 @@ func (s *shaper) reserveBandwidth(way direction, effect linkEffect, size int) ti
 	return max(time.Until(s.idleAt[way]), 0)
 }
 
-// damagePacket inverts one bit of data with the given probability.
-func damagePacket(data []byte, probability float64) {
+// corruptPacket inverts one bit of data with the given probability.
+func corruptPacket(data []byte, probability float64) {
 	if rand.Float64() < probability {
 		data[rand.IntN(len(data))] ^= 1 << rand.IntN(8)
 	}
 }
 
-// damageStream applies the fault's damage to data of a TCP connection, in place.
-func (s *shaper) damageStream(way direction, peer uint64, data []byte) {
+// corruptStream applies the fault's corruption to data of a TCP connection, in place.
+func (s *shaper) corruptStream(way direction, peer uint64, data []byte) {
 	s.mutex.Lock()
-	probability := s.fault.getEffect(way, peer).damage
+	probability := s.fault.getEffect(way, peer).corruption
 	s.mutex.Unlock()
 	for packet := range slices.Chunk(data, injectedTCPPacket) {
-		damagePacket(packet, probability)
+		corruptPacket(packet, probability)
 	}
 }
 
-// shapePacket may damage data in place, and returns false if it passes at once.
+// shapePacket may corrupt data in place, and returns false if it passes at once.
 // Otherwise it drops data, or passes a copy to release later.
 func (s *shaper) shapePacket(way direction, peer uint64, data []byte, release func([]byte)) bool {
 	s.mutex.Lock()
@@ -184,7 +184,7 @@ func (s *shaper) shapePacket(way direction, peer uint64, data []byte, release fu
 		effect.bytesPerSecond > 0 && time.Until(s.idleAt[way]) > maxShaperQueueDelay {
 		return true
 	}
-	damagePacket(data, effect.damage)
+	corruptPacket(data, effect.corruption)
 	if effect.delay <= 0 && effect.bytesPerSecond <= 0 {
 		return false
 	}

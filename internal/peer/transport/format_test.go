@@ -162,7 +162,7 @@ func FuzzHandshake(f *testing.F) {
 	query := &handshakeRequest{purpose: purposeQuery, encoded: []byte("request")}
 	var request, response bytes.Buffer
 	_ = writeRequest(&request, &handshakeRequest{clusterID: 1, from: 2, to: 3})
-	_ = writeResponse(&response, query, handshakeResponse{answer: []byte("members")})
+	_ = writeResponse(&response, query, handshakeResponse{response: []byte("members")})
 	f.Add(request.Bytes())
 	f.Add(response.Bytes())
 	f.Add(testgolden.Read(f, "0.2.0/handshake_request"))

@@ -20,7 +20,7 @@ func TestReleasedFormats(t *testing.T) {
 	testgolden.Compare(t, "0.4.0/frame_header", appendFrameHeader(nil, &frame{flags: flagPing, length: 2, receivedOffset: 3, offset: 4}))
 }
 
-func TestHandshakeWithoutChecksumIsRefused(t *testing.T) {
+func TestHandshakeWithoutChecksumIsRejected(t *testing.T) {
 	var request handshakeRequest
 	err := readRequest(bytes.NewReader(testgolden.Read(t, "0.2.0/handshake_request")), &request)
 	if !errors.Is(err, ErrOldRelease) || !errors.Is(err, RejectionVersion) {

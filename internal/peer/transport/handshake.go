@@ -21,7 +21,7 @@ import (
 //	 5  purpose       1               5  rejection  1  0 if accepted
 //	 6  cluster ID    8               6  token      8
 //	14  dialer ID     8              14  length     4
-//	22  acceptor ID   8              18  the answer to a query
+//	22  acceptor ID   8              18  the response to a query
 //	30  token         8
 //	38  resume token  8
 //
@@ -31,16 +31,16 @@ import (
 //
 //   - The top 16 bits of each token are tokenMarker.
 //   - The low 32 bits of the request's token are the checksum of its other bytes.
-//   - The answer ends with the checksum of the request, as it was received, and the response.
+//   - The response ends with the checksum of the request, as it was received, and the response.
 //
-// A message with neither the marker nor the checksum is from release 0.2.0, which is refused.
+// A message with neither the marker nor the checksum is from release 0.2.0, which is rejected.
 const (
 	handshakeMagic        = "SKVP"
 	preambleBytes         = len(handshakeMagic) + 1
 	requestBytes          = 46
 	requestChecksumOffset = 30
 	responseHeaderBytes   = 18
-	maxAnswerBytes        = 4 << 20
+	maxResponseBytes      = 4 << 20
 
 	tokenMarker      = 0xC5A3
 	tokenMarkerShift = 48
@@ -52,8 +52,8 @@ const (
 )
 
 var (
-	errForeignProtocol = errors.New("the other side does not speak the steadykv peer protocol, or only one side uses TLS")
-	errProtocolVersion = errors.New("unsupported peer protocol version")
+	errMismatchedProtocol = errors.New("the other side does not speak the steadykv peer protocol, or only one side uses TLS")
+	errProtocolVersion    = errors.New("unsupported peer protocol version")
 
 	// ErrOldRelease reports a peer whose handshake has no checksum.
 	ErrOldRelease = errors.New("the peer runs release 0.2.0, which cannot run beside this release: stop all members, and start this release on each")
@@ -72,7 +72,7 @@ type handshakeRequest struct {
 type handshakeResponse struct {
 	rejection Rejection
 	token     uint64
-	answer    []byte
+	response  []byte
 }
 
 // writeRequest sends request with a new token.
@@ -94,7 +94,7 @@ func computeRequestChecksum(encoded []byte) uint32 {
 func writeResponse(destination io.Writer, request *handshakeRequest, response handshakeResponse) error {
 	buffer := append([]byte(handshakeMagic), protocolVersion, byte(response.rejection))
 	buffer = binary.LittleEndian.AppendUint64(buffer, cmp.Or(response.token, generateToken()))
-	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(response.answer)+checksumBytes)), response.answer...)
+	buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(response.response)+checksumBytes)), response.response...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(request.encoded, buffer))
 	_, err := destination.Write(buffer)
 	return err
@@ -107,7 +107,7 @@ func readHandshake(source io.Reader, buffer []byte) (*wire.Reader, error) {
 		return nil, err
 	}
 	if string(buffer[:len(handshakeMagic)]) != handshakeMagic {
-		return nil, errForeignProtocol
+		return nil, errMismatchedProtocol
 	}
 	if version := buffer[len(handshakeMagic)]; version != protocolVersion {
 		return nil, fmt.Errorf("%w %d, expected %d", errProtocolVersion, version, protocolVersion)
@@ -128,7 +128,7 @@ func readRequest(source io.Reader, request *handshakeRequest) error {
 	request.purpose, request.clusterID, request.from, request.to = reader.Byte(), reader.Uint64(), reader.Uint64(), reader.Uint64()
 	request.token, request.resumeToken = reader.Uint64(), reader.Uint64()
 
-	// The checksum is computed with the marker intact, so that it reveals a damaged marker.
+	// The checksum is computed with the marker intact, so that it reveals a corrupted marker.
 	marked := slices.Clone(request.encoded)
 	binary.LittleEndian.PutUint64(marked[requestChecksumOffset:], setMarker(request.token))
 	isChecksumValid := uint32(request.token) == computeRequestChecksum(marked)
@@ -136,7 +136,7 @@ func readRequest(source io.Reader, request *handshakeRequest) error {
 	case !isChecksumValid && !hasMarker(request.token):
 		return fmt.Errorf("%w: %w", RejectionVersion, ErrOldRelease)
 	case !isChecksumValid || !hasMarker(request.token):
-		return fmt.Errorf("%w: %w", RejectionUnavailable, errDamaged)
+		return fmt.Errorf("%w: %w", RejectionUnavailable, errCorrupted)
 	}
 	return nil
 }
@@ -154,18 +154,18 @@ func readResponse(source io.Reader, request *handshakeRequest) (handshakeRespons
 	case !hasMarker(response.token) && (response.token == 0 || length == 0):
 		return handshakeResponse{}, ErrOldRelease
 	case length < checksumBytes || !isQuery && length != checksumBytes:
-		return handshakeResponse{}, errDamaged
-	case length > maxAnswerBytes:
-		return handshakeResponse{}, fmt.Errorf("%w: answer of %d bytes exceeds %d", wire.ErrMalformed, length, maxAnswerBytes)
+		return handshakeResponse{}, errCorrupted
+	case length > maxResponseBytes:
+		return handshakeResponse{}, fmt.Errorf("%w: answer of %d bytes exceeds %d", wire.ErrMalformed, length, maxResponseBytes)
 	}
-	response.answer = make([]byte, length)
-	if _, err := io.ReadFull(source, response.answer); err != nil {
+	response.response = make([]byte, length)
+	if _, err := io.ReadFull(source, response.response); err != nil {
 		return handshakeResponse{}, err
 	}
-	if _, isValid := cutChecksum(slices.Concat(request.encoded, header, response.answer)); !isValid {
-		return handshakeResponse{}, errDamaged
+	if _, isValid := cutChecksum(slices.Concat(request.encoded, header, response.response)); !isValid {
+		return handshakeResponse{}, errCorrupted
 	}
-	response.answer = response.answer[:length-checksumBytes]
+	response.response = response.response[:length-checksumBytes]
 	if response.rejection != 0 {
 		return response, response.rejection
 	}

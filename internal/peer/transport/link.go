@@ -68,7 +68,7 @@ func (l *link) getSession() *session {
 	return nil
 }
 
-// needsConnection is also true for a silent peer: if its host restarted, or only
+// needsConnection is also true for an unresponsive peer: if its host restarted, or only
 // TCP is available and is backing off, a new connection is the fastest recovery.
 func (l *link) needsConnection() bool {
 	s := l.getSession()
@@ -103,7 +103,7 @@ func (l *link) run() {
 		switch {
 		case err == nil:
 			lastFailure, lastRejection = "", 0
-		case l.ctx.Err() != nil, errors.Is(err, errSuperseded), errors.Is(err, RejectionUnavailable), errors.Is(err, errDamaged):
+		case l.ctx.Err() != nil, errors.Is(err, errSuperseded), errors.Is(err, RejectionUnavailable), errors.Is(err, errCorrupted):
 		case errors.As(err, &rejection):
 			interval = slowRedialInterval
 			if rejection != lastRejection {

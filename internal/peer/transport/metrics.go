@@ -16,7 +16,7 @@ type metrics struct {
 	sentBytes, receivedBytes, sentFailures *prometheus.CounterVec
 	retransmissions                        *prometheus.CounterVec
 	masksLoss                              *prometheus.GaugeVec
-	rejectedPackets, damagedFrames         prometheus.Counter
+	rejectedPackets, corruptedFrames       prometheus.Counter
 }
 
 type linkMetrics struct {
@@ -52,7 +52,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "steadykv_network_peer_rejected_packets_total",
 			Help: "UDP packets ignored as stray, damaged, forged or replayed.",
 		}),
-		damagedFrames: factory.NewCounter(prometheus.CounterOpts{
+		corruptedFrames: factory.NewCounter(prometheus.CounterOpts{
 			Name: "steadykv_network_peer_damaged_frames_total",
 			Help: "TCP frames and handshakes that did not match their checksum.",
 		}),

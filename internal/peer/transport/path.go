@@ -25,7 +25,7 @@ const (
 type pathSelector struct {
 	isDegraded bool // the channel uses UDP
 
-	lastHeard     time.Duration // the last packet or frame
+	lastContact   time.Duration // the last packet or frame
 	lastFrame     time.Duration
 	lastConfirmed time.Duration // the last evidence that UDP works both ways
 
@@ -43,13 +43,13 @@ func newPathSelector() pathSelector {
 }
 
 func (p *pathSelector) isUDPConfirmed(now time.Duration) bool {
-	return now-p.lastConfirmed < silenceTimeout
+	return now-p.lastConfirmed < inactivityTimeout
 }
 
 // isUDPBlocked reports whether TCP works and UDP does not. When neither works,
 // UDP is preferred, because it recovers first and may still work one way.
 func (p *pathSelector) isUDPBlocked(now time.Duration) bool {
-	return p.lastConfirmed == -never || !p.isUDPConfirmed(now) && now-p.lastFrame < silenceTimeout/2
+	return p.lastConfirmed == -never || !p.isUDPConfirmed(now) && now-p.lastFrame < inactivityTimeout/2
 }
 
 // isTCPDegraded evaluates a new acknowledgement that arrived over UDP.
@@ -113,7 +113,7 @@ func (c *channel) rewindStream() {
 // evaluatePath runs once per keepaliveInterval.
 func (c *channel) evaluatePath(now time.Duration) {
 	path := &c.path
-	if now-path.lastConfirmed >= silenceTimeout/2 {
+	if now-path.lastConfirmed >= inactivityTimeout/2 {
 		c.isTCPPingDue = true
 	}
 	c.compareProgress(now)

@@ -29,7 +29,7 @@ import (
 //
 // Nothing is stored, and a removal ends the trust in that member's key. See journal/peer-authentication.md.
 //
-// The answer to a query with queryKeys is:
+// The response to a query with queryKeys is:
 //
 //	"SKVK" | version byte | SHA-256 of the names in the member's certificate | SHA-256 of its public key | the same of each peer that has answered it
 const (
@@ -38,12 +38,12 @@ const (
 	// maxListedKeys exceeds the number of members.
 	maxListedKeys = 256
 
-	// keyRefreshInterval is the period of the queries to a peer, and keyRetryInterval that until its first answer.
+	// keyRefreshInterval is the period of the queries to a peer, and keyRetryInterval that until its first response.
 	keyRefreshInterval = 30 * time.Second
 	keyRetryInterval   = 2 * time.Second
 	// minKeyQueryInterval bounds the queries that dialers with unknown keys cause.
 	minKeyQueryInterval = 50 * time.Millisecond
-	// maxKeyListAge is the age up to which rules 2 and 4 use an answer.
+	// maxKeyListAge is the age up to which rules 2 and 4 use a response.
 	maxKeyListAge = 5 * time.Second
 	// keyQueryGracePeriod is how long rule 3 waits for a peer whose previous query has failed.
 	keyQueryGracePeriod = 250 * time.Millisecond
@@ -72,7 +72,7 @@ func computeNameDigest(certificate *x509.Certificate) [sha256.Size]byte {
 	return sha256.Sum256(wire.AppendStrings(wire.AppendString(nil, certificate.Subject.String()), names))
 }
 
-// keyList is the answer to a query with queryKeys.
+// keyList is the response to a query with queryKeys.
 type keyList struct {
 	nameDigest [sha256.Size]byte
 	// keys begins with that of the member that answers.
@@ -88,8 +88,8 @@ func encodeKeyList(list keyList) []byte {
 }
 
 // decodeKeyList returns at least one key, or an error. Release 0.4.0 answers with its identity, which gives errNoKeyList.
-func decodeKeyList(answer []byte) (list keyList, err error) {
-	body, hasMagic := bytes.CutPrefix(answer, []byte(keyListMagic))
+func decodeKeyList(response []byte) (list keyList, err error) {
+	body, hasMagic := bytes.CutPrefix(response, []byte(keyListMagic))
 	if !hasMagic {
 		return keyList{}, errNoKeyList
 	}
@@ -113,10 +113,10 @@ type keySource struct {
 
 	// These fields are guarded by peerKeys.mutex.
 
-	// keyList is the last answer. Its keys are nil if there was none, or if that was from release 0.4.0.
+	// keyList is the last response. Its keys are nil if there was none, or if that was from release 0.4.0.
 	keyList
-	// queriedAt is the start of the last query that has ended, and answeredAt that of the last one with an answer.
-	queriedAt, answeredAt time.Time
+	// queriedAt is the start of the last query that has ended, and respondedAt that of the last one with a response.
+	queriedAt, respondedAt time.Time
 }
 
 // peerKeys decides which dialers are members. It is safe for concurrent use.
@@ -160,11 +160,11 @@ func (k *peerKeys) setPeers(peerURLs map[uint64][]string, ownID uint64) {
 func (k *peerKeys) runQueries(ctx context.Context, source *keySource) {
 	for interval := keyRetryInterval; ctx.Err() == nil; {
 		startTime := time.Now()
-		list, hasAnswered := k.queryKeys(ctx, source.urls)
+		list, hasResponded := k.queryKeys(ctx, source.urls)
 		k.mutex.Lock()
 		source.queriedAt = startTime
-		if hasAnswered {
-			source.keyList, source.answeredAt, interval = list, startTime, keyRefreshInterval
+		if hasResponded {
+			source.keyList, source.respondedAt, interval = list, startTime, keyRefreshInterval
 		}
 		close(k.changed)
 		k.changed = make(chan struct{})
@@ -178,14 +178,14 @@ func (k *peerKeys) runQueries(ctx context.Context, source *keySource) {
 	}
 }
 
-func (k *peerKeys) queryKeys(ctx context.Context, urls []string) (list keyList, hasAnswered bool) {
+func (k *peerKeys) queryKeys(ctx context.Context, urls []string) (list keyList, hasResponded bool) {
 	for _, peerURL := range urls {
 		// The link to the same peer logs why it cannot be reached.
-		answer, err := k.transport.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{to: queryKeys})
+		response, err := k.transport.newQueryDialer().queryURL(ctx, peerURL, handshakeRequest{to: queryKeys})
 		if err != nil {
 			continue
 		}
-		list, err = decodeKeyList(answer)
+		list, err = decodeKeyList(response)
 		if err == nil || errors.Is(err, errNoKeyList) {
 			return list, true
 		}
@@ -208,8 +208,8 @@ func (k *peerKeys) getOwnCertificate() *x509.Certificate {
 	return parsed
 }
 
-// answerQuery returns nil if this member has no certificate.
-func (k *peerKeys) answerQuery() []byte {
+// respondToQuery returns nil if this member has no certificate.
+func (k *peerKeys) respondToQuery() []byte {
 	own := k.getOwnCertificate()
 	if own == nil {
 		return nil
@@ -288,11 +288,11 @@ func (s *keySource) acceptsKey(check keyCheck) bool {
 	if s.keys != nil && s.keys[0] == check.key {
 		return true
 	}
-	if check.startTime.Sub(s.answeredAt) <= maxKeyListAge && (s.keys == nil || slices.Contains(s.keys, check.key)) {
+	if check.startTime.Sub(s.respondedAt) <= maxKeyListAge && (s.keys == nil || slices.Contains(s.keys, check.key)) {
 		return true
 	}
 	hasWaited := !s.queriedAt.Before(check.startTime) || time.Since(check.startTime) >= keyQueryGracePeriod
-	if !hasWaited || !s.queriedAt.After(s.answeredAt) {
+	if !hasWaited || !s.queriedAt.After(s.respondedAt) {
 		return false
 	}
 	if s.keys != nil {

@@ -124,10 +124,10 @@ func TestPeerThatStopsAnsweringCanRotateItsKey(t *testing.T) {
 func FuzzDecodeKeyList(f *testing.F) {
 	f.Add(encodeKeyList(keyList{keys: []keyDigest{{1}, {2}}}))
 	f.Add(encodeKeyList(keyList{}))
-	f.Fuzz(func(t *testing.T, answer []byte) {
-		list, err := decodeKeyList(answer)
-		if err == nil && (len(list.keys) == 0 || !bytes.Equal(encodeKeyList(list), answer)) || errors.Is(err, errNoKeyList) == strings.HasPrefix(string(answer), keyListMagic) {
-			t.Errorf("answer=%x gave list=%x and err=%v", answer, list, err)
+	f.Fuzz(func(t *testing.T, response []byte) {
+		list, err := decodeKeyList(response)
+		if err == nil && (len(list.keys) == 0 || !bytes.Equal(encodeKeyList(list), response)) || errors.Is(err, errNoKeyList) == strings.HasPrefix(string(response), keyListMagic) {
+			t.Errorf("answer=%x gave list=%x and err=%v", response, list, err)
 		}
 	})
 }

@@ -234,8 +234,8 @@ func (d *lossDetector) handleAcknowledgement(now time.Duration, p *packet) bool 
 		// The packet was reordered, not lost. Waiting longer than a round trip for
 		// such packets would be slower than retransmitting them.
 		sent.state = stateAcknowledged
-		lateness := now - sent.sentAt - d.roundTrip.latest
-		d.reorderingWindow = min(max(d.reorderingWindow, lateness), d.roundTrip.smoothed)
+		delay := now - sent.sentAt - d.roundTrip.latest
+		d.reorderingWindow = min(max(d.reorderingWindow, delay), d.roundTrip.smoothed)
 	}
 	if newestData != nil {
 		sample := now - newestData.sentAt - p.delay

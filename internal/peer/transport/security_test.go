@@ -36,21 +36,21 @@ func TestPeerWithoutTrustedCertificateGetsNothing(t *testing.T) {
 			serverURL = "http://" + server.Addresses()[0].String()
 		}
 		client.SetPeers(map[uint64][]string{1: {serverURL}})
-		answer, queryErr := client.Query(t.Context(), serverURL)
+		response, queryErr := client.Query(t.Context(), serverURL)
 		_, dialErr := client.Dial(t.Context(), 1, ServiceCatchUp)
-		if sessionErr := client.getLink(1).dialSession(); len(answer) != 0 || queryErr == nil || dialErr == nil || sessionErr == nil {
-			t.Errorf("%s: answer %q; errors: query %v, service %v, session %v", name, answer, queryErr, dialErr, sessionErr)
+		if sessionErr := client.getLink(1).dialSession(); len(response) != 0 || queryErr == nil || dialErr == nil || sessionErr == nil {
+			t.Errorf("%s: answer %q; errors: query %v, service %v, session %v", name, response, queryErr, dialErr, sessionErr)
 		}
 		expectNoEvents(t, client)
 	}
 	expectNoEvents(t, server)
 }
 
-func TestTLSMemberRefusesPlaintextURL(t *testing.T) {
+func TestTLSMemberRejectsPlaintextURL(t *testing.T) {
 	t.Parallel()
 	server := startMember(t, Config{ID: 1, Discover: func() []byte { return []byte("members") }})
-	if answer, err := Query(t.Context(), server.url, generateTLSConfig(t)); err == nil {
-		t.Fatalf("Query of %s with a TLS configuration returned %q", server.url, answer)
+	if response, err := Query(t.Context(), server.url, generateTLSConfig(t)); err == nil {
+		t.Fatalf("Query of %s with a TLS configuration returned %q", server.url, response)
 	}
 }
 

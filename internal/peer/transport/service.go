@@ -135,7 +135,7 @@ func (l *serviceListener) enqueueConnection(conn net.Conn) error {
 }
 
 // serviceConn counts a service's traffic, and paces it if it has low priority.
-// It carries the bytes in frames with checksums. A damaged frame ends the
+// It carries the bytes in frames with checksums. A corrupted frame ends the
 // connection before any of its bytes is read.
 type serviceConn struct {
 	net.Conn
@@ -178,10 +178,10 @@ func (c *serviceConn) readPayload(buffer []byte) (int, error) {
 	for len(c.unread) == 0 && len(buffer) > 0 {
 		f, payload, err := readFrame(c.frames)
 		if err == nil && f.offset != c.readOffset {
-			err = fmt.Errorf("%w: frame at offset %d, expected %d", errDamaged, f.offset, c.readOffset)
+			err = fmt.Errorf("%w: frame at offset %d, expected %d", errCorrupted, f.offset, c.readOffset)
 		}
-		if errors.Is(err, errDamaged) {
-			c.link.transport.reportDamage(c.socket, err)
+		if errors.Is(err, errCorrupted) {
+			c.link.transport.reportCorruption(c.socket, err)
 			c.socket.Close()
 		}
 		if err != nil {

@@ -116,14 +116,14 @@ func (s *session) attachConnection(c *connection, isDialer bool) {
 	t.tasks.Go(func() {
 		defer context.AfterFunc(s.ctx, func() { c.socket.Close() })()
 		err := s.readFrames(c.stream)
-		t.reportDamage(c.socket, err)
+		t.reportCorruption(c.socket, err)
 		c.socket.Close()
 		s.mutex.Lock()
 		isCurrent := s.connection == c
 		if isCurrent {
 			// The peer is down until a packet or a new connection shows otherwise.
 			s.connection = nil
-			s.channel.path.lastHeard = min(s.channel.path.lastHeard, t.getTime()-silenceTimeout)
+			s.channel.path.lastContact = min(s.channel.path.lastContact, t.getTime()-inactivityTimeout)
 		}
 		s.mutex.Unlock()
 		if isCurrent && s.ctx.Err() == nil {
@@ -156,7 +156,7 @@ func (s *session) run() {
 		}
 		s.channel.tick(now)
 		s.flushFrames()
-		stats, silence := s.channel.getStats(now), now-s.channel.path.lastHeard
+		stats, inactivity := s.channel.getStats(now), now-s.channel.path.lastContact
 		needsConnection := stats.Mode == ModeDown || s.channel.isTCPUnresponsive(now)
 		s.mutex.Unlock()
 		for s.flushPackets() {
@@ -165,7 +165,7 @@ func (s *session) run() {
 		if hasTunnelChanged {
 			s.link.logger.Warn("the direct path to a peer changed", "is_one_way", s.needsTunnel.Load())
 		}
-		if silence > sessionTimeout {
+		if inactivity > sessionTimeout {
 			s.cancel(errSessionTimeout)
 		} else if needsConnection {
 			wait.Notify(s.link.wake)

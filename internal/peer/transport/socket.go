@@ -82,7 +82,7 @@ func (s *peerSocket) Read(buffer []byte) (int, error) {
 		if !s.shaper.delayStream(inbound, s, count) {
 			return 0, net.ErrClosed
 		}
-		s.shaper.damageStream(inbound, s.peer, buffer[:count])
+		s.shaper.corruptStream(inbound, s.peer, buffer[:count])
 	}
 	return count, err
 }
@@ -122,7 +122,7 @@ func (s *peerSocket) writeBlocking(data []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		data = slices.Clone(data)
-		s.shaper.damageStream(outbound, s.peer, data)
+		s.shaper.corruptStream(outbound, s.peer, data)
 	}
 	if s.shaper.postponeWrite(s, data) {
 		return len(data), nil

@@ -9,7 +9,7 @@ import (
 )
 
 // Every option here is an optimization that an older kernel, or a process
-// without privileges, may refuse. Errors are therefore ignored.
+// without privileges, may reject. Errors are therefore ignored.
 
 // These options exist from Linux 6.15.
 const (

@@ -53,8 +53,8 @@ type Transport struct {
 	hasCreatedLink atomic.Bool
 	dialerSockets  dialerSockets
 
-	foreignDials  chan ForeignDial
-	tunnelPackets chan tunnelPacket
+	mismatchedDials chan MismatchedDial
+	tunnelPackets   chan tunnelPacket
 
 	// mutex is never held while another lock is taken, except the shaper's and that of peerKeys.
 	mutex            sync.RWMutex
@@ -84,7 +84,7 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.shaper = &shaper{ctx: t.ctx}
 	t.peerKeys = newPeerKeys(t)
-	t.foreignDials = make(chan ForeignDial, maxForeignDials)
+	t.mismatchedDials = make(chan MismatchedDial, maxMismatchedDials)
 	t.tunnelPackets = make(chan tunnelPacket, maxTunnelPackets)
 	t.tasks.Go(t.runTunnel)
 	serverTLS := slices.Repeat([]*tls.Config{config.ServerTLS}, len(t.listeners))
@@ -180,7 +180,7 @@ func (t *Transport) SetPeers(peerURLs map[uint64][]string) {
 }
 
 // SetRemoved replaces the IDs of removed members. Their sessions end, and their
-// connections are refused with RejectionRemoved.
+// connections are rejected with RejectionRemoved.
 func (t *Transport) SetRemoved(ids []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -192,7 +192,7 @@ func (t *Transport) SetRemoved(ids []uint64) {
 }
 
 // SetDeferred replaces the IDs of the members with which no session starts. They are not dialed,
-// and their dials go to ForeignDials. A call after SetIdentity must not add an ID.
+// and their dials go to MismatchedDials. A call after SetIdentity must not add an ID.
 func (t *Transport) SetDeferred(ids []uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -296,7 +296,7 @@ func (t *Transport) registerSession(s *session) {
 	t.sessions[s.decoder.token] = s
 }
 
-// unregisterSession also forgets an unlisted peer that has gone silent.
+// unregisterSession also forgets an unlisted peer that has gone unresponsive.
 func (t *Transport) unregisterSession(s *session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

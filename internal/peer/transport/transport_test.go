@@ -228,8 +228,8 @@ func TestDiscoveryPrecedesIdentity(t *testing.T) {
 		first := startMember(t, config)
 		config.Discover = func() []byte { return []byte("members") }
 		second := startMember(t, config)
-		if answer, err := first.Query(t.Context(), second.url); err != nil || string(answer) != "members" {
-			t.Fatalf("Query returned %q, %v", answer, err)
+		if response, err := first.Query(t.Context(), second.url); err != nil || string(response) != "members" {
+			t.Fatalf("Query returned %q, %v", response, err)
 		}
 		if _, err := second.Query(t.Context(), first.url); !errors.Is(err, RejectionUnavailable) {
 			t.Fatalf("Query without Discover returned %v", err)

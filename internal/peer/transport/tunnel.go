@@ -38,8 +38,8 @@ func (s *session) updateTunnel(now time.Duration) (hasChanged bool) {
 	if s.connection != nil && !c.isTCPPingDue && c.tcpPingSentAt == never {
 		s.tcpIdleAt = now
 	}
-	s.hasCutTCP.Store(now-max(s.startedAt, s.tcpIdleAt, c.tcpPongAt) > silenceTimeout)
-	isOneWay := now-c.path.lastHeard < silenceTimeout/2 && !c.path.isUDPConfirmed(now)
+	s.hasCutTCP.Store(now-max(s.startedAt, s.tcpIdleAt, c.tcpPongAt) > inactivityTimeout)
+	isOneWay := now-c.path.lastContact < inactivityTimeout/2 && !c.path.isUDPConfirmed(now)
 	needsTunnel := s.hasCutTCP.Load() && (isOneWay || s.needsTunnel.Load())
 	return s.needsTunnel.Swap(needsTunnel) != needsTunnel
 }

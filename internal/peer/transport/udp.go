@@ -78,7 +78,7 @@ func (t *Transport) selectUDPSocket(local netip.Addr) (best *udpSocket) {
 	return best
 }
 
-// sendBatch never blocks. A packet that the kernel refuses is lost like any other.
+// sendBatch never blocks. A packet that the kernel rejects is lost like any other.
 func (u *udpSocket) sendBatch(address netip.AddrPort, batch *packetBatch) {
 	for data, sizes := batch.data, batch.sizes; len(sizes) > 0; {
 		// One call sends packets of equal size, and then one that may be shorter.

@@ -24,11 +24,11 @@ type client struct {
 	keys  clientKeys
 	kind  atomic.Uint32
 	check endpointCheck
-	// trial is set from the start of a trial until the connection passes it.
-	trial atomic.Pointer[trial]
-	// hasReturnedRequest is set by a request that an earlier trial redirected.
+	// probe is set from the start of a probe until the connection passes it.
+	probe atomic.Pointer[probe]
+	// hasReturnedRequest is set by a request that an earlier probe redirected.
 	hasReturnedRequest atomic.Bool
-	isSoleEndpoint     atomic.Bool
+	isSingleEndpoint   atomic.Bool
 	// hasStream is set by the first watch or keepalive stream.
 	hasStream atomic.Bool
 	// hasRenewed is set by RecordRenewal.
@@ -56,15 +56,15 @@ func (c *Connection) SetClientKind(kind ClientKind) {
 		served := c.grpc
 		c.frontend.mutex.Unlock()
 		authority, _ := served.GetAuthority()
-		c.frontend.census.addAuthority(c, authority)
+		c.frontend.connectionCounts.addAuthority(c, authority)
 	}
 }
 
-// RecordGatewayCall notes a call of a JSON client, which fails if a connection is refused.
+// RecordGatewayCall notes a call of a JSON client, which fails if a connection is rejected.
 func (c *Connection) RecordGatewayCall(now time.Time) { c.listener.gatewayTime.Store(&now) }
 
-// SetSoleEndpoint says whether the client's redirected calls return on this connection.
-func (c *Connection) SetSoleEndpoint(isSole bool) { c.client.isSoleEndpoint.Store(isSole) }
+// SetSingleEndpoint says whether the client's redirected calls return on this connection.
+func (c *Connection) SetSingleEndpoint(isSingle bool) { c.client.isSingleEndpoint.Store(isSingle) }
 
 // RecordStream notes the start of a watch or keepalive stream.
 func (c *Connection) RecordStream() { c.client.hasStream.Store(true) }
@@ -72,7 +72,7 @@ func (c *Connection) RecordStream() { c.client.hasStream.Store(true) }
 // RecordRequest notes the arrival of the only request of a call.
 func (c *Connection) RecordRequest(now time.Time, request []byte) {
 	c.client.lastRequestTime.Store(int64(now.Sub(clockOrigin)))
-	if t := c.client.trial.Load(); t != nil {
+	if t := c.client.probe.Load(); t != nil {
 		t.recordRequest(c, xxhash.Sum64(request))
 	} else if awaited := c.client.redirect.Load(); awaited != nil && awaited.hash == xxhash.Sum64(request) {
 		c.client.redirect.CompareAndSwap(awaited, nil)
@@ -81,7 +81,7 @@ func (c *Connection) RecordRequest(now time.Time, request []byte) {
 
 // RecordRedirect notes that a ClientRetrying was told to repeat request. During a drain, a request
 // that does not return proves that the client has another endpoint, and the connection is drained.
-// The answer to a ping, not a timeout, ends the wait, so a slow link does not pass for that proof.
+// The response to a ping, not a timeout, ends the wait, so a slow link does not pass for that proof.
 func (c *Connection) RecordRedirect(request []byte) {
 	if c.frontend == nil || c.client.redirect.Load() != nil {
 		return
@@ -94,17 +94,17 @@ func (c *Connection) RecordRedirect(request []byte) {
 	if !c.client.redirect.CompareAndSwap(nil, awaited) {
 		return
 	}
-	if t := c.client.trial.Load(); t != nil {
+	if t := c.client.probe.Load(); t != nil {
 		t.recordRedirect(awaited.hash)
 		return
 	}
 	finish := func() {
-		if c.client.redirect.CompareAndSwap(awaited, nil) && !c.client.isSoleEndpoint.Load() {
+		if c.client.redirect.CompareAndSwap(awaited, nil) && !c.client.isSingleEndpoint.Load() {
 			d.drainProvenConnection(c)
 		}
 	}
 	c.waitForRetry(finish)
-	// Under heavy loss a busy connection falls behind for good, and the answer waits in that backlog.
+	// Under heavy loss a busy connection falls behind for good, and the response waits in that backlog.
 	time.AfterFunc(d.timing.proofTimeout, func() {
 		if c.hasLostPackets() && c.HasAlternative() {
 			finish()
@@ -118,8 +118,8 @@ func (c *Connection) waitForRetry(finish func()) {
 	c.grpc.Ping(func() {
 		sleepInSteps(c.frontend.timing.retryDelay)
 		c.grpc.Ping(func() {
-			// The handler of a retry that has preceded the answer may not have run yet.
-			sleepInSteps(c.frontend.timing.trialDuration)
+			// The handler of a retry that has preceded the response may not have run yet.
+			sleepInSteps(c.frontend.timing.probeDuration)
 			finish()
 		})
 	})
@@ -135,27 +135,27 @@ func sleepInSteps(duration time.Duration) {
 
 // HasAlternative reports whether the client is presumed to have a connection to a peer that serves now.
 func (c *Connection) HasAlternative() bool {
-	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSoleEndpoint.Load() || c.client.check.hasReturned.Load() {
+	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSingleEndpoint.Load() || c.client.check.hasReturned.Load() {
 		return false
 	}
 	// Without a check, a serving peer must have connections for most of those with the address and certificate of c.
-	counts, _ := c.frontend.census.countSimilar(c)
+	counts, _ := c.frontend.connectionCounts.countSimilar(c)
 	return 2*counts.peer > counts.local || counts.peer > 0 && c.client.check.hasLeft.Load()
 }
 
 func (c *Connection) hasAddressOnPeer() bool {
-	census := c.frontend.census
-	return census.countConnections(census.computeKey(c.getSource(), "")).peer > 0
+	connectionCounts := c.frontend.connectionCounts
+	return connectionCounts.countConnections(connectionCounts.computeKey(c.getSource(), "")).peer > 0
 }
 
 // NeedsRedirect reports whether the current drain gains from the redirect of a call that could be answered at once.
-// A redirect crosses a faulty link sooner than an answer, and shows whether the client has an alternative.
+// A redirect crosses a faulty link sooner than a response, and shows whether the client has an alternative.
 func (c *Connection) NeedsRedirect() bool {
 	if !c.IsPolled() {
 		return false
 	}
 	d := c.frontend.drain.Load()
-	return d != nil && !d.isStarved || c.IsDraining() || c.IsOnTrial() || !c.client.check.hasLeft.Load() && c.hasAddressOnPeer()
+	return d != nil && !d.isStarved || c.IsDraining() || c.IsProbed() || !c.client.check.hasLeft.Load() && c.hasAddressOnPeer()
 }
 
 // HasNoAlternative reports whether all endpoint checks have found that.
@@ -163,18 +163,18 @@ func (c *Connection) HasNoAlternative() bool {
 	return c.client.check.hasReturned.Load() && c.client.check.count.Load() >= maxCheckCount
 }
 
-// IsOnTrial reports whether a drain has admitted the connection for a moment.
-func (c *Connection) IsOnTrial() bool { return c.client.trial.Load() != nil }
+// IsProbed reports whether a drain has admitted the connection for a moment.
+func (c *Connection) IsProbed() bool { return c.client.probe.Load() != nil }
 
-// MustKeepStream reports whether a stream that crossed the GOAWAY of a trial stays. A client without
-// an alternative opens a watch again in time for the extended trial, but a keepalive stream too late.
+// MustKeepStream reports whether a stream that crossed the GOAWAY of a probe stays. A client without
+// an alternative opens a watch again in time for the extended probe, but a keepalive stream too late.
 func (c *Connection) MustKeepStream(isWatch bool) bool {
-	t := c.client.trial.Load()
-	return t != nil && (!isWatch || t.hasSurplus)
+	t := c.client.probe.Load()
+	return t != nil && (!isWatch || t.hasExcess)
 }
 
 // HasWaitedInHold reports whether a redirected call has waited for this connection, which
 // shows that the client had no other endpoint.
 func (c *Connection) HasWaitedInHold() bool {
-	return c.client.hasReturnedRequest.Load() && c.IsOnTrial()
+	return c.client.hasReturnedRequest.Load() && c.IsProbed()
 }

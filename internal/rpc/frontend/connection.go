@@ -98,7 +98,7 @@ func (c *Connection) markDraining() bool {
 	if c.isDraining.Swap(true) {
 		return false
 	}
-	c.frontend.census.removeConnection(c)
+	c.frontend.connectionCounts.removeConnection(c)
 	c.frontend.drainedCount.Add(1)
 	return true
 }

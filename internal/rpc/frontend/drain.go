@@ -24,10 +24,10 @@ const (
 	maxAcceptPause = 5 * time.Second
 	// promptPingTimeout lets the calls that cross a GOAWAY arrive over a healthy link.
 	promptPingTimeout = 25 * time.Millisecond
-	// deferredRefusalTimeout outlasts the GOAWAYs of another server, whose excluded calls gRPC cannot repeat again.
-	// Over a lossy link the calls in transit wait for it. A starved process needs starvedRefusalTimeout to read them.
-	deferredRefusalTimeout = 500 * time.Millisecond
-	starvedRefusalTimeout  = 2 * time.Second
+	// deferredRejectionTimeout outlasts the GOAWAYs of another server, whose excluded calls gRPC cannot repeat again.
+	// Over a lossy link the calls in transit wait for it. A starved process needs starvedRejectionTimeout to read them.
+	deferredRejectionTimeout = 500 * time.Millisecond
+	starvedRejectionTimeout  = 2 * time.Second
 	// starvedBatchSize is the number of GOAWAYs between two searches for waiting calls.
 	starvedBatchSize = 512
 	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
@@ -42,21 +42,21 @@ const (
 
 // drainTiming holds the durations of a drain, which tests change.
 type drainTiming struct {
-	// firstHold precedes a client's first trial, and repeatedHold each later one, or surplusHold if
+	// firstHold precedes a client's first probe, and repeatedHold each later one, or excessHold if
 	// its address has more connections here than on any peer.
-	firstHold, surplusHold, repeatedHold time.Duration
+	firstHold, excessHold, repeatedHold time.Duration
 	// busyDuration is how long a request marks a client as likely to send another.
 	busyDuration time.Duration
-	// minHold lets the other clients of an address reconnect or finish their trials.
+	// minHold lets the other clients of an address reconnect or finish their probes.
 	minHold time.Duration
 	// maxHold is below gRPC's connect timeout of 20 s.
 	maxHold time.Duration
-	// trialDuration is how long a client takes to send the calls that waited for a connection.
-	trialDuration time.Duration
+	// probeDuration is how long a client takes to send the calls that waited for a connection.
+	probeDuration time.Duration
 	// retryDelay exceeds the 25 ms after which clientv3 repeats a call on its only endpoint.
 	retryDelay time.Duration
-	// refusalDuration is how long a listener stays closed after the delivery of the GOAWAYs.
-	refusalDuration time.Duration
+	// rejectionDuration is how long a listener stays closed after the delivery of the GOAWAYs.
+	rejectionDuration time.Duration
 	// indirectInterval is the first period at which indirect connections are drained.
 	indirectInterval time.Duration
 	// proofTimeout is how long a client with a presumed alternative may take to repeat a redirected call.
@@ -64,10 +64,10 @@ type drainTiming struct {
 }
 
 var defaultDrainTiming = drainTiming{
-	firstHold: 1200 * time.Millisecond, surplusHold: 4 * time.Second, repeatedHold: 15 * time.Second,
+	firstHold: 1200 * time.Millisecond, excessHold: 4 * time.Second, repeatedHold: 15 * time.Second,
 	minHold: 100 * time.Millisecond, maxHold: 19 * time.Second,
-	busyDuration: 500 * time.Millisecond, trialDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
-	refusalDuration: 500 * time.Millisecond, indirectInterval: time.Second,
+	busyDuration: 500 * time.Millisecond, probeDuration: 5 * time.Millisecond, retryDelay: 50 * time.Millisecond,
+	rejectionDuration: 500 * time.Millisecond, indirectInterval: time.Second,
 	proofTimeout: 2 * time.Second,
 }
 
@@ -82,8 +82,8 @@ type drain struct {
 	timing   drainTiming
 	// goAwayRate, per second, spreads a fleet's GOAWAYs, so that those of busy connections do not wait behind them.
 	goAwayRate float64
-	// mayRefuse is that of routing.Decision.
-	mayRefuse bool
+	// mayReject is that of routing.Decision.
+	mayReject bool
 	// isStarved means that the process was paused just before the drain.
 	isStarved bool
 	// ctx ends with the drain.
@@ -132,10 +132,10 @@ func (f *Frontend) getDeferred() *deferredConnections {
 
 // StartDrain moves away the clients that have an alternative, until EndDrain. It does
 // not block. Only one goroutine may call these two, alternately.
-func (f *Frontend) StartDrain(goAwayRate float64, mayRefuse bool) {
+func (f *Frontend) StartDrain(goAwayRate float64, mayReject bool) {
 	d := &drain{
-		frontend: f, timing: f.timing, goAwayRate: goAwayRate, mayRefuse: mayRefuse, endpoints: f.config.ListEndpoints(),
-		extraPackets: rate.NewLimiter(trialsPerSecond, unpacedCount),
+		frontend: f, timing: f.timing, goAwayRate: goAwayRate, mayReject: mayReject, endpoints: f.config.ListEndpoints(),
+		extraPackets: rate.NewLimiter(probesPerSecond, unpacedCount),
 	}
 	d.holds.initialize()
 	d.ctx, d.cancel = context.WithCancel(f.ctx)
@@ -158,17 +158,17 @@ func (f *Frontend) EndDrain() {
 	}
 }
 
-// SetResumed says whether the pauses that caused the current drain have ended. Its trials then follow at once.
+// SetResumed says whether the pauses that caused the current drain have ended. Its probes then follow at once.
 func (f *Frontend) SetResumed(hasResumed bool) {
 	if d := f.drain.Load(); d != nil && !d.hasResumed.Swap(hasResumed) && hasResumed {
-		d.holds.requestTrials()
+		d.holds.requestProbes()
 	}
 }
 
 // SetServingPeers names the peers that are an alternative for their clients now.
 func (f *Frontend) SetServingPeers(ids []uint64) {
-	if hasLostPeer, d := f.census.replaceServingPeers(ids), f.drain.Load(); hasLostPeer && d != nil {
-		d.holds.requestTrials()
+	if hasLostPeer, d := f.connectionCounts.replaceServingPeers(ids), f.drain.Load(); hasLostPeer && d != nil {
+		d.holds.requestProbes()
 	}
 }
 
@@ -178,7 +178,7 @@ func (f *Frontend) CountDrainedConnections() uint64 { return f.drainedCount.Load
 // CountHeldConnections returns the number of connections that a drain holds now.
 func (f *Frontend) CountHeldConnections() int { return int(f.heldCount.Load()) }
 
-// DrainAll prepares a stop: it refuses new connections and sends GOAWAY on every gRPC
+// DrainAll prepares a stop: it rejects new connections and sends GOAWAY on every gRPC
 // connection, at ratePerSecond, until ctx ends.
 func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
 	f.closeListeners()
@@ -252,8 +252,8 @@ func (d *drain) drainDirectConnections() {
 func (d *drain) drainStarvedConnections(remaining []*Connection) {
 	// Redirecting the calls of a fleet would take longer than their timeouts.
 	var pingTimeout time.Duration
-	if !d.mayRefuse && len(remaining) <= maxBurstConnections {
-		pingTimeout = starvedRefusalTimeout
+	if !d.mayReject && len(remaining) <= maxBurstConnections {
+		pingTimeout = starvedRejectionTimeout
 	}
 	for len(remaining) > 0 && d.ctx.Err() == nil {
 		next := listReadable(remaining)
@@ -287,7 +287,7 @@ func (d *drain) selectDirectConnections() []*Connection {
 	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
 	})
-	// A trial would miss a quiet client.
+	// A probe would miss a quiet client.
 	selected, _ = removeIfFew(selected, func(conn *Connection) bool {
 		return !conn.client.hasStream.Load() && conn.client.lastRequestTime.Load() <= busyTime
 	})
@@ -297,7 +297,7 @@ func (d *drain) selectDirectConnections() []*Connection {
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
 	selected, partial := removeIfFew(selected, func(conn *Connection) bool {
-		counts, _ := d.frontend.census.countSimilar(conn)
+		counts, _ := d.frontend.connectionCounts.countSimilar(conn)
 		if counts.isPartial {
 			d.hasPartialClients.Store(true)
 		}
@@ -348,7 +348,7 @@ func (d *drain) expectReconnection(conn *Connection) bool {
 		return false
 	}
 	key := d.computeAddressKey(conn)
-	d.holds.expectConnection(key, trialNone)
+	d.holds.expectConnection(key, probeNone)
 	d.holds.update(key, func(address *heldAddress) {
 		address.hasUnprovenClients = address.hasUnprovenClients || !conn.client.check.hasLeft.Load()
 	})
@@ -357,10 +357,10 @@ func (d *drain) expectReconnection(conn *Connection) bool {
 
 // limitPingTimeout returns pingTimeout if the final GOAWAY may exclude calls in transit.
 func (d *drain) limitPingTimeout(pingTimeout time.Duration) time.Duration {
-	if d.mayRefuse {
+	if d.mayReject {
 		return pingTimeout
 	}
-	return deferredRefusalTimeout
+	return deferredRejectionTimeout
 }
 
 func (d *drain) drainDirectConnection(conn *Connection) {
@@ -392,7 +392,7 @@ func (d *drain) drainProvenConnection(conn *Connection) {
 }
 
 func (d *drain) computeAddressKey(conn *Connection) clientKey {
-	return d.frontend.census.computeKey(conn.getSource(), "")
+	return d.frontend.connectionCounts.computeKey(conn.getSource(), "")
 }
 
 // waitForDelivery waits up to maxAcceptPause until most of the last connections have received their GOAWAY.

@@ -51,23 +51,23 @@ func (s *testServer) handleCheck(_ any, stream grpc.ServerStream) error {
 	if err := stream.RecvMsg(&request); err != nil {
 		return err
 	}
-	response, err := s.answerCheck(stream.(*grpcserver.Call), &request)
+	response, err := s.respondToCheck(stream.(*grpcserver.Call), &request)
 	if err != nil {
 		return err
 	}
 	return stream.SendMsg(response)
 }
 
-// answerCheck takes the services that start with "read" for reads.
+// respondToCheck takes the services that start with "read" for reads.
 // It records a redirect for the service "redirect", unless it awaited that request's return.
-// On trial, it fails the services that start with "retry" as a drained member does.
-func (s *testServer) answerCheck(call *grpcserver.Call, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+// On probe, it fails the services that start with "retry" as a drained member does.
+func (s *testServer) respondToCheck(call *grpcserver.Call, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	conn := call.Context().Value(testConnectionKey{}).(*Connection)
 	if request.Service == lateService {
-		time.Sleep(10 * s.timing.trialDuration)
+		time.Sleep(10 * s.timing.probeDuration)
 	}
 	conn.SetClientKind(ClientRetrying)
-	if strings.HasPrefix(request.Service, "read") && conn.CheckEndpoints([]byte(request.Service), call.Refuse) {
+	if strings.HasPrefix(request.Service, "read") && conn.CheckEndpoints([]byte(request.Service), call.Reject) {
 		return nil, errors.New("refused")
 	}
 	isReturn := conn.client.redirect.Load() != nil
@@ -75,7 +75,7 @@ func (s *testServer) answerCheck(call *grpcserver.Call, request *grpc_health_v1.
 	if request.Service == "redirect" && !isReturn {
 		conn.RecordRedirect([]byte(request.Service))
 	}
-	if strings.HasPrefix(request.Service, "retry") && s.drain.Load() != nil && conn.IsOnTrial() && !conn.HasWaitedInHold() {
+	if strings.HasPrefix(request.Service, "retry") && s.drain.Load() != nil && conn.IsProbed() && !conn.HasWaitedInHold() {
 		conn.RecordRedirect([]byte(request.Service))
 		return nil, errors.New("redirected")
 	}
@@ -110,7 +110,7 @@ func newDrainFixture(t *testing.T, usesTLS bool) *drainFixture {
 			return context.WithValue(context.Background(), testConnectionKey{}, conn)
 		}
 		s.config.ListEndpoints = func() []string { return []string{f.drained.address, f.peer.address} }
-		s.timing.firstHold, s.timing.surplusHold, s.timing.repeatedHold, s.timing.maxHold = time.Hour, time.Hour, time.Hour, 2*time.Hour
+		s.timing.firstHold, s.timing.excessHold, s.timing.repeatedHold, s.timing.maxHold = time.Hour, time.Hour, time.Hour, 2*time.Hour
 		s.timing.busyDuration = time.Hour
 		f.requireNoError(s.Listen([]url.URL{address}, PortShared, serverTLS))
 		s.address = s.listeners[0].getSocket().Addr().String()
@@ -177,7 +177,7 @@ func (f *drainFixture) callUntilServed(client grpc_health_v1.HealthClient, s *te
 }
 
 func (f *drainFixture) startDrain() {
-	fetchCensus(f.t, f.drained.census, f.peer.census)
+	fetchConnectionCounts(f.t, f.drained.connectionCounts, f.peer.connectionCounts)
 	f.drained.StartDrain(math.Inf(1), true)
 }
 
@@ -205,7 +205,7 @@ func TestDrainHoldsOnlyTheClientsThatItSentAway(t *testing.T) {
 			f.connect(f.drained)
 			// A probe is served even while a gRPC client from its address is expected.
 			d := f.drained.drain.Load()
-			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), trialNone)
+			d.holds.expectConnection(d.computeAddressKey(f.peer.ListConnections()[0]), probeNone)
 			probe := http.Client{Timeout: drainTestTimeout, Transport: &http.Transport{TLSClientConfig: f.clientTLS, DisableKeepAlives: true}}
 			response, err := probe.Get(name + "://" + f.drained.address)
 			f.requireNoError(err)
@@ -234,24 +234,24 @@ func (f *drainFixture) callWithRetries(client grpc_health_v1.HealthClient) {
 		if _, err := client.Check(f.t.Context(), request, grpc.WaitForReady(true)); err == nil {
 			index++
 		} else {
-			time.Sleep(2 * f.drained.timing.trialDuration)
+			time.Sleep(2 * f.drained.timing.probeDuration)
 		}
 	}
 }
 
-func TestTrialsTellAWaitingClientFromBusyOnesOnItsAddress(t *testing.T) {
-	for name, hasSurplus := range map[string]bool{"surplus": true, "equal counts": false} {
+func TestProbesTellAWaitingClientFromBusyOnesOnItsAddress(t *testing.T) {
+	for name, hasExcess := range map[string]bool{"surplus": true, "equal counts": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newDrainFixture(t, true)
 			timing := &f.drained.timing
-			timing.minHold, timing.firstHold, timing.trialDuration = time.Second, 1500*time.Millisecond, 400*time.Millisecond
-			sole := f.connect(f.drained)
-			clients := []grpc_health_v1.HealthClient{sole}
+			timing.minHold, timing.firstHold, timing.probeDuration = time.Second, 1500*time.Millisecond, 400*time.Millisecond
+			single := f.connect(f.drained)
+			clients := []grpc_health_v1.HealthClient{single}
 			for range 4 {
 				clients = append(clients, f.connect(f.drained, f.peer))
 			}
-			if !hasSurplus {
+			if !hasExcess {
 				f.connect(f.peer)
 			}
 			// connect would take these calls for its client's, and return before that is connected.
@@ -259,11 +259,11 @@ func TestTrialsTellAWaitingClientFromBusyOnesOnItsAddress(t *testing.T) {
 				go f.callWithRetries(client)
 			}
 			f.startDrain()
-			// All five are drained and fail a first trial, and the busy four also its follow-up.
+			// All five are drained and fail a first probe, and the busy four also its follow-up.
 			f.waitUntil("only the busy clients are held", func() bool {
 				return f.drained.CountDrainedConnections() == 14 && f.drained.CountHeldConnections() == 4
 			})
-			f.call(sole, "")
+			f.call(single, "")
 		})
 	}
 }
@@ -272,13 +272,13 @@ func TestOnlyARedirectThatDoesNotReturnDrainsAConnection(t *testing.T) {
 	f := newDrainFixture(t, false)
 	f.drained.timing.retryDelay = time.Second
 	// Half of the address's connections are unmatched, so neither is presumed to have an alternative.
-	sole, client := f.connect(f.drained), f.connect(f.drained, f.peer)
+	single, client := f.connect(f.drained), f.connect(f.drained, f.peer)
 	f.startDrain()
-	f.call(sole, "redirect")
-	f.call(sole, "redirect")
+	f.call(single, "redirect")
+	f.call(single, "redirect")
 	f.callUntilServed(client, f.drained, "redirect")
 	f.waitForHeld(1)
-	f.call(sole, "")
+	f.call(single, "")
 	if f.drained.CountDrainedConnections() != 1 {
 		t.Errorf("%d connections were drained, expected 1", f.drained.CountDrainedConnections())
 	}
@@ -296,19 +296,19 @@ func TestQuietClientStaysUntilItsNextCall(t *testing.T) {
 
 func TestClientOfOnlySomeServersStaysUntilItsNextCall(t *testing.T) {
 	f := newDrainFixture(t, false)
-	sole := f.connect(f.drained)
+	single := f.connect(f.drained)
 	f.connect(f.peer)
-	fetchCensus(t, f.drained.census, f.peer.census)
-	f.requireNoError(f.drained.census.UpdatePeer(2, newCensus("").AnswerRequest))
+	fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
+	f.requireNoError(f.drained.connectionCounts.UpdatePeer(2, newConnectionCounts("").RespondToRequest))
 	f.drained.SetServingPeers([]uint64{1, 2})
 	f.drained.StartDrain(math.Inf(1), true)
 	time.Sleep(100 * time.Millisecond)
-	f.call(sole, "")
+	f.call(single, "")
 }
 
 func TestClientOfANameReachesItsNextAddress(t *testing.T) {
 	f := newDrainFixture(t, false)
-	f.drained.timing.indirectInterval, f.drained.timing.refusalDuration = 500*time.Millisecond, time.Hour
+	f.drained.timing.indirectInterval, f.drained.timing.rejectionDuration = 500*time.Millisecond, time.Hour
 	state := resolver.State{Addresses: []resolver.Address{{Addr: "cluster.test:2379", ServerName: "cluster.test:2379"}}}
 	client := f.newClient(state, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 		if conn, err := net.Dial("tcp", f.drained.address); err == nil {
@@ -323,25 +323,25 @@ func TestClientOfANameReachesItsNextAddress(t *testing.T) {
 	f.connect(f.drained)
 }
 
-func TestListenerOfJSONClientsRefusesNoConnection(t *testing.T) {
-	conn := addCensusClient(newCensus(""), "10.0.0.1", "", ClientRetrying)
+func TestListenerOfJSONClientsRejectsNoConnection(t *testing.T) {
+	conn := addConnectionCountsClient(newConnectionCounts(""), "10.0.0.1", "", ClientRetrying)
 	conn.listener = new(listener)
 	for age, expectedCount := range map[time.Duration]int{time.Second: 0, time.Hour: 1} {
 		conn.RecordGatewayCall(time.Now().Add(-age))
-		if listeners := selectRefusingListeners([]*Connection{conn}); len(listeners) != expectedCount {
+		if listeners := selectRejectingListeners([]*Connection{conn}); len(listeners) != expectedCount {
 			t.Errorf("age=%v: %d listeners refuse connections, expected %d", age, len(listeners), expectedCount)
 		}
 	}
 }
 
-func TestTrialsReleaseAnAddressWithManyStrandedClients(t *testing.T) {
+func TestProbesReleaseAnAddressWithManyStrandedClients(t *testing.T) {
 	for strandedPeriod, isReleaseExpected := range map[int]bool{4: true, 50: false} {
 		var table holdTable
 		table.initialize()
-		table.expectConnection(1, trialNone)
+		table.expectConnection(1, probeNone)
 		held, _ := table.beginHold(1)
 		for index := range 2000 {
-			table.recordTrial(1, index%strandedPeriod == 0)
+			table.recordProbe(1, index%strandedPeriod == 0)
 		}
 		isReleased := false
 		select {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// checkTurnDuration is one server's turn to start endpoint checks. It uses only the first half, so
-	// that no read is refused twice. The odd value avoids a fixed phase to periodic reads.
+	// that no read is rejected twice. The odd value avoids a fixed phase to periodic reads.
 	checkTurnDuration = 430 * time.Millisecond
 	checksPerSecond   = 100
 	// maxCheckCount bounds the checks of a connection, to which a busy client's retry may return by chance.
@@ -19,22 +19,22 @@ const (
 )
 
 // endpointCheck finds out before a fault whether a client has another endpoint, which the census
-// cannot tell for one of several on an address. The server refuses one read with REFUSED_STREAM.
+// cannot tell for one of several on an address. The server rejects one read with REFUSED_STREAM.
 // grpc-go repeats that at once on its next endpoint, without an error or a log line.
 // See journal/other-clients.md.
 type endpointCheck struct {
 	// current is nil except during a check.
-	current atomic.Pointer[refusedRead]
+	current atomic.Pointer[rejectedRead]
 	// count is the number of finished checks, or maxCheckCount if no more are needed.
 	count atomic.Int32
-	// hasReturned and hasLeft say where the last refused read was repeated.
+	// hasReturned and hasLeft say where the last rejected read was repeated.
 	hasReturned, hasLeft atomic.Bool
 }
 
-// refusedRead records the arrivals of a request after its refusal.
-type refusedRead struct {
-	hash        uint64
-	refusalTime time.Time
+// rejectedRead records the arrivals of a request after its rejection.
+type rejectedRead struct {
+	hash          uint64
+	rejectionTime time.Time
 
 	mutex        sync.Mutex
 	arrivalCount int
@@ -55,8 +55,8 @@ func (t *checkTurn) includesTime(now time.Time) bool {
 	return serverCount > 0 && now.UnixNano()/int64(checkTurnDuration/2)%(2*serverCount) == 2*t.index.Load() //nolint:forbidigo // Servers share no other clock. After a step, clientv3 repeats a read that two refuse.
 }
 
-// CheckEndpoints takes the request of each read. It returns true if it has called refuse, which must send REFUSED_STREAM.
-func (c *Connection) CheckEndpoints(request []byte, refuse func()) (isRefused bool) {
+// CheckEndpoints takes the request of each read. It returns true if it has called reject, which must send REFUSED_STREAM.
+func (c *Connection) CheckEndpoints(request []byte, reject func()) (isRejected bool) {
 	f, check := c.frontend, &c.client.check
 	if c.getClientKind() != ClientRetrying || check.count.Load() >= maxCheckCount {
 		return false
@@ -70,14 +70,14 @@ func (c *Connection) CheckEndpoints(request []byte, refuse func()) (isRefused bo
 		return false
 	}
 	if !c.namesThisServer() {
-		check.count.Store(maxCheckCount) // A balancer would not pass on the refusal.
+		check.count.Store(maxCheckCount) // A balancer would not pass on the rejection.
 		return false
 	}
-	read := &refusedRead{hash: xxhash.Sum64(request), refusalTime: now}
+	read := &rejectedRead{hash: xxhash.Sum64(request), rejectionTime: now}
 	if !check.current.CompareAndSwap(nil, read) {
 		return false
 	}
-	refuse()
+	reject()
 	c.waitForRetry(func() { check.finishCheck(read, time.Now()) })
 	return true
 }
@@ -89,7 +89,7 @@ func (c *Connection) namesThisServer() bool {
 	return isLoopback || authority == local.Host || isEndpointOfOneServer(c.frontend.config.ListEndpoints(), authority)
 }
 
-func (r *refusedRead) recordRequest(now time.Time, hash uint64) {
+func (r *rejectedRead) recordRequest(now time.Time, hash uint64) {
 	if hash == r.hash {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -98,10 +98,10 @@ func (r *refusedRead) recordRequest(now time.Time, hash uint64) {
 }
 
 // finishCheck takes only a single, prompt arrival for the retry. Others are new reads of the same key.
-func (e *endpointCheck) finishCheck(read *refusedRead, now time.Time) {
+func (e *endpointCheck) finishCheck(read *rejectedRead, now time.Time) {
 	read.mutex.Lock()
 	defer read.mutex.Unlock()
-	isPrompt := read.arrivalTime.Sub(read.refusalTime) < now.Sub(read.refusalTime)/2
+	isPrompt := read.arrivalTime.Sub(read.rejectionTime) < now.Sub(read.rejectionTime)/2
 	e.hasReturned.Store(read.arrivalCount == 1 && (isPrompt || e.hasReturned.Load()))
 	e.count.Add(1)
 	if read.arrivalCount == 0 {

@@ -14,7 +14,7 @@ import (
 // readUntilChecked makes reads, none of which may fail, until the checks of connectionCount connections are over.
 func (f *drainFixture) readUntilChecked(connectionCount int, clients ...grpc_health_v1.HealthClient) {
 	f.t.Helper()
-	fetchCensus(f.t, f.drained.census, f.peer.census)
+	fetchConnectionCounts(f.t, f.drained.connectionCounts, f.peer.connectionCounts)
 	f.drained.SetCheckTurn(0, 1)
 	f.waitUntil("the endpoint checks are over", func() bool {
 		for _, client := range clients {
@@ -29,14 +29,14 @@ func TestEndpointCheckKeepsTheClientWithOneEndpointConnected(t *testing.T) {
 	f := newDrainFixture(t, false)
 	f.drained.timing.retryDelay = 600 * time.Millisecond
 	// The counts are equal on both servers.
-	sole, client, _ := f.connect(f.drained), f.connect(f.drained, f.peer), f.connect(f.peer)
+	single, client, _ := f.connect(f.drained), f.connect(f.drained, f.peer), f.connect(f.peer)
 	for _, conn := range f.drained.ListConnections() {
 		conn.RecordStream()
 	}
-	f.readUntilChecked(2, sole, client)
+	f.readUntilChecked(2, single, client)
 	f.startDrain()
 	f.waitForHeld(1)
-	f.call(sole, "")
+	f.call(single, "")
 	if f.drained.CountDrainedConnections() != 1 {
 		t.Errorf("%d connections were drained, expected 1", f.drained.CountDrainedConnections())
 	}
@@ -51,7 +51,7 @@ func TestEndpointCheckSkipsABalancer(t *testing.T) {
 	}
 }
 
-func TestOnlyOnePromptArrivalIsTheRetryOfARefusedRead(t *testing.T) {
+func TestOnlyOnePromptArrivalIsTheRetryOfARejectedRead(t *testing.T) {
 	for name, test := range map[string]struct {
 		arrivalMilliseconds  []time.Duration
 		hasReturned, hasLeft bool
@@ -62,12 +62,12 @@ func TestOnlyOnePromptArrivalIsTheRetryOfARefusedRead(t *testing.T) {
 		"frequent reads":   {[]time.Duration{10, 20}, false, false},
 	} {
 		var check endpointCheck
-		read := &refusedRead{hash: 1, refusalTime: time.Now()}
+		read := &rejectedRead{hash: 1, rejectionTime: time.Now()}
 		for _, delay := range test.arrivalMilliseconds {
-			read.recordRequest(read.refusalTime.Add(delay*time.Millisecond), 1)
+			read.recordRequest(read.rejectionTime.Add(delay*time.Millisecond), 1)
 		}
-		read.recordRequest(read.refusalTime, 2)
-		check.finishCheck(read, read.refusalTime.Add(50*time.Millisecond))
+		read.recordRequest(read.rejectionTime, 2)
+		check.finishCheck(read, read.rejectionTime.Add(50*time.Millisecond))
 		if check.hasReturned.Load() != test.hasReturned || check.hasLeft.Load() != test.hasLeft {
 			t.Errorf("%s: hasReturned=%v and hasLeft=%v, expected %+v", name, check.hasReturned.Load(), check.hasLeft.Load(), test)
 		}

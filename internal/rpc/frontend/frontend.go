@@ -80,14 +80,14 @@ type Config struct {
 // Frontend accepts client connections, completes TLS, and passes each one to
 // gRPC or to HTTP according to its first bytes and the protocols that it offers.
 type Frontend struct {
-	config       Config
-	monitor      *linkMonitor
-	httpQueue    *connectionQueue
-	metricsQueue *connectionQueue
-	listeners    []*listener
-	census       *Census
-	checkTurn    checkTurn
-	checkLimiter *rate.Limiter
+	config           Config
+	monitor          *linkMonitor
+	httpQueue        *connectionQueue
+	metricsQueue     *connectionQueue
+	listeners        []*listener
+	connectionCounts *ConnectionCounts
+	checkTurn        checkTurn
+	checkLimiter     *rate.Limiter
 	// reconnections has a *time.Time for the source address of each RequestReconnection within reconnectionHold.
 	reconnections sync.Map
 	// holdExtensions has a *holdExtension for the source address of each ExtendReconnectionHold within extendedReconnectionHold.
@@ -123,17 +123,17 @@ func New(config Config) *Frontend {
 		config.PriorityGate = new(processors.Gate)
 	}
 	f := &Frontend{
-		config:         config,
-		monitor:        newLinkMonitor(),
-		census:         newCensus(readNetworkIdentity()),
-		checkLimiter:   rate.NewLimiter(checksPerSecond, unpacedCount),
-		timing:         defaultDrainTiming,
-		httpQueue:      newConnectionQueue(),
-		metricsQueue:   newConnectionQueue(),
-		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
-		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
-		disconnections: disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
-		connections:    make(map[*Connection]struct{}),
+		config:           config,
+		monitor:          newLinkMonitor(),
+		connectionCounts: newConnectionCounts(readNetworkIdentity()),
+		checkLimiter:     rate.NewLimiter(checksPerSecond, unpacedCount),
+		timing:           defaultDrainTiming,
+		httpQueue:        newConnectionQueue(),
+		metricsQueue:     newConnectionQueue(),
+		handshakeSlots:   newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
+		warningLimiter:   rate.NewLimiter(warningsPerSecond, 10),
+		disconnections:   disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
+		connections:      make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	var err error
@@ -282,7 +282,7 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		return err
 	}
 	conn := &Connection{Conn: socket, socket: socket, listener: owner}
-	var admitted *trial
+	var admitted *probe
 	defer func() {
 		if admitted != nil && err != nil {
 			admitted.abort()
@@ -379,7 +379,7 @@ func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 	conn.frontend, f.connections[conn] = f, struct{}{}
 	conn.startOffset = time.Since(clockOrigin)
 	f.addedCount++
-	f.census.addConnection(conn)
+	f.connectionCounts.addConnection(conn)
 	if ctx := f.config.NewContext(conn); f.poller != nil && f.poller.addConnection(conn) == nil {
 		conn.grpc = f.config.GRPCServer.AddTransport(ctx, conn)
 	} else {
@@ -392,11 +392,11 @@ func (f *Frontend) removeConnection(conn *Connection) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	delete(f.connections, conn)
-	f.census.removeConnection(conn)
+	f.connectionCounts.removeConnection(conn)
 }
 
-// GetCensus returns the counts of clients, which the owner exchanges with other servers.
-func (f *Frontend) GetCensus() *Census { return f.census }
+// GetConnectionCounts returns the counts of clients, which the owner exchanges with other servers.
+func (f *Frontend) GetConnectionCounts() *ConnectionCounts { return f.connectionCounts }
 
 // ListConnections returns the open gRPC connections, including those that drain.
 func (f *Frontend) ListConnections() []*Connection {
@@ -419,7 +419,7 @@ func (f *Frontend) CountAddedConnections() uint64 {
 	return uint64(f.addedCount)
 }
 
-// closeListeners refuses new connections. Accepted ones continue.
+// closeListeners rejects new connections. Accepted ones continue.
 func (f *Frontend) closeListeners() {
 	for _, listener := range f.listeners {
 		listener.close()

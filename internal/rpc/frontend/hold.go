@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	// reconnectTimeout is how long after a trial a new connection is taken for the same client's.
+	// reconnectTimeout is how long after a probe a new connection is taken for the same client's.
 	reconnectTimeout = 4 * time.Second
-	// trialsPerSecond bounds the handshakes of a drained server, whose CPU or link is slow.
-	trialsPerSecond = 250
-	trialBurst      = 128
-	// urgentTrialsPerSecond finds one client among a fleet on its address before its lease expires.
-	urgentTrialsPerSecond = 1500
+	// probesPerSecond bounds the handshakes of a drained server, whose CPU or link is slow.
+	probesPerSecond = 250
+	probeBurst      = 128
+	// urgentProbesPerSecond finds one client among a fleet on its address before its lease expires.
+	urgentProbesPerSecond = 1500
 	// readmissionsPerSecond bounds the connections that return after a drain, beyond unpacedCount.
 	readmissionsPerSecond = routing.ClusterMoveRate
 	unpacedCount          = routing.MoveBurst
-	// All connections of an address are released once the trials have found minStrandedCount
+	// All connections of an address are released once the probes have found minStrandedCount
 	// clients without an alternative, and those are one in strandedRatio.
 	minStrandedCount = 16
 	strandedRatio    = 10
@@ -34,15 +34,15 @@ var errHoldExpired = errors.New("a drain held the connection until the client's 
 
 // heldAddress is a drain's state for one source address.
 type heldAddress struct {
-	// expectedCounts has the clients that will reconnect, by their last trial.
-	expectedCounts            [trialKindCount]int
+	// expectedCounts has the clients that will reconnect, by their last probe.
+	expectedCounts            [probeKindCount]int
 	heldCount                 int
-	trialCount, strandedCount int
-	// The last times at which a trial ended with a GOAWAY, redirected a call, and missed a waiting client.
-	trialTime, redirectTime, missTime time.Time
+	probeCount, strandedCount int
+	// The last times at which a probe ended with a GOAWAY, redirected a call, and missed a waiting client.
+	probeTime, redirectTime, missTime time.Time
 	// moveTime is set by trackMovingStreams.
 	moveTime time.Time
-	// redirectedHashes has up to maxVerifiedCount requests that the last regular trials redirected.
+	// redirectedHashes has up to maxVerifiedCount requests that the last regular probes redirected.
 	redirectedHashes []uint64
 	// hasUnprovenClients means that a client got its GOAWAY without a successful endpoint check.
 	hasUnprovenClients bool
@@ -56,11 +56,11 @@ type heldAddress struct {
 // but gRPC reconnects at once after a GOAWAY. So each GOAWAY causes the hold of one
 // connection from that address, and any further one, such as etcdctl's, is served.
 type holdTable struct {
-	trials, readmissions *rate.Limiter
-	// These two serve the first and the later trials of the addresses that probably have a waiting client.
-	urgentTrials, surplusTrials *rate.Limiter
-	// trialRequest is closed and replaced by requestTrials.
-	trialRequest atomic.Pointer[chan struct{}]
+	probes, readmissions *rate.Limiter
+	// These two serve the first and the later probes of the addresses that probably have a waiting client.
+	urgentProbes, excessProbes *rate.Limiter
+	// probeRequest is closed and replaced by requestProbes.
+	probeRequest atomic.Pointer[chan struct{}]
 
 	mutex sync.Mutex
 	// addresses is bounded by the keys in the peers' census.
@@ -68,18 +68,18 @@ type holdTable struct {
 }
 
 func (t *holdTable) initialize() {
-	t.trials = rate.NewLimiter(trialsPerSecond, trialBurst)
-	t.urgentTrials = rate.NewLimiter(urgentTrialsPerSecond, trialBurst)
-	t.surplusTrials = rate.NewLimiter(trialsPerSecond, trialBurst)
+	t.probes = rate.NewLimiter(probesPerSecond, probeBurst)
+	t.urgentProbes = rate.NewLimiter(urgentProbesPerSecond, probeBurst)
+	t.excessProbes = rate.NewLimiter(probesPerSecond, probeBurst)
 	t.readmissions = rate.NewLimiter(readmissionsPerSecond, unpacedCount)
 	t.addresses = make(map[clientKey]*heldAddress)
-	t.trialRequest.Store(new(make(chan struct{})))
+	t.probeRequest.Store(new(make(chan struct{})))
 }
 
-// requestTrials shortens the current holds to drainTiming.firstHold.
-func (t *holdTable) requestTrials() { close(*t.trialRequest.Swap(new(make(chan struct{})))) }
+// requestProbes shortens the current holds to drainTiming.firstHold.
+func (t *holdTable) requestProbes() { close(*t.probeRequest.Swap(new(make(chan struct{})))) }
 
-func (t *holdTable) expectConnection(key clientKey, kind trialKind) {
+func (t *holdTable) expectConnection(key clientKey, kind probeKind) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.addresses[key]
@@ -88,18 +88,18 @@ func (t *holdTable) expectConnection(key clientKey, kind trialKind) {
 		t.addresses[key] = address
 	}
 	address.expectedCounts[kind]++
-	if kind != trialNone {
-		address.trialTime = time.Now()
+	if kind != probeNone {
+		address.probeTime = time.Now()
 	}
 }
 
 // hold describes one held connection.
 type hold struct {
-	lastTrial trialKind
+	lastProbe probeKind
 	// The connection is not held beyond the closing of either channel.
 	released, inputEnded <-chan struct{}
-	// trialRequest is that of holdTable at the start of the hold.
-	trialRequest <-chan struct{}
+	// probeRequest is that of holdTable at the start of the hold.
+	probeRequest <-chan struct{}
 }
 
 // beginHold returns false unless a connection from key is expected. Otherwise endHold must follow.
@@ -111,14 +111,14 @@ func (t *holdTable) beginHold(key clientKey) (hold, bool) {
 		return hold{}, false
 	}
 	counts := &address.expectedCounts
-	for kind := trialKindCount - 1; kind > trialNone && time.Since(address.trialTime) > reconnectTimeout; kind-- {
-		counts[trialNone], counts[kind] = counts[trialNone]+counts[kind], 0
+	for kind := probeKindCount - 1; kind > probeNone && time.Since(address.probeTime) > reconnectTimeout; kind-- {
+		counts[probeNone], counts[kind] = counts[probeNone]+counts[kind], 0
 	}
 	for kind, count := range slices.Backward(counts[:]) {
 		if count > 0 {
 			counts[kind]--
 			address.heldCount++
-			return hold{lastTrial: trialKind(kind), released: address.released, trialRequest: *t.trialRequest.Load()}, true
+			return hold{lastProbe: probeKind(kind), released: address.released, probeRequest: *t.probeRequest.Load()}, true
 		}
 	}
 	return hold{}, false
@@ -142,12 +142,12 @@ func (a *heldAddress) countAway() int {
 	return awayCount
 }
 
-// recordTrial treats the trials as a sample of the address, whose other clients may not get theirs within a lease's TTL.
-func (t *holdTable) recordTrial(key clientKey, isStranded bool) {
+// recordProbe treats the probes as a sample of the address, whose other clients may not get theirs within a lease's TTL.
+func (t *holdTable) recordProbe(key clientKey, isStranded bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	address := t.addresses[key]
-	address.trialCount++
+	address.probeCount++
 	if isStranded {
 		address.strandedCount++
 	}
@@ -156,8 +156,8 @@ func (t *holdTable) recordTrial(key clientKey, isStranded bool) {
 		address.released = make(chan struct{})
 		clear(address.expectedCounts[:])
 	}
-	if address.strandedCount == minStrandedCount || address.trialCount == minStrandedCount*strandedRatio {
-		address.trialCount, address.strandedCount = 0, 0
+	if address.strandedCount == minStrandedCount || address.probeCount == minStrandedCount*strandedRatio {
+		address.probeCount, address.strandedCount = 0, 0
 	}
 }
 
@@ -175,8 +175,8 @@ func (t *holdTable) reserveTurn(limiter *rate.Limiter, maxDelay time.Duration) (
 }
 
 // holdConnection waits until a new gRPC connection may get the server's HTTP/2 preface, before
-// which its client sends it no call. It returns a trial if the connection is admitted only for one.
-func (f *Frontend) holdConnection(conn *Connection) (admitted *trial, err error) {
+// which its client sends it no call. It returns a probe if the connection is admitted only for one.
+func (f *Frontend) holdConnection(conn *Connection) (admitted *probe, err error) {
 	if f.config.Started != nil {
 		select {
 		case <-f.config.Started:
@@ -193,7 +193,7 @@ func (f *Frontend) holdConnection(conn *Connection) (admitted *trial, err error)
 	return nil, nil
 }
 
-func (d *drain) holdConnection(conn *Connection) (*trial, error) {
+func (d *drain) holdConnection(conn *Connection) (*probe, error) {
 	key := d.computeAddressKey(conn)
 	held, isExpected := d.holds.beginHold(key)
 	if !isExpected {
@@ -204,13 +204,13 @@ func (d *drain) holdConnection(conn *Connection) (*trial, error) {
 	defer d.frontend.heldCount.Add(-1)
 	inputEnded, stopWatching := conn.socket.watchInput()
 	held.inputEnded = inputEnded
-	next, isHeld := d.waitForTrial(key, held)
+	next, isHeld := d.waitForProbe(key, held)
 	switch {
 	case stopWatching() != nil || isHeld && next == nil:
-		d.holds.expectConnection(key, trialNone)
+		d.holds.expectConnection(key, probeNone)
 		return nil, errHoldExpired
 	case isProxyInput(conn.socket.readAhead):
-		d.holds.expectConnection(key, held.lastTrial)
+		d.holds.expectConnection(key, held.lastProbe)
 		return nil, nil
 	case isHeld:
 		return next, nil
@@ -219,49 +219,49 @@ func (d *drain) holdConnection(conn *Connection) (*trial, error) {
 	return nil, wait.Sleep(d.frontend.ctx, delay)
 }
 
-// waitForTrial returns once the connection has its turn for next, must be served, or was held for maxHold.
-func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool) {
+// waitForProbe returns once the connection has its turn for next, must be served, or was held for maxHold.
+func (d *drain) waitForProbe(key clientKey, held hold) (next *probe, isHeld bool) {
 	startTime := time.Now()
 	if !d.waitWhileHeld(key, held, d.timing.minHold, false) {
 		return nil, false
 	}
-	counts := d.frontend.census.countConnections(key)
-	next = &trial{drain: d, key: key, kind: trialRegular, released: held.released}
-	duration, limiter := d.timing.repeatedHold, d.holds.trials
+	counts := d.frontend.connectionCounts.countConnections(key)
+	next = &probe{drain: d, key: key, kind: probeRegular, released: held.released}
+	duration, limiter := d.timing.repeatedHold, d.holds.probes
 	d.holds.update(key, func(address *heldAddress) {
-		hasSurplus := address.hasIndirectClients || address.countAway() > counts.peer
-		next.hasSurplus = hasSurplus
-		if hasSurplus {
-			duration, limiter = d.timing.surplusHold, d.holds.surplusTrials
+		hasExcess := address.hasIndirectClients || address.countAway() > counts.peer
+		next.hasExcess = hasExcess
+		if hasExcess {
+			duration, limiter = d.timing.excessHold, d.holds.excessProbes
 		}
 		switch recentTime := startTime.Add(-d.timing.firstHold); {
-		case held.lastTrial == trialNone && hasSurplus:
-			duration, limiter = d.timing.firstHold, d.holds.urgentTrials
-		case held.lastTrial == trialNone && address.hasUnprovenClients:
+		case held.lastProbe == probeNone && hasExcess:
+			duration, limiter = d.timing.firstHold, d.holds.urgentProbes
+		case held.lastProbe == probeNone && address.hasUnprovenClients:
 			duration = d.timing.firstHold
-		case held.lastTrial != trialExtended && address.missTime.After(recentTime):
-			duration, next.kind = 0, trialExtended
-		case held.lastTrial == trialRegular && address.redirectTime.After(recentTime):
-			duration, next.kind = 0, trialFollowUp
+		case held.lastProbe != probeExtended && address.missTime.After(recentTime):
+			duration, next.kind = 0, probeExtended
+		case held.lastProbe == probeRegular && address.redirectTime.After(recentTime):
+			duration, next.kind = 0, probeFollowUp
 		}
-		next.acceptsAnyCall = next.kind == trialExtended && hasSurplus || address.countAway() > maxVerifiedCount
+		next.acceptsAnyCall = next.kind == probeExtended && hasExcess || address.countAway() > maxVerifiedCount
 	})
 	if !d.waitWhileHeld(key, held, min(duration, d.timing.firstHold)-time.Since(startTime), false) ||
 		!d.waitWhileHeld(key, held, duration-time.Since(startTime), true) {
 		return nil, false
 	}
-	for !next.hasSurplus && next.kind == trialRegular && d.hasMovingStreams(key) {
+	for !next.hasExcess && next.kind == probeRegular && d.hasMovingStreams(key) {
 		if !d.waitWhileHeld(key, held, d.timing.minHold, false) {
 			return nil, false
 		}
 	}
 	// A starved process would send the GOAWAY seconds after the preface. A few clients get their first
-	// trials nevertheless, because the lease of one without an alternative would not outlast the wait.
-	isRepeated := held.lastTrial != trialNone && next.kind == trialRegular
-	mayWait := !next.hasSurplus && !d.hasPartialClients.Load() && (isRepeated || d.frontend.CountHeldConnections() > maxDoubtfulCount)
+	// probes nevertheless, because the lease of one without an alternative would not outlast the wait.
+	isRepeated := held.lastProbe != probeNone && next.kind == probeRegular
+	mayWait := !next.hasExcess && !d.hasPartialClients.Load() && (isRepeated || d.frontend.CountHeldConnections() > maxDoubtfulCount)
 	for mayWait && time.Since(d.frontend.monitor.getPunctualTime()) > d.timing.firstHold+SampleInterval && time.Since(startTime) < d.timing.repeatedHold {
-		held.trialRequest = *d.holds.trialRequest.Load()
-		if !d.waitWhileHeld(key, held, d.timing.surplusHold, true) {
+		held.probeRequest = *d.holds.probeRequest.Load()
+		if !d.waitWhileHeld(key, held, d.timing.excessHold, true) {
 			return nil, false
 		}
 	}
@@ -272,21 +272,21 @@ func (d *drain) waitForTrial(key clientKey, held hold) (next *trial, isHeld bool
 	return next, d.waitWhileHeld(key, held, delay, false)
 }
 
-// waitWhileHeld waits for duration, or with endsOnRequest until requestTrials. It returns false as soon as the connection must be served instead.
+// waitWhileHeld waits for duration, or with endsOnRequest until requestProbes. It returns false as soon as the connection must be served instead.
 func (d *drain) waitWhileHeld(key clientKey, held hold, duration time.Duration, endsOnRequest bool) bool {
 	if !endsOnRequest {
-		held.trialRequest = nil
+		held.probeRequest = nil
 	}
 	timeout := time.After(duration)
 	for {
-		trialRequest := *d.holds.trialRequest.Load()
-		if d.frontend.census.countConnections(key).peer == 0 {
+		probeRequest := *d.holds.probeRequest.Load()
+		if d.frontend.connectionCounts.countConnections(key).peer == 0 {
 			return false
 		}
 		select {
-		case <-trialRequest:
-		case <-held.trialRequest:
-			held.trialRequest, timeout = nil, time.After(0)
+		case <-probeRequest:
+		case <-held.probeRequest:
+			held.probeRequest, timeout = nil, time.After(0)
 		case <-timeout:
 			return true
 		case <-held.inputEnded:

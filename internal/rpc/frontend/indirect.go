@@ -12,7 +12,7 @@ import (
 )
 
 // isIndirect reports whether the :authority of conn is that of a balancer, or a DNS name of several
-// servers. A dialer tries a name's next address only if this one refuses the connection.
+// servers. A dialer tries a name's next address only if this one rejects the connection.
 func (d *drain) isIndirect(conn *Connection) bool {
 	// Only this server has the path of a Unix socket, whose listener must stay open.
 	if conn.listener.network == "unix" {
@@ -23,7 +23,7 @@ func (d *drain) isIndirect(conn *Connection) bool {
 	if authority == "" || strings.HasPrefix(authority, "#") || isEndpointOfOneServer(d.endpoints, authority) || conn.IsDraining() {
 		return false
 	}
-	byCertificate, byAuthority := d.frontend.census.countSimilar(conn)
+	byCertificate, byAuthority := d.frontend.connectionCounts.countSimilar(conn)
 	if !isName(authority) {
 		return byAuthority.peer > 0
 	}
@@ -47,7 +47,7 @@ func isEndpointOfOneServer(endpoints []string, authority string) bool {
 
 // drainIndirectConnections drains them in rounds. A client that would only return stays, because
 // a reconnection over a faulty link costs more than that. So a round needs a listener that may
-// refuse connections, or a balancer whose health check has failed, and a last round that had an effect.
+// reject connections, or a balancer whose health check has failed, and a last round that had an effect.
 func (d *drain) drainIndirectConnections() {
 	startTime, drainedCount, hasCheckFailed := time.Now(), 0, false
 	for interval := d.timing.indirectInterval; d.ctx.Err() == nil; interval = min(2*interval, maxIndirectInterval) {
@@ -55,11 +55,11 @@ func (d *drain) drainIndirectConnections() {
 			drainedCount, hasCheckFailed = 0, true
 		}
 		selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool { return !d.isIndirect(conn) })
-		listeners := selectRefusingListeners(selected)
+		listeners := selectRejectingListeners(selected)
 		selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
-			_, isRefused := listeners[conn.listener]
+			_, isRejected := listeners[conn.listener]
 			authority, _ := conn.grpc.GetAuthority()
-			canLeave := isRefused && conn.getClientKind() == ClientRetrying || hasCheckFailed && !isName(authority)
+			canLeave := isRejected && conn.getClientKind() == ClientRetrying || hasCheckFailed && !isName(authority)
 			return !canLeave
 		})
 		if len(selected) != drainedCount {
@@ -72,9 +72,9 @@ func (d *drain) drainIndirectConnections() {
 	}
 }
 
-// selectRefusingListeners returns the listeners of the clients that wait through a refused connection,
+// selectRejectingListeners returns the listeners of the clients that wait through a refused connection,
 // and for each whether one of those uses loopback. It leaves out a listener that JSON clients use.
-func selectRefusingListeners(connections []*Connection) map[*listener]bool {
+func selectRejectingListeners(connections []*Connection) map[*listener]bool {
 	hasLoopbackClient := make(map[*listener]bool)
 	for _, conn := range connections {
 		if l := conn.listener; conn.getClientKind() == ClientRetrying && !l.hasGatewayClients() {
@@ -85,9 +85,9 @@ func selectRefusingListeners(connections []*Connection) map[*listener]bool {
 }
 
 // runIndirectRound returns false if maxAcceptPause passed before all connections had their GOAWAY.
-func (d *drain) runIndirectRound(connections []*Connection, refusingListeners map[*listener]bool) (isComplete bool) {
-	for l, hasLoopbackClient := range refusingListeners {
-		reopen := l.refuseConnections(!hasLoopbackClient)
+func (d *drain) runIndirectRound(connections []*Connection, rejectingListeners map[*listener]bool) (isComplete bool) {
+	for l, hasLoopbackClient := range rejectingListeners {
+		reopen := l.rejectConnections(!hasLoopbackClient)
 		defer reopen()
 	}
 	ctx, cancel := context.WithTimeout(d.ctx, maxAcceptPause)
@@ -99,6 +99,6 @@ func (d *drain) runIndirectRound(connections []*Connection, refusingListeners ma
 	})
 	isComplete = ctx.Err() == nil
 	waitForDelivery(ctx, connections)
-	_ = wait.Sleep(d.ctx, d.timing.refusalDuration)
+	_ = wait.Sleep(d.ctx, d.timing.rejectionDuration)
 	return isComplete
 }

@@ -91,7 +91,7 @@ func TestUnreadKeyUpdatesAreBounded(t *testing.T) {
 	client := testhttp2.NewClient(t, conn)
 	served := f.blockWriter(t, client)
 	for i := 0; i < maxBufferedBytes/minReplyBytes*2 && conn.updateKeys() == nil; i++ {
-		// crypto/tls refuses many records in a row that have no data. This frame has no reply.
+		// crypto/tls rejects many records in a row that have no data. This frame has no reply.
 		if i%8 == 0 {
 			_ = client.WritePriority(1, http2.PriorityParam{})
 		}

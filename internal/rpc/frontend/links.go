@@ -126,7 +126,7 @@ func computeSlowShare(links []sampledLink) float64 {
 	return float64(slowCount) / float64(linkCount)
 }
 
-// pingSample is one ping. roundTrip is 0 until its answer.
+// pingSample is one ping. roundTrip is 0 until its response.
 type pingSample struct {
 	connection *Connection
 	sendTime   time.Time

@@ -35,7 +35,7 @@ type listener struct {
 	mutex    sync.Mutex
 	socket   net.Listener
 	isClosed bool
-	// ipv6LoopbackSocket is open only while socket is the one of refuseConnections.
+	// ipv6LoopbackSocket is open only while socket is the one of rejectConnections.
 	ipv6LoopbackSocket net.Listener
 }
 
@@ -124,9 +124,9 @@ func (l *listener) hasGatewayClients() bool {
 	return callTime != nil && time.Since(*callTime) < gatewayClientLifetime
 }
 
-// refuseConnections closes a TCP socket, and returns the function that opens it again. With
+// rejectConnections closes a TCP socket, and returns the function that opens it again. With
 // keepsLoopback, the socket of a wildcard address accepts on 127.0.0.1 and ::1 meanwhile.
-func (l *listener) refuseConnections(keepsLoopback bool) (reopen func()) {
+func (l *listener) rejectConnections(keepsLoopback bool) (reopen func()) {
 	f, socket := l.frontend, l.getSocket()
 	address := socket.Addr().(*net.TCPAddr)
 	socket.Close()

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestRefusingListenerKeepsBothLoopbackAddresses(t *testing.T) {
+func TestRejectingListenerKeepsBothLoopbackAddresses(t *testing.T) {
 	probe, err := net.Listen("tcp", "[::1]:0")
 	if err != nil {
 		t.Skipf("IPv6 loopback is unavailable: %v", err)
@@ -28,7 +28,7 @@ func TestRefusingListenerKeepsBothLoopbackAddresses(t *testing.T) {
 		}
 	}
 	for range 2 {
-		reopen := l.refuseConnections(true)
+		reopen := l.rejectConnections(true)
 		expectConnections("during")
 		reopen()
 		expectConnections("after")

@@ -46,7 +46,7 @@ func TestQuietConnectionIsDrainedWhenItStallsAfterARedirect(t *testing.T) {
 	f.waitUntil("the connection is drained", conn.IsDraining)
 }
 
-func TestNoTrialBeginsWhileStreamsOfItsAddressMove(t *testing.T) {
+func TestNoProbeBeginsWhileStreamsOfItsAddressMove(t *testing.T) {
 	t.Parallel()
 	f := newDrainFixture(t, false)
 	f.drained.timing.firstHold = time.Second
@@ -110,13 +110,13 @@ func TestSecondSlowServerExcludesNoCallInTransit(t *testing.T) {
 		if isStarved {
 			f.drained.config.PriorityGate.OpenUntil(time.Now().Add(-time.Millisecond))
 		}
-		fetchCensus(t, f.drained.census, f.peer.census)
+		fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
 		startTime := time.Now()
 		f.drained.StartDrain(math.Inf(1), false)
 		for testhttp2.ReadFrame[*http2.GoAwayFrame](t, client).LastStreamID == math.MaxInt32 {
 		}
-		if elapsed := time.Since(startTime); elapsed < deferredRefusalTimeout {
-			t.Errorf("isStarved=%t: the final GOAWAY came after %v, expected at least %v", isStarved, elapsed, deferredRefusalTimeout)
+		if elapsed := time.Since(startTime); elapsed < deferredRejectionTimeout {
+			t.Errorf("isStarved=%t: the final GOAWAY came after %v, expected at least %v", isStarved, elapsed, deferredRejectionTimeout)
 		}
 	}
 }

@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// maxNameGoAwayDuration bounds the GOAWAYs of a name round, so that the refusal ends after reconnectionHold.
+	// maxNameGoAwayDuration bounds the GOAWAYs of a name round, so that the rejection ends after reconnectionHold.
 	maxNameGoAwayDuration = 100 * time.Millisecond
-	// minNameRoundInterval doubles up to maxIndirectInterval, so that probes and operators rarely meet a refusal in an outage.
+	// minNameRoundInterval doubles up to maxIndirectInterval, so that probes and operators rarely meet a rejection in an outage.
 	minNameRoundInterval = 2 * time.Second
 	// nameRoundResetDelay exceeds the time between the GOAWAYs of one client in an outage.
 	nameRoundResetDelay = 10 * time.Second
 )
 
-// isClientOfName reports whether c is of a clientv3 whose dialer may have other addresses, which it tries only after a refusal.
+// isClientOfName reports whether c is of a clientv3 whose dialer may have other addresses, which it tries only after a rejection.
 func (c *Connection) isClientOfName() bool {
 	authority, _ := c.grpc.GetAuthority()
 	return c.getClientKind() == ClientRetrying && !c.IsDraining() && isName(authority) && c.MayReachOtherServer()
@@ -29,14 +29,14 @@ func (c *Connection) isNew() bool {
 }
 
 // JoinNameRound is startNameRound for a new connection. A dialer begins at the first
-// address of a name, so it passes two servers only if both refuse at the same time.
+// address of a name, so it passes two servers only if both reject at the same time.
 func (c *Connection) JoinNameRound(blockedDuration time.Duration) bool {
-	return c.isNew() && !c.IsOnTrial() && !c.listener.delaysNameRound(blockedDuration) && c.startNameRound(true)
+	return c.isNew() && !c.IsProbed() && !c.listener.delaysNameRound(blockedDuration) && c.startNameRound(true)
 }
 
-// startNameRound reports whether it has sent GOAWAY to c. If so, the listener of c refuses
+// startNameRound reports whether it has sent GOAWAY to c. If so, the listener of c rejects
 // connections for a moment, in which its other clients of a DNS name get a GOAWAY too.
-// Unlike a drain it also refuses JSON clients, because this server could not answer them.
+// Unlike a drain it also rejects JSON clients, because this server could not answer them.
 func (c *Connection) startNameRound(isJoining bool) bool {
 	f, l := c.frontend, c.listener
 	// A drain holds drainMutex, and runs its own rounds.
@@ -55,7 +55,7 @@ func (c *Connection) startNameRound(isJoining bool) bool {
 		hasArrivedTogether := conn.getClientKind() == clientUnknown && conn.isNew() && isJoining
 		return conn.listener != l || !conn.isClientOfName() && !hasArrivedTogether
 	})
-	reopen := l.refuseConnections(!selectRefusingListeners(selected)[l])
+	reopen := l.rejectConnections(!selectRejectingListeners(selected)[l])
 	c.drain()
 	go func() {
 		defer f.drainMutex.Unlock()
@@ -67,7 +67,7 @@ func (c *Connection) startNameRound(isJoining bool) bool {
 		if ctx.Err() != nil {
 			schedule.interval = minNameRoundInterval
 		}
-		_ = wait.Sleep(f.ctx, max(time.Until(reopenTime), f.timing.refusalDuration))
+		_ = wait.Sleep(f.ctx, max(time.Until(reopenTime), f.timing.rejectionDuration))
 	}()
 	return true
 }

@@ -22,7 +22,7 @@ const maxBufferedBytes = 1 << 20
 const errWouldBlock = syscall.EAGAIN
 
 // polledSocket is a net.Conn that never blocks, and whose descriptor only a poller
-// observes. Write keeps what the kernel refuses, because a tls.Conn holds a lock
+// observes. Write keeps what the kernel rejects, because a tls.Conn holds a lock
 // during it that its Read also takes.
 type polledSocket struct {
 	poller *poller
@@ -44,7 +44,7 @@ type polledSocket struct {
 	// mutex guards the fields below.
 	mutex               sync.Mutex
 	isStarted, isPaused bool
-	// unsent is nil unless the kernel has refused data. sent is signaled when it becomes nil.
+	// unsent is nil unless the kernel has rejected data. sent is signaled when it becomes nil.
 	unsent   *pool.Buffer
 	sent     sync.Cond
 	writeErr error

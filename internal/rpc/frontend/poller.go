@@ -139,7 +139,7 @@ func (p *poller) getConnection(descriptor int) *Connection {
 	return p.connections[descriptor]
 }
 
-// changeInterest closes a connection that the kernel refuses to observe.
+// changeInterest closes a connection that the kernel rejects to observe.
 func (p *poller) changeInterest(descriptor int, previous, next readiness) {
 	if err := p.events.changeInterest(descriptor, previous, next); err != nil {
 		conn := p.getConnection(descriptor)

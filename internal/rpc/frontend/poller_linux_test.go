@@ -110,7 +110,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 	}
 }
 
-// blockWriter requests largeResponse as stream 1 of the only connection, and waits until the kernel refuses more.
+// blockWriter requests largeResponse as stream 1 of the only connection, and waits until the kernel rejects more.
 func (f echoFixture) blockWriter(t *testing.T, client testhttp2.Client) *Connection {
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, client)
 	_, _ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32}), client.WriteWindowUpdate(0, 1<<30)

@@ -17,7 +17,7 @@ const extendedReconnectionHold = 2 * time.Second
 // IsPolled reports whether the gRPC server of the Frontend serves c, and not net/http. The other methods in this file require that.
 func (c *Connection) IsPolled() bool { return c.frontend != nil }
 
-// RetryWindow is open while the retry of a refused call can arrive. Pings close it, so it includes the client's round trip.
+// RetryWindow is open while the retry of a rejected call can arrive. Pings close it, so it includes the client's round trip.
 type RetryWindow struct{ isOpen atomic.Bool }
 
 // IsOpen reports whether a call that arrives now can be that retry.
@@ -45,7 +45,7 @@ func (c *Connection) MayReachOtherServer() bool {
 // RequestReconnection sends GOAWAY, and reports whether it did. A drain does not expect the client's next connection, so it does not hold it.
 func (c *Connection) RequestReconnection(blockedDuration time.Duration) bool {
 	f, source, endTime := c.frontend, c.getSource(), time.Now().Add(reconnectionHold)
-	if c.IsOnTrial() {
+	if c.IsProbed() {
 		return false
 	}
 	if !c.listener.delaysNameRound(blockedDuration) && c.startNameRound(false) {

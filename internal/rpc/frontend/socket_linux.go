@@ -63,7 +63,7 @@ func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 		if !ok {
 			return
 		}
-		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_sent)) * time.Millisecond
+		inactivity := time.Duration(min(info.Last_ack_recv, info.Last_data_sent)) * time.Millisecond
 		roundTrip := time.Duration(info.Rtt) * time.Microsecond
 		minRoundTrip := time.Duration(info.Min_rtt) * time.Microsecond
 		sample = linkSample{
@@ -71,7 +71,7 @@ func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 			lossCount:         info.Total_retrans + info.Rcv_ooopack,
 			acknowledgedBytes: int64(info.Bytes_acked),
 			minRoundTrip:      minRoundTrip,
-			isStalled:         info.Unacked > 0 && (info.Retransmits > 0 || silence > maxAddedDelay+2*minRoundTrip),
+			isStalled:         info.Unacked > 0 && (info.Retransmits > 0 || inactivity > maxAddedDelay+2*minRoundTrip),
 			isDelayed:         roundTrip > maxAddedDelay+2*minRoundTrip,
 		}
 	})

@@ -17,16 +17,16 @@ func (c *Connection) hasLostPackets() bool {
 
 // drainIfStalled drains a lossy connection that leaves a ping unanswered for drainTiming.proofTimeout, although its GOAWAY awaits a proof.
 func (d *drain) drainIfStalled(conn *Connection) {
-	var awaitsAnswer atomic.Bool
+	var awaitsResponse atomic.Bool
 	for !conn.IsDraining() && !conn.IsClosed() {
-		if conn.hasLostPackets() && !awaitsAnswer.Swap(true) {
-			conn.grpc.Ping(func() { awaitsAnswer.Store(false) })
+		if conn.hasLostPackets() && !awaitsResponse.Swap(true) {
+			conn.grpc.Ping(func() { awaitsResponse.Store(false) })
 		}
 		if wait.Sleep(d.ctx, d.timing.proofTimeout) != nil {
 			return
 		}
-		// A starved process has not read the answer.
-		if awaitsAnswer.Load() && conn.HasAlternative() && !d.frontend.config.PriorityGate.WasLateWithin(d.timing.proofTimeout) {
+		// A starved process has not read the response.
+		if awaitsResponse.Load() && conn.HasAlternative() && !d.frontend.config.PriorityGate.WasLateWithin(d.timing.proofTimeout) {
 			d.drainProvenConnection(conn)
 		}
 	}
@@ -44,7 +44,7 @@ func (d *drain) trackMovingStreams(drained []*Connection) {
 	}
 }
 
-// hasMovingStreams reports whether a client of key may be about to open its streams again. A trial
+// hasMovingStreams reports whether a client of key may be about to open its streams again. A probe
 // would receive some of them by chance, and take that client for one without an alternative.
 func (d *drain) hasMovingStreams(key clientKey) (isMoving bool) {
 	d.holds.update(key, func(address *heldAddress) { isMoving = time.Since(address.moveTime) < d.timing.firstHold })

@@ -167,7 +167,7 @@ func (c *Connection) closeLocked(cause error) {
 		return
 	}
 	c.isClosed = true
-	c.refuseStreams(cause)
+	c.rejectStreams(cause)
 	for _, s := range c.streams {
 		s.finish(fmt.Errorf("%w: %s", ErrLost, cause.Error()))
 	}
@@ -183,7 +183,7 @@ func (c *Connection) CloseWhenIdle() {
 	c.closesWhenIdle = true
 }
 
-func (c *Connection) refuseStreams(cause error) {
+func (c *Connection) rejectStreams(cause error) {
 	c.markUnusable(cause)
 	unopened := c.unopened
 	c.closesWhenIdle, c.unopened = true, nil

@@ -66,7 +66,7 @@ func (c *Connection) handleFrame(f grpcwire.Frame) error {
 	case f.Kind == http2.FramePing && !f.Flags.Has(http2.FlagPingAck):
 		c.output.AddFrame(http2.FramePing, http2.FlagPingAck, 0, f.Payload)
 	case f.Kind == http2.FrameGoAway:
-		c.refuseStreams(errGoAway)
+		c.rejectStreams(errGoAway)
 		for id, s := range c.streams {
 			if int(id) > f.GetInteger() {
 				s.finishUnprocessed()

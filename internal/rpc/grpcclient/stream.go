@@ -166,7 +166,7 @@ func (s *Stream) addHeaders() {
 	s.enqueue()
 	c.nextStreamID += 2
 	if c.nextStreamID >= math.MaxInt32 {
-		c.refuseStreams(errors.New("the connection has used all stream IDs"))
+		c.rejectStreams(errors.New("the connection has used all stream IDs"))
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // When a server dies, HAProxy resets each stream that has no response headers with REFUSED_STREAM, even if the server
 // has executed it. gRPC then repeats the call. So a call that must not be repeated starts only once the balancer has
-// its response headers, which the answer to a following PING proves. That costs a round trip, so direct clients are exempt.
+// its response headers, which the response to a following PING proves. That costs a round trip, so direct clients are exempt.
 
 // confirmationPrefix starts the payload of that PING. The stream ID follows in 4 bytes, big-endian.
 const confirmationPrefix = "call"
@@ -38,7 +38,7 @@ func (s *stream) confirmHeaders() error {
 	return nil
 }
 
-// handleConfirmation ignores the answers to other pings.
+// handleConfirmation ignores the responses to other pings.
 func (c *Connection) handleConfirmation(payload [grpcwire.PingBytes]byte) {
 	if string(payload[:len(confirmationPrefix)]) != confirmationPrefix {
 		return

@@ -89,7 +89,7 @@ func (*Call) SendHeader(metadata.MD) error { return errors.ErrUnsupported }
 // SetTrailer does nothing.
 func (*Call) SetTrailer(metadata.MD) {}
 
-// Charge counts byteCount against the connection's share of memory until the call ends, or returns the error that refuses it.
+// Charge counts byteCount against the connection's share of memory until the call ends, or returns the error that rejects it.
 func (c *Call) Charge(byteCount int) error { return c.memory.Charge(byteCount) }
 
 // HasExpired reports whether the client's deadline has passed.

@@ -43,8 +43,8 @@ type Connection struct {
 	isBalancer bool
 	// unaryCallCount is the number of streams that expect a single response.
 	unaryCallCount int
-	// refusesIncompleteCalls is set by DrainPromptly.
-	refusesIncompleteCalls bool
+	// rejectsIncompleteCalls is set by DrainPromptly.
+	rejectsIncompleteCalls bool
 	// unacknowledgedBytes were received since the last WINDOW_UPDATE of the connection.
 	unacknowledgedBytes int
 	// sendWindow is the connection's window, and initialSendWindow that of a new stream.

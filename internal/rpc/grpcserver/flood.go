@@ -12,8 +12,8 @@ import (
 	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
-// A flood at five times the capacity causes four refusals for each served call, so a refusal must cost almost nothing.
-// One FloodRefusal therefore answers all calls of its method in an input, without decoding their headers,
+// A flood at five times the capacity causes four rejections for each served call, so a rejection must cost almost nothing.
+// One FloodRejection therefore answers all calls of its method in an input, without decoding their headers,
 // and a delay of the next read makes that input long.
 //
 //   - Every frame is still handled, in order. Streams and other methods of the connection wait for ReadDelay at most.
@@ -24,46 +24,46 @@ const maxDelayedInputBytes = 16 << 10
 
 var floodTrailers = appendStatus(appendResponseHeaders(nil, "200", nil), rpctypes.ErrGRPCRequestTooManyRequests)
 
-// FloodRefusal is an error of Config.Admit that means `too many requests`. It also
-// refuses the later calls of the same method in the same input.
-type FloodRefusal struct {
+// FloodRejection is an error of Config.Admit that means `too many requests`. It also
+// rejects the later calls of the same method in the same input.
+type FloodRejection struct {
 	// ReadDelay is the time until the connection is read again, or 0.
 	ReadDelay time.Duration
 	// CountRepetitions gets the number of those later calls, unless it is 0. It must not block.
 	CountRepetitions func(callCount int)
 }
 
-func (r *FloodRefusal) Error() string { return r.Unwrap().Error() }
+func (r *FloodRejection) Error() string { return r.Unwrap().Error() }
 
-func (*FloodRefusal) Unwrap() error { return rpctypes.ErrGRPCRequestTooManyRequests }
+func (*FloodRejection) Unwrap() error { return rpctypes.ErrGRPCRequestTooManyRequests }
 
 // GRPCStatus is used by package status.
-func (r *FloodRefusal) GRPCStatus() *status.Status { return status.Convert(r.Unwrap()) }
+func (r *FloodRejection) GRPCStatus() *status.Status { return status.Convert(r.Unwrap()) }
 
-// floodState is nil in the parser of a connection without a recent FloodRefusal.
+// floodState is nil in the parser of a connection without a recent FloodRejection.
 type floodState struct {
-	// refusals has one element for each method that was refused in the current input.
-	refusals []repeatedRefusal
-	scratch  bytes.Buffer
+	// rejections has one element for each method that was rejected in the current input.
+	rejections []repeatedRejection
+	scratch    bytes.Buffer
 	// readDelay is the last delay of a read, which began at delayStartTime.
 	readDelay      time.Duration
 	delayStartTime time.Time
 }
 
-type repeatedRefusal struct {
-	*FloodRefusal
+type repeatedRejection struct {
+	*FloodRejection
 	path            string
 	repetitionCount int
 }
 
-// repeatRefusal reports whether it has handled the header block in f.
-func (c *Connection) repeatRefusal(f grpcwire.Frame) (isHandled bool, err error) {
+// repeatRejection reports whether it has handled the header block in f.
+func (c *Connection) repeatRejection(f grpcwire.Frame) (isHandled bool, err error) {
 	flood, table := c.parser.flood, &c.parser.table
-	if flood == nil || len(flood.refusals) == 0 {
+	if flood == nil || len(flood.rejections) == 0 {
 		return false, nil
 	}
 	path, rest := table.FindPath(f.Payload, &flood.scratch)
-	index := slices.IndexFunc(flood.refusals, func(refusal repeatedRefusal) bool { return refusal.path == string(path) })
+	index := slices.IndexFunc(flood.rejections, func(rejection repeatedRejection) bool { return rejection.path == string(path) })
 	if index < 0 {
 		return false, nil
 	}
@@ -75,7 +75,7 @@ func (c *Connection) repeatRefusal(f grpcwire.Frame) (isHandled bool, err error)
 	if isAccepted, err := c.acceptStream(f.StreamID); !isAccepted {
 		return true, err
 	}
-	flood.refusals[index].repetitionCount++
+	flood.rejections[index].repetitionCount++
 	c.endResponse(f.StreamID, floodTrailers, f.EndsStream())
 	return true, nil
 }
@@ -88,17 +88,17 @@ func (p *parser) getReadDelay() time.Duration {
 	return p.flood.readDelay
 }
 
-// recordRefusal takes the error of requestHeaders.admitCall.
-func (p *parser) recordRefusal(headers *requestHeaders, err error) {
-	refusal, isFlood := errors.AsType[*FloodRefusal](err)
+// recordRejection takes the error of requestHeaders.admitCall.
+func (p *parser) recordRejection(headers *requestHeaders, err error) {
+	rejection, isFlood := errors.AsType[*FloodRejection](err)
 	if !isFlood {
 		return
 	}
 	if p.flood == nil {
 		p.flood = new(floodState)
 	}
-	if path := headers.method.fullName; !slices.ContainsFunc(p.flood.refusals, func(other repeatedRefusal) bool { return other.path == path }) {
-		p.flood.refusals = append(p.flood.refusals, repeatedRefusal{FloodRefusal: refusal, path: path})
+	if path := headers.method.fullName; !slices.ContainsFunc(p.flood.rejections, func(other repeatedRejection) bool { return other.path == path }) {
+		p.flood.rejections = append(p.flood.rejections, repeatedRejection{FloodRejection: rejection, path: path})
 	}
 }
 
@@ -108,19 +108,19 @@ func (p *parser) finishFloodInput(byteCount int) (readDelay time.Duration) {
 	if flood == nil {
 		return 0
 	}
-	for _, refusal := range flood.refusals {
-		if refusal.repetitionCount > 0 {
-			refusal.CountRepetitions(refusal.repetitionCount)
+	for _, rejection := range flood.rejections {
+		if rejection.repetitionCount > 0 {
+			rejection.CountRepetitions(rejection.repetitionCount)
 		}
 	}
 	switch {
 	case byteCount == 0 || byteCount > maxDelayedInputBytes:
-	case len(flood.refusals) == 0:
+	case len(flood.rejections) == 0:
 		p.flood = nil
 	default:
-		readDelay = flood.refusals[0].ReadDelay
+		readDelay = flood.rejections[0].ReadDelay
 		flood.readDelay, flood.delayStartTime = readDelay, time.Now()
 	}
-	flood.refusals = slices.Delete(flood.refusals, 0, len(flood.refusals))
+	flood.rejections = slices.Delete(flood.rejections, 0, len(flood.rejections))
 	return readDelay
 }

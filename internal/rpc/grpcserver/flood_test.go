@@ -18,20 +18,20 @@ import (
 	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
-// refusalCounter discards the output, but counts its refusals.
-type refusalCounter struct {
-	isPaused     atomic.Bool
-	refusalCount atomic.Int64
+// rejectionCounter discards the output, but counts its rejections.
+type rejectionCounter struct {
+	isPaused       atomic.Bool
+	rejectionCount atomic.Int64
 }
 
-func (t *refusalCounter) Write(data []byte) (int, error) {
-	t.refusalCount.Add(int64(bytes.Count(data, []byte("too many requests"))))
+func (t *rejectionCounter) Write(data []byte) (int, error) {
+	t.rejectionCount.Add(int64(bytes.Count(data, []byte("too many requests"))))
 	return len(data), nil
 }
 
-func (*refusalCounter) Close() error                { return nil }
-func (t *refusalCounter) SetReading(isEnabled bool) { t.isPaused.Store(!isEnabled) }
-func (*refusalCounter) HasUndeliveredData() bool    { return false }
+func (*rejectionCounter) Close() error                { return nil }
+func (t *rejectionCounter) SetReading(isEnabled bool) { t.isPaused.Store(!isEnabled) }
+func (*rejectionCounter) HasUndeliveredData() bool    { return false }
 
 // floodInput builds the input of a connection.
 type floodInput struct {
@@ -63,14 +63,14 @@ func (in *floodInput) addCalls(count int, path string, timeout time.Duration) {
 
 func (in *floodInput) take() []byte { return in.Next(in.Len()) }
 
-func openRecordedConnection(server *Server) (*Connection, *refusalCounter) {
-	transport := new(refusalCounter)
+func openRecordedConnection(server *Server) (*Connection, *rejectionCounter) {
+	transport := new(rejectionCounter)
 	c := server.AddTransport(context.Background(), transport)
 	c.Receive([]byte(http2.ClientPreface))
 	return c, transport
 }
 
-func TestFloodRefusalAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
+func TestFloodRejectionAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readDelay, timeout = 100 * time.Millisecond, time.Second
 		var admitCount, repetitionCount int
@@ -80,7 +80,7 @@ func TestFloodRefusalAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 				return nil
 			}
 			admitCount++
-			return &FloodRefusal{ReadDelay: readDelay, CountRepetitions: func(callCount int) { repetitionCount += callCount }}
+			return &FloodRejection{ReadDelay: readDelay, CountRepetitions: func(callCount int) { repetitionCount += callCount }}
 		}}, func(grpc.ServerStream) error { return nil }, func(call grpc.ServerStream) error {
 			deadline, _ := call.Context().Deadline()
 			timeouts <- time.Until(deadline)
@@ -101,9 +101,9 @@ func TestFloodRefusalAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 		input.addCalls(20, unaryPath, time.Minute)
 		requireTimeout(timeout)
 		synctest.Wait()
-		if admitCount != 1 || repetitionCount != 19 || transport.refusalCount.Load() != 20 || !transport.isPaused.Load() {
+		if admitCount != 1 || repetitionCount != 19 || transport.rejectionCount.Load() != 20 || !transport.isPaused.Load() {
 			t.Errorf("admitCount=%d, repetitionCount=%d, refusalCount=%d, isPaused=%t, expected 1, 19, 20, true",
-				admitCount, repetitionCount, transport.refusalCount.Load(), transport.isPaused.Load())
+				admitCount, repetitionCount, transport.rejectionCount.Load(), transport.isPaused.Load())
 		}
 		time.Sleep(readDelay)
 		synctest.Wait()
@@ -120,10 +120,10 @@ func TestFloodRefusalAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 	})
 }
 
-func BenchmarkFloodRefusal(b *testing.B) {
+func BenchmarkFloodRejection(b *testing.B) {
 	const inputBytes = 40 << 10
-	refusal := &FloodRefusal{CountRepetitions: func(int) {}}
-	server := newTestServer(Config{Admit: func(context.Context, string, Metadata) error { return refusal }}, nil, nil)
+	rejection := &FloodRejection{CountRepetitions: func(int) {}}
+	server := newTestServer(Config{Admit: func(context.Context, string, Metadata) error { return rejection }}, nil, nil)
 	defer server.Stop()
 	c, transport := openRecordedConnection(server)
 	var input floodInput

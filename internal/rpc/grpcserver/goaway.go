@@ -38,8 +38,8 @@ const (
 	drainNone drainState = iota
 	// drainAnnounced still accepts calls, because they may be in transit.
 	drainAnnounced
-	// drainRefusing has named the last call that it accepts.
-	drainRefusing
+	// drainRejecting has named the last call that it accepts.
+	drainRejecting
 	// drainComplete has written everything, and waits for the client to close.
 	drainComplete
 )
@@ -100,7 +100,7 @@ func (c *Connection) drainPromptly(pingTimeout time.Duration) {
 	if c.lastLargeStreamID != 0 && (c.lastStreamID-c.lastLargeStreamID)/2 < recentCallCount {
 		c.announceDrain(drainPingTimeout)
 	} else {
-		c.refusesIncompleteCalls = c.refusesIncompleteCalls || c.drain == drainNone
+		c.rejectsIncompleteCalls = c.rejectsIncompleteCalls || c.drain == drainNone
 		c.announceDrain(pingTimeout)
 	}
 }
@@ -111,42 +111,42 @@ func (c *Connection) announceDrain(pingTimeout time.Duration) {
 	}
 	c.drain = drainAnnounced
 	if pingTimeout == 0 {
-		c.refuseNewStreams()
+		c.rejectNewStreams()
 		return
 	}
 	c.output.AddGoAway(math.MaxInt32, http2.ErrCodeNo, drainReason)
 	c.output.AddFrame(http2.FramePing, 0, 0, drainPing[:])
 	c.startFlush()
-	c.scheduleRefusal(pingTimeout, time.Now().Add(maxDeliveryWait))
+	c.scheduleRejection(pingTimeout, time.Now().Add(maxDeliveryWait))
 }
 
-// scheduleRefusal waits for pingTimeout, and again until deadline while the first GOAWAY may be in
+// scheduleRejection waits for pingTimeout, and again until deadline while the first GOAWAY may be in
 // transit. Until it arrives the client starts calls, which may be too large to repeat.
-func (c *Connection) scheduleRefusal(pingTimeout time.Duration, deadline time.Time) {
+func (c *Connection) scheduleRejection(pingTimeout time.Duration, deadline time.Time) {
 	time.AfterFunc(pingTimeout, func() {
 		if time.Now().Before(deadline) && c.transport.HasUndeliveredData() {
-			c.scheduleRefusal(pingTimeout, deadline)
+			c.scheduleRejection(pingTimeout, deadline)
 			return
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.refuseNewStreams()
+		c.rejectNewStreams()
 	})
 }
 
-func (c *Connection) refuseNewStreams() {
+func (c *Connection) rejectNewStreams() {
 	if c.drain == drainAnnounced && !c.isClosed {
-		c.drain, c.lastAcceptedID = drainRefusing, c.lastStreamID
+		c.drain, c.lastAcceptedID = drainRejecting, c.lastStreamID
 		c.output.AddGoAway(c.lastAcceptedID, http2.ErrCodeNo, "")
 		c.startFlush()
-		if c.refusesIncompleteCalls && c.unaryCallCount > 0 {
-			time.AfterFunc(requestCompletionTimeout, c.refuseIncompleteCalls)
+		if c.rejectsIncompleteCalls && c.unaryCallCount > 0 {
+			time.AfterFunc(requestCompletionTimeout, c.rejectIncompleteCalls)
 		}
 	}
 }
 
-// refuseIncompleteCalls makes grpc-go repeat the accepted calls whose request a lossy link still holds.
-func (c *Connection) refuseIncompleteCalls() {
+// rejectIncompleteCalls makes grpc-go repeat the accepted calls whose request a lossy link still holds.
+func (c *Connection) rejectIncompleteCalls() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for id, s := range c.streams {
@@ -158,9 +158,9 @@ func (c *Connection) refuseIncompleteCalls() {
 	}
 }
 
-// Refuse ends a call of a Connection with REFUSED_STREAM, which tells the client that it had no effect.
+// Reject ends a call of a Connection with REFUSED_STREAM, which tells the client that it had no effect.
 // Nothing may have been sent, and the handler's result is discarded.
-func (c *Call) Refuse() {
+func (c *Call) Reject() {
 	s := c.transport.(*stream)
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
@@ -172,7 +172,7 @@ func (c *Call) Refuse() {
 // closeIfDrained lets the client close first, because a close with unread input
 // resets the connection and discards the last responses.
 func (c *Connection) closeIfDrained() {
-	if c.drain == drainRefusing && len(c.streams) == 0 && c.output.GetLength() == 0 && !c.output.isWriting {
+	if c.drain == drainRejecting && len(c.streams) == 0 && c.output.GetLength() == 0 && !c.output.isWriting {
 		c.drain = drainComplete
 		c.scheduleClose()
 	}
@@ -209,7 +209,7 @@ func (c *Connection) handleViolation(err error) {
 		reason = "too_many_pings" // gRPC clients then double their ping interval
 	}
 	c.mutex.Lock()
-	if c.drain < drainRefusing {
+	if c.drain < drainRejecting {
 		c.lastAcceptedID = c.lastStreamID
 	}
 	c.drain = drainComplete

@@ -112,7 +112,7 @@ func TestStoppedServerIgnoresTheInputOfANewConnection(t *testing.T) {
 	})
 }
 
-func TestStopDoesNotWaitForASilentIdleClient(t *testing.T) {
+func TestStopDoesNotWaitForAnUnresponsiveIdleClient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, transport := startRecordedConnection(t, 100)
 		go c.server.GracefulStop()
@@ -122,7 +122,7 @@ func TestStopDoesNotWaitForASilentIdleClient(t *testing.T) {
 	})
 }
 
-func TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete(t *testing.T) {
+func TestPromptDrainRejectsOnlyACallWhoseRequestIsIncomplete(t *testing.T) {
 	request := encodeMessage(4000)
 	for _, sentBytes := range []int{0, 1400, len(request)} {
 		synctest.Test(t, func(t *testing.T) {
@@ -134,19 +134,19 @@ func TestPromptDrainRefusesOnlyACallWhoseRequestIsIncomplete(t *testing.T) {
 			c.Receive(input.Bytes())
 			c.DrainPromptly(time.Millisecond)
 			transport.advanceTime(time.Second, true)
-			isRefused := false
+			isRejected := false
 			for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
 				reset, isReset := frame.(*http2.RSTStreamFrame)
-				isRefused = isRefused || isReset && reset.ErrCode == http2.ErrCodeRefusedStream
+				isRejected = isRejected || isReset && reset.ErrCode == http2.ErrCodeRefusedStream
 			}
-			if isRefused != (sentBytes < len(request)) {
-				t.Errorf("sentBytes=%d of %d: isRefused is %v", sentBytes, len(request), isRefused)
+			if isRejected != (sentBytes < len(request)) {
+				t.Errorf("sentBytes=%d of %d: isRefused is %v", sentBytes, len(request), isRejected)
 			}
 		})
 	}
 }
 
-func TestStarvedDrainRefusesOnlyARepeatableCall(t *testing.T) {
+func TestStarvedDrainRejectsOnlyARepeatableCall(t *testing.T) {
 	for _, isRepeatable := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			c, transport := startRecordedConnection(t, 100)
@@ -157,16 +157,16 @@ func TestStarvedDrainRefusesOnlyARepeatableCall(t *testing.T) {
 			c.Receive(input.Bytes())
 			synctest.Wait()
 			c.DrainStarved(0)
-			isRefused, goAwayCount := false, 0
+			isRejected, goAwayCount := false, 0
 			// No other goroutine has to run first.
 			for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
-				isRefused = isRefused || frame.Header().Type == http2.FrameRSTStream && frame.Header().StreamID == 3
+				isRejected = isRejected || frame.Header().Type == http2.FrameRSTStream && frame.Header().StreamID == 3
 				if frame.Header().Type == http2.FrameGoAway {
 					goAwayCount++
 				}
 			}
-			if isRefused != isRepeatable || goAwayCount != 1 {
-				t.Errorf("isRepeatable=%t: isRefused=%t and goAwayCount=%d, expected one GOAWAY", isRepeatable, isRefused, goAwayCount)
+			if isRejected != isRepeatable || goAwayCount != 1 {
+				t.Errorf("isRepeatable=%t: isRefused=%t and goAwayCount=%d, expected one GOAWAY", isRepeatable, isRejected, goAwayCount)
 			}
 		})
 	}

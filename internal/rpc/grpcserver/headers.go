@@ -154,7 +154,7 @@ func ParseTimeout(text string) (time.Duration, bool) {
 
 var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection serves only gRPC; use HTTP/1.1")
 
-// admitCall follows the last field, and returns the status error that refuses the call.
+// admitCall follows the last field, and returns the status error that rejects the call.
 // It sets h.metadata, to previous if that is equal. It opens memory, with transportBytes, unless it fails.
 func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memory *admission.Call, transportBytes int) error {
 	isServedGet := h.isGet && !h.isGRPC && h.server.getMethod != nil
@@ -180,8 +180,8 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 	config := &h.server.config
 	if config.GetAccount != nil {
 		account, class := config.GetAccount(ctx, h.method.fullName)
-		if err := memory.Open(account, class, transportBytes); err != nil && config.ConvertRefusal != nil {
-			return config.ConvertRefusal(WithMetadata(ctx, h.metadata), h.method.fullName, err)
+		if err := memory.Open(account, class, transportBytes); err != nil && config.ConvertRejection != nil {
+			return config.ConvertRejection(WithMetadata(ctx, h.metadata), h.method.fullName, err)
 		} else if err != nil {
 			return err
 		}
@@ -196,17 +196,17 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 }
 
 func (s *Server) getUnknownMethodError(path string) error {
-	if s.config.AnswerUnknownMethod != nil {
-		if err := s.config.AnswerUnknownMethod(path); err != nil {
+	if s.config.ResponseUnknownMethod != nil {
+		if err := s.config.ResponseUnknownMethod(path); err != nil {
 			return err
 		}
 	}
 	return status.Errorf(codes.Unimplemented, "unknown method %s", path)
 }
 
-// handleHeaders starts or refuses the call whose complete header block is in f.
+// handleHeaders starts or rejects the call whose complete header block is in f.
 func (c *Connection) handleHeaders(f grpcwire.Frame) error {
-	if isHandled, err := c.repeatRefusal(f); isHandled {
+	if isHandled, err := c.repeatRejection(f); isHandled {
 		return err
 	}
 	headers := newRequestHeaders(c.server)
@@ -239,7 +239,7 @@ func (c *Connection) acceptStream(id uint32) (isAccepted bool, err error) {
 	switch limit := c.server.config.MaxConcurrentStreams; {
 	case c.isClosed:
 		return false, net.ErrClosed
-	case c.drain >= drainRefusing || limit != 0 && len(c.streams) >= int(limit):
+	case c.drain >= drainRejecting || limit != 0 && len(c.streams) >= int(limit):
 		c.resetStream(id, http2.ErrCodeRefusedStream)
 		return false, nil
 	}
@@ -252,8 +252,8 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
 	c.parser.metadata = headers.metadata
 	if err != nil {
-		c.parser.recordRefusal(headers, err)
-		c.refuseCall(f, err)
+		c.parser.recordRejection(headers, err)
+		c.rejectCall(f, err)
 		return
 	}
 	s.changed.L = &c.mutex
@@ -270,7 +270,7 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	c.server.workers.start(&s.call)
 }
 
-func (c *Connection) refuseCall(f grpcwire.Frame, err error) {
+func (c *Connection) rejectCall(f grpcwire.Frame, err error) {
 	httpStatus := "200"
 	if errors.Is(err, errNotGRPC) {
 		httpStatus = "415"

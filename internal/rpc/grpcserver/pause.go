@@ -11,7 +11,7 @@ import (
 
 // A deadline counts from when the server reads a call. After a pause of the process, the sockets have calls whose
 // clients have timed out and written again elsewhere, and the RST_STREAM of each can be megabytes behind it.
-// So an unrepeatable call that may have timed out in a pause starts only after the answer to a PING, which follows that frame.
+// So an unrepeatable call that may have timed out in a pause starts only after the response to a PING, which follows that frame.
 // The time for which Config.IsInputSuspended holds counts as a pause, because calls wait in the sockets then too.
 
 const (
@@ -98,8 +98,8 @@ func (d *pauseDetector) findPause(now time.Time, timeout time.Duration) uint32 {
 	return 0
 }
 
-// pausePings has the IDs of the latest pauses for which a connection has sent a PING, and got its answer.
-type pausePings struct{ sentID, answeredID uint32 }
+// pausePings has the IDs of the latest pauses for which a connection has sent a PING, and got its response.
+type pausePings struct{ sentID, respondedID uint32 }
 
 // checkForPause takes the timeout of a new call. It requires the connection's mutex, as do the functions below.
 func (s *stream) checkForPause(timeout time.Duration) {
@@ -114,9 +114,9 @@ func (s *stream) checkForPause(timeout time.Duration) {
 	}
 }
 
-// waitForPauseAnswer returns nil once the client is known to have awaited the call after its pause.
-func (s *stream) waitForPauseAnswer() error {
-	for s.pauseID > s.connection.pausePings.answeredID {
+// waitForPauseResponse returns nil once the client is known to have awaited the call after its pause.
+func (s *stream) waitForPauseResponse() error {
+	for s.pauseID > s.connection.pausePings.respondedID {
 		if err := s.waitForChange(); err != nil {
 			return err
 		}
@@ -124,9 +124,9 @@ func (s *stream) waitForPauseAnswer() error {
 	return nil
 }
 
-func (c *Connection) handlePauseAnswer(pauseID uint32) {
-	if p := &c.pausePings; p.answeredID < pauseID && pauseID <= p.sentID {
-		p.answeredID = pauseID
+func (c *Connection) handlePauseResponse(pauseID uint32) {
+	if p := &c.pausePings; p.respondedID < pauseID && pauseID <= p.sentID {
+		p.respondedID = pauseID
 		for _, s := range c.streams {
 			s.changed.Broadcast()
 		}

@@ -48,13 +48,13 @@ type pings struct {
 	idleCheckCount int
 }
 
-// Ping sends a PING frame without blocking. onAnswer runs on a new goroutine after all frames
-// that precede the answer. It never runs if the connection closes first or has maxOwnerPings.
-func (c *Connection) Ping(onAnswer func()) {
+// Ping sends a PING frame without blocking. onResponse runs on a new goroutine after all frames
+// that precede the response. It never runs if the connection closes first or has maxOwnerPings.
+func (c *Connection) Ping(onResponse func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.isClosed && len(c.pings.callbacks) < maxOwnerPings {
-		c.pings.callbacks = append(c.pings.callbacks, onAnswer)
+		c.pings.callbacks = append(c.pings.callbacks, onResponse)
 		c.output.AddFrame(http2.FramePing, 0, 0, ownerPing[:])
 		c.startFlush()
 	}
@@ -65,12 +65,12 @@ func (c *Connection) handlePing(f grpcwire.Frame) error {
 	switch {
 	case f.Flags.Has(http2.FlagPingAck):
 		if data == drainPing {
-			c.refuseNewStreams()
+			c.rejectNewStreams()
 		} else if data == ownerPing && len(p.callbacks) > 0 {
 			go p.callbacks[0]()
 			p.callbacks = append([]func(){}, p.callbacks[1:]...)
 		} else if string(data[:len(pausePingPrefix)]) == pausePingPrefix {
-			c.handlePauseAnswer(binary.BigEndian.Uint32(data[len(pausePingPrefix):]))
+			c.handlePauseResponse(binary.BigEndian.Uint32(data[len(pausePingPrefix):]))
 		} else {
 			c.handleConfirmation(data)
 		}

@@ -164,7 +164,7 @@ func TestBandwidthPingIsAnsweredAfterEnoughData(t *testing.T) {
 	}
 }
 
-func TestKeepaliveClosesASilentConnection(t *testing.T) {
+func TestKeepaliveClosesAnUnresponsiveConnection(t *testing.T) {
 	c := dialRaw(t, newTestServer(Config{KeepaliveInterval: 10 * time.Millisecond, KeepaliveTimeout: time.Second}, nil, nil))
 	_ = c.WritePing(true, testhttp2.ReadFrame[*http2.PingFrame](t, c).Data)
 	testhttp2.ReadFrame[*http2.PingFrame](t, c)

@@ -231,7 +231,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 		if received, isReady, err := s.takeMessage(); err != nil {
 			return received, err
 		} else if isReady {
-			err = s.waitForPauseAnswer()
+			err = s.waitForPauseResponse()
 			if err == nil {
 				err = s.confirmHeaders()
 			}

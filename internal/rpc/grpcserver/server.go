@@ -35,14 +35,14 @@ type Config struct {
 	MaxConcurrentStreams uint32
 	// Admit, if not nil, runs in Connection.Receive before each call of a
 	// registered method, with the connection's context and the call's metadata.
-	// It must not block. An error refuses the call without starting a goroutine.
+	// It must not block. An error rejects the call without starting a goroutine.
 	Admit func(ctx context.Context, fullMethodName string, metadata Metadata) error
 	// GetAccount, if not nil, runs before Admit, and returns the account that pays for a call and its requests.
 	GetAccount func(ctx context.Context, fullMethodName string) (*admission.Account, admission.CallClass)
-	// ConvertRefusal, if not nil, replaces the error with which that account refuses a call. ctx has the call's metadata.
-	ConvertRefusal func(ctx context.Context, fullMethodName string, err error) error
-	// AnswerUnknownMethod, if not nil, runs like Admit for a method that is not registered. Its error replaces Unimplemented.
-	AnswerUnknownMethod func(fullMethodName string) error
+	// ConvertRejection, if not nil, replaces the error with which that account rejects a call. ctx has the call's metadata.
+	ConvertRejection func(ctx context.Context, fullMethodName string, err error) error
+	// ResponseUnknownMethod, if not nil, runs like Admit for a method that is not registered. Its error replaces Unimplemented.
+	ResponseUnknownMethod func(fullMethodName string) error
 	// IsRepeatable, if not nil, is asked about each grpc.StreamDesc with one request and one response. If it
 	// returns false, no balancer makes a client repeat such a call, and none starts after it has
 	// timed out in a pause of the process. See balancer.go and pause.go.

@@ -184,11 +184,11 @@ func abandonCall(ctx context.Context, client *grpc.ClientConn, random *rand.Rand
 func TestErrorsReachTheClient(t *testing.T) {
 	runOnEachTransport(t, func(t *testing.T, start func(*testing.T, *Server) string) {
 		const text = "etcdserver: 100% \"quoted\"\n, schön+"
-		refusal := status.Error(codes.ResourceExhausted, "refused")
-		var isRefusing atomic.Bool
+		rejection := status.Error(codes.ResourceExhausted, "refused")
+		var isRejecting atomic.Bool
 		ctx, client := dialAddress(t, start(t, newTestServer(Config{Admit: func(context.Context, string, Metadata) error {
-			if isRefusing.Load() {
-				return refusal
+			if isRejecting.Load() {
+				return rejection
 			}
 			return nil
 		}}, func(call grpc.ServerStream) error {
@@ -214,7 +214,7 @@ func TestErrorsReachTheClient(t *testing.T) {
 			},
 			{unaryPath, strings.Repeat("x", 2<<20), nil, codes.ResourceExhausted, "refused"},
 		} {
-			isRefusing.Store(test.message == "refused")
+			isRejecting.Store(test.message == "refused")
 			actual := status.Convert(client.Invoke(ctx, test.path, new([]byte(test.request)), new([]byte), test.options...))
 			if actual.Code() != test.code || actual.Message() != test.message {
 				t.Errorf("status is %v %.100q, expected %v %.100q", actual.Code(), actual.Message(), test.code, test.message)
@@ -276,7 +276,7 @@ func TestUnreadStreamBlocksOnlyItsHandler(t *testing.T) {
 	}
 }
 
-func TestGracefulStopFinishesCallsAndRefusesNewOnes(t *testing.T) {
+func TestGracefulStopFinishesCallsAndRejectsNewOnes(t *testing.T) {
 	server := newTestServer(Config{}, echoMessage, echoMessages)
 	ctx, client := dialServer(t, server)
 	call, err := client.NewStream(ctx, bidirectional, streamPath)

@@ -76,7 +76,7 @@ func compareObjects(a, b object) int {
 	return cmp.Or(cmp.Compare(a.endIndex, b.endIndex), a.time.Compare(b.time))
 }
 
-// listTimelines returns the timelines, oldest first. Like the other listings, it ignores foreign names.
+// listTimelines returns the timelines, oldest first. Like the other listings, it ignores mismatched names.
 func listTimelines(ctx context.Context, store Store) (timelines []timeline, err error) {
 	entries, err := store.List(ctx, "")
 	for _, entry := range entries {

@@ -68,7 +68,7 @@ type keyRestore struct {
 	compares   []clientv3.Cmp
 	operations []clientv3.Op
 	batchBytes int
-	// changedCount is the number of keys in the transactions that were sent and not refused.
+	// changedCount is the number of keys in the transactions that were sent and not rejected.
 	changedCount int
 }
 

@@ -9,7 +9,7 @@
 //
 //   - An object appears whole or not at all, and never changes. There is no manifest and no lock.
 //   - A top directory is a timeline: one history of one cluster, without a gap. Each increment but the first
-//     starts at the end of another object. A member proves that before it sends one, and a refusal starts a new timeline.
+//     starts at the end of another object. A member proves that before it sends one, and a rejection starts a new timeline.
 //   - A full backup lies anywhere in its timeline, so increments continue while one is written.
 //   - Two writers add overlapping increments, either of which is valid.
 //   - A restore compares its state with the cluster's own hashes at the end of each object.

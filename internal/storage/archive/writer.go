@@ -23,8 +23,8 @@ const (
 	fullTimeout = 5 * time.Minute
 )
 
-// errForeignCluster stops a Writer whose Store has another cluster's backups.
-var errForeignCluster = errors.New("the destination holds the backups of another cluster")
+// errMismatchedCluster stops a Writer whose Store has another cluster's backups.
+var errMismatchedCluster = errors.New("the destination holds the backups of another cluster")
 
 // WriterConfig configures a Writer.
 type WriterConfig struct {
@@ -84,7 +84,7 @@ func (w *Writer) Run(ctx context.Context) error {
 
 // isPermanent reports whether err must end Run.
 func isPermanent(err error) bool {
-	for _, permanent := range []error{errForeignCluster, backup.ErrSegmentsUnsupported, rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrAuthFailed} {
+	for _, permanent := range []error{errMismatchedCluster, backup.ErrSegmentsUnsupported, rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrAuthFailed} {
 		if errors.Is(err, permanent) {
 			return true
 		}

@@ -32,8 +32,8 @@ type incrementLoop struct {
 	// endedTimeline is the name of the last timeline that the cluster could not continue.
 	endedTimeline string
 	saveTime      time.Time
-	// failureCount and refusalCount are those since the last success.
-	failureCount, refusalCount int
+	// failureCount and rejectionCount are those since the last success.
+	failureCount, rejectionCount int
 }
 
 func (l *incrementLoop) run(ctx context.Context) error {
@@ -52,7 +52,7 @@ func (l *incrementLoop) run(ctx context.Context) error {
 			l.recordFailure(err)
 		case l.failureCount > 0:
 			l.config.Logger.Info("incremental backups continue", "revision", l.start.point.Revision)
-			l.failureCount, l.refusalCount = 0, 0
+			l.failureCount, l.rejectionCount = 0, 0
 		}
 		_ = wait.Sleep(ctx, delay) // The next attempt notices the end of ctx.
 	}
@@ -60,7 +60,7 @@ func (l *incrementLoop) run(ctx context.Context) error {
 
 // writeLastIncrement follows the end of ctx, so that a planned stop loses no write that preceded it.
 func (l *incrementLoop) writeLastIncrement(ctx context.Context) {
-	if l.start == nil || errors.Is(context.Cause(ctx), errForeignCluster) {
+	if l.start == nil || errors.Is(context.Cause(ctx), errMismatchedCluster) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastIncrementTimeout)
@@ -77,19 +77,19 @@ func (l *incrementLoop) scaleByFailures(lowest, highest time.Duration) time.Dura
 	return min(lowest<<min(l.failureCount/l.config.EndpointCount, maxDoublings), highest)
 }
 
-// recordFailure ends the timeline after as many refusals as there are endpoints, because members keep different history.
+// recordFailure ends the timeline after as many rejections as there are endpoints, because members keep different history.
 func (l *incrementLoop) recordFailure(err error) {
 	l.failureCount++
 	l.metrics.failures.WithLabelValues(kindIncrement).Inc()
 	if code := status.Code(err); code == backup.CodeDiscontinuity || code == codes.DataLoss {
-		l.refusalCount++
+		l.rejectionCount++
 	}
-	if l.refusalCount < l.config.EndpointCount || l.start == nil {
+	if l.rejectionCount < l.config.EndpointCount || l.start == nil {
 		l.config.Logger.Warn("an incremental backup failed; retrying", "error", err)
 		return
 	}
 	l.config.Logger.Warn("the timeline ends, and a new one follows", "timeline", l.start.timeline.getName(), "revision", l.start.point.Revision, "cause", err)
-	l.endedTimeline, l.start, l.refusalCount = l.start.timeline.getName(), nil, 0
+	l.endedTimeline, l.start, l.rejectionCount = l.start.timeline.getName(), nil, 0
 }
 
 func (l *incrementLoop) openIncrement(ctx context.Context, request backup.SegmentRequest) (*transfer, error) {
@@ -185,7 +185,7 @@ func (w *Writer) findLastTimeline(ctx context.Context, clusterID uint64) (timeli
 	last := timelines[len(timelines)-1]
 	if last.clusterID != clusterID && last.clusterID != w.config.ReplacedClusterID {
 		return timeline{}, fmt.Errorf("%w: they are of cluster %x, and --endpoints is cluster %x. Use another destination or, if this cluster replaces that one, "+
-			"as after a restore, add --replaces-cluster %[2]x", errForeignCluster, last.clusterID, clusterID)
+			"as after a restore, add --replaces-cluster %[2]x", errMismatchedCluster, last.clusterID, clusterID)
 	}
 	return last, nil
 }

@@ -83,7 +83,7 @@ func (r *ExportReport) discardUnreadable(ctx context.Context, machine *state.Mac
 			"from %d to %d, and leases, users and roles are those of log entry %d", lowest, highest, r.Position.Index)
 	}
 	compactRevision := store.CompactRevision()
-	err := store.DiscardDamagedValues(ctx, func(value mvcc.DamagedValue) {
+	err := store.DiscardCorruptedValues(ctx, func(value mvcc.CorruptedValue) {
 		if value.IsCurrent {
 			r.addLoss("key %q, whose current value of revision %d is damaged", value.Key, value.Revision)
 		} else {

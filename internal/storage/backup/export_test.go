@@ -142,7 +142,7 @@ func containsText(lines []string, text string) bool {
 }
 
 // checkExport requires that the export is the state after one entry, except for what it reports.
-func (f *exportFixture) checkExport(damage string) (keyCount int, report ExportReport) {
+func (f *exportFixture) checkExport(corruption string) (keyCount int, report ExportReport) {
 	f.t.Helper()
 	machine, report := f.exportMachine()
 	defer machine.Close()
@@ -153,26 +153,26 @@ func (f *exportFixture) checkExport(damage string) (keyCount int, report ExportR
 	}
 	// Without the checkpoint's metadata, the index is unknown.
 	if index := report.Position.Index; index > 0 && !isExplained(f.keysByIndex[index]) || index == 0 && !slices.ContainsFunc(f.keysByIndex, isExplained) {
-		f.t.Fatalf("%s: the %d exported keys differ from the source in more than %+v", damage, len(actual), report)
+		f.t.Fatalf("%s: the %d exported keys differ from the source in more than %+v", corruption, len(actual), report)
 	}
 	if int(report.Position.Index) < len(f.keysByIndex)-1 && !containsText(report.Losses, "all later writes") && !containsText(report.Losses, "unreadable write") {
-		f.t.Fatalf("%s: the log has %d entries, but the report is %+v", damage, len(f.keysByIndex)-1, report)
+		f.t.Fatalf("%s: the log has %d entries, but the report is %+v", corruption, len(f.keysByIndex)-1, report)
 	}
 	for _, id := range machine.Store().ListAttachedLeases() {
 		if _, isGranted := machine.Leases().Get(id); !isGranted {
-			f.t.Fatalf("%s: lease %d has keys but does not exist", damage, id)
+			f.t.Fatalf("%s: lease %d has keys but does not exist", corruption, id)
 		}
 	}
 	return len(actual), report
 }
 
-// checkDamage calls checkExport with the content of the file at path replaced, or with the file removed if damage returns nil.
-func (f *exportFixture) checkDamage(path, description string, damage func(content []byte) []byte) (keyCount int, report ExportReport) {
+// checkCorruption calls checkExport with the content of the file at path replaced, or with the file removed if corruption returns nil.
+func (f *exportFixture) checkCorruption(path, description string, corruption func(content []byte) []byte) (keyCount int, report ExportReport) {
 	f.t.Helper()
 	original, err := os.ReadFile(path)
 	require.NoError(f.t, errors.Join(err, os.Remove(path)))
 	defer func() { require.NoError(f.t, os.WriteFile(path, original, 0o600)) }()
-	if content := damage(bytes.Clone(original)); content != nil {
+	if content := corruption(bytes.Clone(original)); content != nil {
 		require.NoError(f.t, os.WriteFile(path, content, 0o600))
 	}
 	return f.checkExport(filepath.Base(path) + " " + description)
@@ -180,7 +180,7 @@ func (f *exportFixture) checkDamage(path, description string, damage func(conten
 
 func (f *exportFixture) checkInvertedByte(path string, offset int) (keyCount int, report ExportReport) {
 	f.t.Helper()
-	return f.checkDamage(path, fmt.Sprintf("with byte %d inverted", offset), func(content []byte) []byte {
+	return f.checkCorruption(path, fmt.Sprintf("with byte %d inverted", offset), func(content []byte) []byte {
 		content[offset] ^= 0xFF
 		return content
 	})
@@ -208,14 +208,14 @@ func TestExportReportsEveryLoss(t *testing.T) {
 				t.Fatalf("byte %d of %q cost all but %d keys: %+v", offset, path, keyCount, report)
 			}
 		}
-		f.checkDamage(path, "truncated", func(content []byte) []byte { return content[:byteCount/2] })
+		f.checkCorruption(path, "truncated", func(content []byte) []byte { return content[:byteCount/2] })
 		if filepath.Base(path) != "checkpoint" {
-			f.checkDamage(path, "removed", func([]byte) []byte { return nil })
+			f.checkCorruption(path, "removed", func([]byte) []byte { return nil })
 		}
 	}
 }
 
-func TestExportLosesNothingWithDamagedManifest(t *testing.T) {
+func TestExportLosesNothingWithCorruptedManifest(t *testing.T) {
 	t.Parallel()
 	f := newExportFixture(t)
 	f.writeUntilCheckpoint(6, true)
@@ -225,7 +225,7 @@ func TestExportLosesNothingWithDamagedManifest(t *testing.T) {
 	}
 }
 
-func TestExportRebuildsDamagedCheckpointFromCompleteLog(t *testing.T) {
+func TestExportRebuildsCorruptedCheckpointFromCompleteLog(t *testing.T) {
 	t.Parallel()
 	f := newExportFixture(t)
 	f.writeUntilCheckpoint(1, false)
@@ -235,7 +235,7 @@ func TestExportRebuildsDamagedCheckpointFromCompleteLog(t *testing.T) {
 	}
 }
 
-func TestExportReportsDamageToLastWrite(t *testing.T) {
+func TestExportReportsCorruptionToLastWrite(t *testing.T) {
 	t.Parallel()
 	f := newExportFixture(t)
 	for _, key := range []string{"first", "last"} {
@@ -293,7 +293,7 @@ func TestExportLosesNothingWithoutFormatFile(t *testing.T) {
 	f := newExportFixture(t)
 	f.writeUntilCheckpoint(6, true)
 	for description, content := range map[string][]byte{"removed": nil, "zeroed": make([]byte, 40)} {
-		_, report := f.checkDamage(filepath.Join(f.directory, "member", "format"), description, func([]byte) []byte { return content })
+		_, report := f.checkCorruption(filepath.Join(f.directory, "member", "format"), description, func([]byte) []byte { return content })
 		if len(report.Losses) > 0 || int(report.Position.Index) != len(f.keysByIndex)-1 {
 			t.Errorf("%s: report %+v, expected every entry and no loss", description, report)
 		}

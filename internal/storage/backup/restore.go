@@ -36,7 +36,7 @@ type RestoreOptions struct {
 	Jump state.PendingJump
 	// Peers is the intended cluster, of which this member is Name. The flags of
 	// the member's first start decide the membership, but if Peers has several
-	// members, it refuses to form a cluster alone.
+	// members, it rejects to form a cluster alone.
 	Peers              []formation.Peer
 	Name, ClusterToken string
 
@@ -63,7 +63,7 @@ func Restore(ctx context.Context, options RestoreOptions) (summary Summary, err 
 	return summary, err
 }
 
-// beginCreation precedes the verification of the file, so that the server refuses a restore that is killed then.
+// beginCreation precedes the verification of the file, so that the server rejects a restore that is killed then.
 func beginCreation(directory string) (*storage.Creation, error) {
 	if err := (vfs.OS{}).MakeDirectory(filepath.Dir(filepath.Clean(directory))); err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func TestRestoreKeepsUncompactedRevisionGaps(t *testing.T) {
 	}
 }
 
-func TestRestoreRefusesBumpBeyondExactRevisions(t *testing.T) {
+func TestRestoreRejectsBumpBeyondExactRevisions(t *testing.T) {
 	file := writeSource(t, encodeBackup(t, newSourceMachine(t, 20)))
 	_, err := Restore(t.Context(), RestoreOptions{Source: file, Directory: filepath.Join(t.TempDir(), "data"), BumpRevision: 1 << 53})
 	if err == nil || !strings.Contains(err.Error(), "2^53") {

@@ -71,7 +71,7 @@ func requestIncrement(machine *state.Machine, start Point) (SegmentHeader, error
 }
 
 // A snapshot of running machines rolls a cluster back without a revision gap.
-func TestIncrementIsRefusedAfterUnnoticedRollback(t *testing.T) {
+func TestIncrementIsRejectedAfterUnnoticedRollback(t *testing.T) {
 	lost, rolledBack := newVersion4Machine(t), newVersion4Machine(t)
 	putValue(t, lost, "lost")
 	header, err := requestIncrement(lost, Point{})
@@ -167,15 +167,15 @@ func encodeFullStream(t testing.TB) []byte {
 	return encoded
 }
 
-func TestDamagedStreamYieldsNoSegment(t *testing.T) {
+func TestCorruptedStreamYieldsNoSegment(t *testing.T) {
 	valid := encodeFullStream(t)
 	for offset := range valid {
 		flipped := bytes.Clone(valid)
 		flipped[offset] ^= 1
-		for _, damaged := range [][]byte{flipped, valid[:offset]} {
-			segment, err := convertStream(damaged)
+		for _, corrupted := range [][]byte{flipped, valid[:offset]} {
+			segment, err := convertStream(corrupted)
 			if _, readErr := ReadSegment(bytes.NewReader(segment), ignoreVersion); err == nil || readErr == nil {
-				t.Fatalf("damage at offset %d of %d bytes gives the errors %v and %v, expected two", offset, len(damaged), err, readErr)
+				t.Fatalf("damage at offset %d of %d bytes gives the errors %v and %v, expected two", offset, len(corrupted), err, readErr)
 			}
 		}
 	}

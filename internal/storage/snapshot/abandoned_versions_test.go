@@ -101,7 +101,7 @@ func TestAbandonedLatestVersionFailsTheCutover(t *testing.T) {
 	}
 }
 
-func TestSourceFromBeforeRecoveryRefusesLaterReceiver(t *testing.T) {
+func TestSourceFromBeforeRecoveryRejectsLaterReceiver(t *testing.T) {
 	abandoned, recovered := newDivergentLogs(t, version.Cluster1, 10)
 	abandoned.commitPuts(0, 100, 20)
 	member := newTestMember(t)
@@ -110,8 +110,8 @@ func TestSourceFromBeforeRecoveryRefusesLaterReceiver(t *testing.T) {
 		for member.receiver.GetPhase() != phase {
 			require.NoError(t, member.runStream(recovered))
 		}
-		if err := member.runStream(abandoned); !errors.Is(err, ErrRefused) {
-			t.Fatalf("error = %v in phase %v, expected %v", err, phase, ErrRefused)
+		if err := member.runStream(abandoned); !errors.Is(err, ErrRejected) {
+			t.Fatalf("error = %v in phase %v, expected %v", err, phase, ErrRejected)
 		}
 	}
 }

@@ -37,10 +37,10 @@ func runImport(t *testing.T, machine *state.Machine, log *testLog, syncErr error
 }
 
 func TestImportReportsErrorsThatNoRetryCanFix(t *testing.T) {
-	log, foreignLog := newTestLog(t, 1), newTestLog(t, 2)
+	log, mismatchedLog := newTestLog(t, 1), newTestLog(t, 2)
 	log.commitPuts(0, 10, 10)
-	foreignLog.commitPuts(0, 5, 10)
-	if err := runImport(t, foreignLog.machine, log, nil); !errors.Is(err, mvcc.ErrImportMismatch) {
+	mismatchedLog.commitPuts(0, 5, 10)
+	if err := runImport(t, mismatchedLog.machine, log, nil); !errors.Is(err, mvcc.ErrImportMismatch) {
 		t.Errorf("an import over foreign state returned %v, expected %v", err, mvcc.ErrImportMismatch)
 	}
 	if err := runImport(t, newMachine(t), log, syscall.EIO); !errors.Is(err, syscall.EIO) {

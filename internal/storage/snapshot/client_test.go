@@ -50,7 +50,7 @@ func startSource(t *testing.T, source *Source) net.Listener {
 	return listener
 }
 
-func TestClientSurvivesSilentLaggingAndBrokenSources(t *testing.T) {
+func TestClientSurvivesUnresponsiveLaggingAndBrokenSources(t *testing.T) {
 	log, machine := newTestLog(t, 1), newMachine(t)
 	for number := range 3000 { // zstd compresses these values, and s2 does not
 		value := log.makeRandomBytes(1000)

@@ -208,7 +208,7 @@ func (m *testMember) transfer(source *Source, maxResponses int, afterResponse fu
 		message, _ := stream.Next()
 		byteCount += len(message)
 		isLast, err := m.receiver.HandleResponse(m.now, message)
-		if !errors.Is(err, ErrRefused) {
+		if !errors.Is(err, ErrRejected) {
 			require.NoError(m.t, err)
 		}
 		if isLast {

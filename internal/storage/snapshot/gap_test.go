@@ -45,7 +45,7 @@ func TestMembersWithDisjointGapsBackfillEachOther(t *testing.T) {
 	}
 }
 
-func TestSourceRefusesABackfillThatOverlapsItsGap(t *testing.T) {
+func TestSourceRejectsABackfillThatOverlapsItsGap(t *testing.T) {
 	log, receiver, source := newTestLog(t, 1), newTestMember(t), newTestMember(t)
 	log.commitPuts(0, 5, 10)
 	source.follow(log, log.getLastIndex())

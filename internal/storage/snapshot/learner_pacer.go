@@ -12,12 +12,12 @@ const (
 	pauseFactor = 8
 	// maxPause keeps a transfer above slowSourceRate.
 	maxPause = 100 * time.Millisecond
-	// timerResolution is the lateness of a timer in an idle process.
+	// timerResolution is the delay of a timer in an idle process.
 	timerResolution = time.Millisecond
 )
 
 // learnerPacer leaves most of a source's processor and disk to its own work while it copies its state to a learner.
-type learnerPacer struct{ lateness time.Duration }
+type learnerPacer struct{ delay time.Duration }
 
 // isBulkRequest reports whether request is the first of an empty member, or asks for history. The later rounds of an import must outpace the writes.
 func isBulkRequest(request request) bool {
@@ -25,12 +25,12 @@ func isBulkRequest(request request) bool {
 }
 
 func (p *learnerPacer) computePause(buildDuration time.Duration) time.Duration {
-	return min(pauseFactor*(buildDuration+max(p.lateness-timerResolution, 0)), maxPause)
+	return min(pauseFactor*(buildDuration+max(p.delay-timerResolution, 0)), maxPause)
 }
 
 // pause follows a response that took buildDuration to build.
 func (p *learnerPacer) pause(ctx context.Context, buildDuration time.Duration) {
 	duration, startTime := p.computePause(buildDuration), time.Now()
 	_ = wait.Sleep(ctx, duration) // The stream ends with ctx.
-	p.lateness = time.Since(startTime) - duration
+	p.delay = time.Since(startTime) - duration
 }

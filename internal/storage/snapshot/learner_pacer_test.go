@@ -9,9 +9,9 @@ import (
 )
 
 func TestPauseGrowsWithTheWaitForAProcessor(t *testing.T) {
-	for lateness, expected := range map[time.Duration]time.Duration{timerResolution: 8 * time.Millisecond, 5 * time.Millisecond: 40 * time.Millisecond, time.Second: maxPause} {
-		if pause := (&learnerPacer{lateness}).computePause(time.Millisecond); pause != expected {
-			t.Errorf("pause=%v after lateness=%v, expected %v", pause, lateness, expected)
+	for delay, expected := range map[time.Duration]time.Duration{timerResolution: 8 * time.Millisecond, 5 * time.Millisecond: 40 * time.Millisecond, time.Second: maxPause} {
+		if pause := (&learnerPacer{delay}).computePause(time.Millisecond); pause != expected {
+			t.Errorf("pause=%v after lateness=%v, expected %v", pause, delay, expected)
 		}
 	}
 }

@@ -30,8 +30,8 @@ const protocolVersion = 1
 const (
 	bodyRecord = iota + 1
 	bodyCompressedRecord
-	// bodyRefusal is the text of the source's error.
-	bodyRefusal
+	// bodyRejection is the text of the source's error.
+	bodyRejection
 )
 
 const (
@@ -41,9 +41,9 @@ const (
 	maxMessageBytes = 256 << 20
 )
 
-// ErrRefused is wrapped by the error for a response in which the source says
+// ErrRejected is wrapped by the error for a response in which the source says
 // that it cannot serve the request. Another source may be able to.
-var ErrRefused = errors.New("the source refused the catch-up request")
+var ErrRejected = errors.New("the source refused the catch-up request")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -56,7 +56,7 @@ func appendChecksum(message []byte) []byte {
 func openMessage(message []byte) *wire.Reader {
 	end := max(len(message)-checksumBytes, 0)
 	reader := wire.NewReader(message[:end])
-	// A damaged version byte must not pass for a later release's.
+	// A corrupted version byte must not pass for a later release's.
 	if end > 0 && crc32.Checksum(message[:end], castagnoli) != binary.LittleEndian.Uint32(message[end:]) {
 		reader.Fail("checksum mismatch")
 	}
@@ -120,7 +120,7 @@ func decodeResponse(message []byte) (response, error) {
 		summary:      mvcc.ChunkSummary{IsLast: reader.Bool(), CoveredKeys: reader.Varint(), RemainingKeys: reader.Varint(), ChangedBytes: reader.Varint()},
 		appliedBytes: reader.Varint(),
 	}
-	if decoded.bodyKind < bodyRecord || decoded.bodyKind > bodyRefusal {
+	if decoded.bodyKind < bodyRecord || decoded.bodyKind > bodyRejection {
 		reader.Fail("unknown body kind")
 	}
 	decoded.body = reader.Raw(reader.Remaining())

@@ -135,10 +135,10 @@ func (r *Receiver) applyResponse(now time.Duration, decoded receivedResponse) (i
 		return true, decoded.err
 	}
 	record := decoded.body
-	if decoded.bodyKind == bodyRefusal {
+	if decoded.bodyKind == bodyRejection {
 		// The changes accumulate while no source can serve the final round.
 		r.isFinalDue = false
-		return true, fmt.Errorf("%w: %q", ErrRefused, decoded.body)
+		return true, fmt.Errorf("%w: %q", ErrRejected, decoded.body)
 	}
 	header, _, err := state.DecodeTransferHeader(record)
 	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkSourceEntry(header.GetSourceEntry()), r.checkLogCompared(header)); err != nil {
@@ -185,12 +185,12 @@ func (r *Receiver) beginRound() {
 	r.meter.beginRound()
 }
 
-// applyRecord rejects a record with a damaged value once, in case another source has
-// the value or it was damaged in transit. Then it leaves that value to the repair.
+// applyRecord rejects a record with a corrupted value once, in case another source has
+// the value or it was corrupted in transit. Then it leaves that value to the repair.
 func (r *Receiver) applyRecord(record []byte) error {
 	err := r.config.ApplyTransfer(record)
-	rejection, hasDamagedValue := errors.AsType[*mvcc.ChunkValueError](err)
-	if !hasDamagedValue {
+	rejection, hasCorruptedValue := errors.AsType[*mvcc.ChunkValueError](err)
+	if !hasCorruptedValue {
 		return err
 	}
 	if rejection.Repeats(r.lastRejection) {

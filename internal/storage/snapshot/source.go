@@ -82,7 +82,7 @@ func (s *Stream) buildResponse(encoder *responseEncoder) response {
 		next.summary, s.err = s.buildRecord(encoder)
 	}
 	if s.err != nil {
-		next.bodyKind, next.body, next.summary.IsLast = bodyRefusal, []byte(s.err.Error()), true
+		next.bodyKind, next.body, next.summary.IsLast = bodyRejection, []byte(s.err.Error()), true
 	}
 	if next.summary.IsLast {
 		s.Close()

@@ -215,11 +215,11 @@ func TestObsoleteHistoryIsFreedDuringTheImport(t *testing.T) {
 	}
 }
 
-func TestForeignStateFailsTheCutover(t *testing.T) {
-	log, foreignLog, member := newTestLog(t, 1), newTestLog(t, 2), newTestMember(t)
+func TestMismatchedStateFailsTheCutover(t *testing.T) {
+	log, mismatchedLog, member := newTestLog(t, 1), newTestLog(t, 2), newTestMember(t)
 	log.commitPuts(0, 10, 10)
-	foreignLog.commitPuts(0, 5, 10)
-	member.follow(foreignLog, foreignLog.getLastIndex())
+	mismatchedLog.commitPuts(0, 5, 10)
+	member.follow(mismatchedLog, mismatchedLog.getLastIndex())
 	member.receiver.BeginImport(log.getLastIndex())
 	source := &Source{Machine: log.machine}
 	member.transfer(source, math.MaxInt, func() {})
@@ -258,7 +258,7 @@ func TestSourceLearnsTheImportedEntry(t *testing.T) {
 	var observedIndex uint64
 	stream := (&Source{Machine: newMachine(t), ObserveCommitted: func(index, _ uint64) { observedIndex = index }}).Open(member.receiver.NextRequest())
 	message, _ := stream.Next()
-	if _, err := member.receiver.HandleResponse(0, message); !errors.Is(err, ErrRefused) || observedIndex != 10 {
+	if _, err := member.receiver.HandleResponse(0, message); !errors.Is(err, ErrRejected) || observedIndex != 10 {
 		t.Fatalf("error = %v, observed index = %d", err, observedIndex)
 	}
 }

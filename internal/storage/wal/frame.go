@@ -42,7 +42,7 @@ const (
 	coldPreviousEnd  = math.MaxUint64
 )
 
-// ErrCorrupt is wrapped by errors that report damage to synced data.
+// ErrCorrupt is wrapped by errors that report corruption to synced data.
 var ErrCorrupt = vfs.ErrCorrupt
 
 // Checksum continues the CRC-32C seed over data.

@@ -181,7 +181,7 @@ func runCrashScenario(t *testing.T, seed uint64) (cutTailCount int) {
 	return cutTailCount
 }
 
-// TestCorruptionIsNeverATornTail damages each byte in turn. Only damage in the
+// TestCorruptionIsNeverATornTail corrupts each byte in turn. Only corruption in the
 // last batch, which nothing proves to be synced, may go unreported.
 func TestCorruptionIsNeverATornTail(t *testing.T) {
 	f := newFixture(t)

@@ -16,7 +16,7 @@ type Start struct {
 	FrameAddress uint64
 	// Segments are kept whether or not they are replayed. They include the
 	// segment of FrameAddress. Their FileBytes is ignored. One that is missing and
-	// not replayed counts as damaged.
+	// not replayed counts as corrupted.
 	Segments []Segment
 }
 

@@ -38,8 +38,8 @@ type segment struct {
 	// isOpen is true while the file may still be written.
 	isOpen      bool
 	readerCount int
-	// isDamaged keeps the file from being recycled. isDamageQueued is true while the segment is in damageQueue.
-	isDamaged, isDamageQueued bool
+	// isCorrupted keeps the file from being recycled. isCorruptionQueued is true while the segment is in corruptionQueue.
+	isCorrupted, isCorruptionQueued bool
 }
 
 // freeFile is a file that holds no segment and whose name is durable.
@@ -54,8 +54,8 @@ type segmentTable struct {
 	// pool is sorted by size. The writer takes the largest file, because
 	// overwriting needs no metadata update.
 	pool []freeFile
-	// damageQueue has the segments that await TakeDamagedSegments, each at most once.
-	damageQueue []*segment
+	// corruptionQueue has the segments that await TakeCorruptedSegments, each at most once.
+	corruptionQueue []*segment
 	// unusable files await removal.
 	unusable     []freeFile
 	lastNumber   uint32
@@ -75,7 +75,7 @@ func (t *segmentTable) addToPool(file freeFile) {
 	t.pool = slices.Insert(t.pool, index, file)
 }
 
-// releaseFile recycles file, unless it is damaged, a reader may still see it, or a large
+// releaseFile recycles file, unless it is corrupted, a reader may still see it, or a large
 // Append made it oversized: every segment in it would then look sparse to the cleaner.
 func (l *Log) releaseFile(file freeFile, isUnusable bool) {
 	if isUnusable || file.fileBytes > int64(l.config.SegmentBytes) {
@@ -192,7 +192,7 @@ func (l *Log) FreeSegment(number uint32) {
 	l.mutex.Lock()
 	freed := l.table.segments[number]
 	delete(l.table.segments, number)
-	l.releaseFile(freeFile{freed.Slot, freed.FileBytes}, freed.isDamaged || freed.readerCount > 0)
+	l.releaseFile(freeFile{freed.Slot, freed.FileBytes}, freed.isCorrupted || freed.readerCount > 0)
 	l.mutex.Unlock()
 	l.files.evict(number)
 }

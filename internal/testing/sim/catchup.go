@@ -127,7 +127,7 @@ func (p *process) receiveResponse(t *transfer) bool {
 	case errors.Is(err, mvcc.ErrImportMismatch):
 		p.fail("equal state", "member %d imports from member %d: %v", p.id, t.source.id, err)
 	case err != nil:
-		if !errors.Is(err, snapshot.ErrRefused) && !vfs.IsTransient(err) {
+		if !errors.Is(err, snapshot.ErrRejected) && !vfs.IsTransient(err) {
 			p.count("catch-up record rejected")
 		}
 		p.abortTransfer(err)

@@ -10,7 +10,7 @@ import (
 func TestCongestedLeaderOutlastsShortPause(t *testing.T) {
 	for name, test := range map[string]struct {
 		isCongested, isElectionExpected bool
-		silence                         time.Duration
+		inactivity                      time.Duration
 		// A leader that is still in office after a pause of over 200 ms is slow, and hands off.
 		maxHandoffCount int
 	}{
@@ -26,12 +26,12 @@ func TestCongestedLeaderOutlastsShortPause(t *testing.T) {
 				term := leader.replica.GetTerm()
 				leader.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = test.isCongested })
 				s.runFor(50 * time.Millisecond)
-				leader.pausedUntil = s.now + test.silence
+				leader.pausedUntil = s.now + test.inactivity
 				leader.clockGaps = append(leader.clockGaps, clockGap{s.now, leader.pausedUntil})
 				follower := s.findFollower().process
-				s.runFor(test.silence - time.Millisecond)
+				s.runFor(test.inactivity - time.Millisecond)
 				if hasElected := follower.replica.GetTerm() != term; hasElected != test.isElectionExpected {
-					s.fail("scenario", "hasElected=%t after %v of silence, expected %t", hasElected, test.silence, test.isElectionExpected)
+					s.fail("scenario", "hasElected=%t after %v of silence, expected %t", hasElected, test.inactivity, test.isElectionExpected)
 				}
 				s.limitElections(test.maxHandoffCount, func() { s.limitTimeouts(0, func() { s.runFor(time.Second) }) })
 			})

@@ -31,7 +31,7 @@ const (
 	defectTrustEveryDisk
 	// defectForgetTerm starts without the persisted term and vote.
 	defectForgetTerm
-	// defectFormAlone makes each founder ignore the others.
+	// defectFormAlone makes each initial member ignore the others.
 	defectFormAlone
 	// defectReadWithoutConfirmation reads the local state without asking the leader.
 	defectReadWithoutConfirmation
@@ -59,24 +59,24 @@ const (
 	defectKeepMarkerBesideToken
 	// defectIgnoreCallerDeadline proposes each direct write with the member's own timeout.
 	defectIgnoreCallerDeadline
-	// defectPassFirstRefusal gives a proxy's client the refusal of one copy.
-	defectPassFirstRefusal
-	// defectNewIDAfterFirstRefusal repeats a write in a new session once one copy finds the old one evicted.
-	defectNewIDAfterFirstRefusal
-	// defectLossIsRefusal takes a lost connection as proof that a copy had no effect.
-	defectLossIsRefusal
+	// defectPassFirstRejection gives a proxy's client the rejection of one copy.
+	defectPassFirstRejection
+	// defectNewIDAfterFirstRejection repeats a write in a new session once one copy finds the old one evicted.
+	defectNewIDAfterFirstRejection
+	// defectLossIsRejection takes a lost connection as proof that a copy had no effect.
+	defectLossIsRejection
 	// defectReuseSequence gives the ID of an unanswered write to the next one, without a digest.
 	defectReuseSequence
 	// defectKeepFloor does not raise a proxy's fence when it abandons a write.
 	defectKeepFloor
 	// defectMoveWatchWithoutRevision creates a proxy's watches at the member's current revision.
 	defectMoveWatchWithoutRevision
-	// defectKeepOldRenewalAnswers passes on the answers of a member that a keepalive stream has left.
-	defectKeepOldRenewalAnswers
+	// defectKeepOldRenewalResponses passes on the responses of a member that a keepalive stream has left.
+	defectKeepOldRenewalResponses
 )
 
 func (d defect) needsProxies() bool {
-	return defectPassFirstRefusal <= d && d <= defectKeepOldRenewalAnswers
+	return defectPassFirstRejection <= d && d <= defectKeepOldRenewalResponses
 }
 
 type unsyncedFS struct{ vfs.FS }
@@ -159,17 +159,17 @@ func (s gapAsCompactedSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Eve
 	return events, nextRevision, err
 }
 
-func (c *proxyCall) plantVerdictDefect(verdict hedging.Verdict) hedging.Verdict {
-	isRefusal := c.options.defect == defectPassFirstRefusal && errors.Is(c.lastErr, apierror.ErrRedirect) ||
-		c.options.defect == defectNewIDAfterFirstRefusal && errors.Is(c.lastErr, requestid.ErrUnknownSession)
-	if isRefusal {
-		return hedging.VerdictRefused
+func (c *proxyCall) plantHealthStatusDefect(healthStatus hedging.Decision) hedging.Decision {
+	isRejection := c.options.defect == defectPassFirstRejection && errors.Is(c.lastErr, apierror.ErrRedirect) ||
+		c.options.defect == defectNewIDAfterFirstRejection && errors.Is(c.lastErr, requestid.ErrUnknownSession)
+	if isRejection {
+		return hedging.DecisionRejected
 	}
-	return verdict
+	return healthStatus
 }
 
 func (x *proxy) plantOutcomeDefect(outcome hedging.Outcome) hedging.Outcome {
-	if x.options.defect == defectLossIsRefusal && outcome == hedging.OutcomeLoss {
+	if x.options.defect == defectLossIsRejection && outcome == hedging.OutcomeLoss {
 		return hedging.OutcomeRejection
 	}
 	return outcome
@@ -182,8 +182,8 @@ func (x *proxy) plantDigestDefect(digest uint64) uint64 {
 	return digest
 }
 
-func (x *proxy) plantSequenceDefect(id requestid.ID, verdict hedging.Verdict) requestid.ID {
-	if x.options.defect == defectReuseSequence && verdict != hedging.VerdictAnswered {
+func (x *proxy) plantSequenceDefect(id requestid.ID, healthStatus hedging.Decision) requestid.ID {
+	if x.options.defect == defectReuseSequence && healthStatus != hedging.DecisionResponded {
 		id.Sequence--
 	}
 	return id

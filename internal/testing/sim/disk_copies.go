@@ -34,7 +34,7 @@ func (h *host) injectCopyLimitChange() bool {
 	if p == nil || change.CopyLimit.GetCount() < min(h.getToleratedCopyCount(), 2) || change.Validate(h.oracle.configuration) != nil {
 		return false
 	}
-	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Answer, err error) {
+	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Response, err error) {
 		if err == nil {
 			h.count("copy limit changed")
 		}
@@ -49,7 +49,7 @@ func (h *host) injectSeveralRollbacks() bool {
 	s, configuration := h.simulation, h.oracle.configuration
 	others := slices.DeleteFunc(slices.Clone(s.hosts), func(other *host) bool { return other == h || !configuration.IsVoter(other.id) })
 	isUnfit := func(other *host) bool {
-		return other.process == nil || other.damage.isPresent() || other.process.status.CommittedConfiguration.CountVoters() < 3
+		return other.process == nil || other.corruption.isPresent() || other.process.status.CommittedConfiguration.CountVoters() < 3
 	}
 	if len(others) < 2 || slices.ContainsFunc(others, isUnfit) {
 		return false
@@ -75,7 +75,7 @@ func (h *host) injectSeveralRollbacks() bool {
 		for index, other := range copied {
 			// A moved volume or a replaced machine has dropped its backup.
 			if other.backup == backups[index] && other.canLoseData(true) {
-				other.replaceDisk(other.backup.Clone(), damage{isLost: true, isUndetected: true})
+				other.replaceDisk(other.backup.Clone(), corruption{isLost: true, isUndetected: true})
 				other.marker, other.downUntil = storage.MarkerValue{}, s.now
 				restoredCount++
 			}

@@ -11,13 +11,13 @@ func (s *simulation) setCopyLimit(limit raft.CopyLimit) {
 	s.commitChange(raft.Change{Type: raft.ChangeCopyLimit, CopyLimit: limit})
 }
 
-// waitUntilRepaired runs the operator's command where status asks for it, which the wipe of one of two voters needs.
-func (s *simulation) waitUntilRepaired(wiped *host) {
+// waitUntilRepaired runs the operator's command where status asks for it, which the erasure of one of two voters needs.
+func (s *simulation) waitUntilRepaired(erased *host) {
 	s.waitUntil("the wiped member is promoted", func() bool {
 		if len(s.hosts) == 2 {
 			s.acceptDisksIfSafe()
 		}
-		return !wiped.damage.isLost
+		return !erased.corruption.isLost
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/node/replica"
 )
 
-// transientFault fails some of a host's disk operations, and damages nothing.
+// transientFault fails some of a host's disk operations, and corrupts nothing.
 type transientFault struct {
 	operations  []vfs.Operation
 	errno       syscall.Errno

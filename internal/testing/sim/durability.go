@@ -14,7 +14,7 @@ const (
 	frameKindRaft    = 1
 )
 
-// syncedState is what a host's disk must hold at the next start, unless it is damaged.
+// syncedState is what a host's disk must hold at the next start, unless it is corrupted.
 type syncedState struct {
 	hardState raft.HardState
 	lastIndex uint64
@@ -67,14 +67,14 @@ func (p *process) recordSync(writeID uint64) {
 			continue
 		}
 		p.synced.hardState = *write.hardState
-		if p.damage.isLost && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
+		if p.corruption.isLost && p.status.IsPromoted && write.hardState.DiskStatus == raft.DiskVerified {
 			p.count("damaged disk repaired")
 			// It may describe the lost disk, and rightly be ahead of this one.
 			p.otherMarker = storage.MarkerValue{}
-			p.damage.isLost, p.damage.isUndetected, p.damage.isColdCopy = false, false, false
+			p.corruption.isLost, p.corruption.isUndetected, p.corruption.isColdCopy = false, false, false
 		}
 		if write.hardState.DiskStatus == raft.DiskStale {
-			p.damage.isUndetected = false
+			p.corruption.isUndetected = false
 		}
 	}
 	// A write in progress, or a cutover, may discard synced entries.
@@ -101,28 +101,28 @@ func (p *process) checkRestored(restored raft.Restored) {
 		recovered.lastIndex = max(recovered.lastIndex, entry.Index)
 	}
 	if reason := p.storage.GetQuarantineReason(); reason != "" && recovered.lastIndex == 0 && recovered.hardState.Term == 0 && recovered.hardState.DiskStatus == raft.DiskVerified {
-		if !p.damage.isPresent() {
+		if !p.corruption.isPresent() {
 			p.fail("no spurious failure", "member %d has an intact disk, but put it in quarantine: %s", p.id, reason)
 		}
 		p.count("quarantine")
-		p.damage.isLost, p.damage.isCorrupt = true, false
+		p.corruption.isLost, p.corruption.isCorrupt = true, false
 	}
 	synced := p.synced.hardState
 	hasLostVote := recovered.hardState.Term == synced.Term && synced.Vote != 0 && recovered.hardState.Vote != synced.Vote
 	if recovered.hardState.Term < synced.Term || hasLostVote || recovered.lastIndex < p.synced.lastIndex {
-		if !p.damage.isPresent() {
+		if !p.corruption.isPresent() {
 			p.fail("synced data survives", "member %d recovered %+v after it synced %+v", p.id, recovered, p.synced)
 		}
 		if p.synced.isMarked && max(restored.DiskStatus, restored.HardState.DiskStatus) == raft.DiskVerified {
 			p.fail("old disk is not trusted", "member %d recovered %+v after it synced %+v, and takes its disk for verified", p.id, recovered, p.synced)
 		}
-		p.damage.isLost, p.damage.isUndetected = true, restored.DiskStatus != raft.DiskStale
+		p.corruption.isLost, p.corruption.isUndetected = true, restored.DiskStatus != raft.DiskStale
 	}
-	if restored.DiskStatus == raft.DiskStale && synced.DiskStatus != raft.DiskStale && !p.damage.isPresent() {
+	if restored.DiskStatus == raft.DiskStale && synced.DiskStatus != raft.DiskStale && !p.corruption.isPresent() {
 		p.fail("no spurious failure", "member %d has an intact disk, but takes it for stale", p.id)
 	}
-	if restored.DiskStatus == raft.DiskStale && p.damage.isCorrupt {
-		p.damage.isLost = true
+	if restored.DiskStatus == raft.DiskStale && p.corruption.isCorrupt {
+		p.corruption.isLost = true
 	}
 	p.checkStopToken(restored)
 	p.synced = recovered

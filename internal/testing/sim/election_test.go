@@ -86,9 +86,9 @@ func TestFailoverTakesAtMost120Milliseconds(t *testing.T) {
 			runWithDefaultTimeouts(t, func(t *testing.T, s *simulation) {
 				// A real failure does not slow the next failover.
 				for range 2 {
-					survivor := s.findFollower()
+					remainingMember := s.findFollower()
 					inject(s.findLeader().host)
-					t.Logf("commit gap %v", survivor.measureCommit(120*time.Millisecond))
+					t.Logf("commit gap %v", remainingMember.measureCommit(120*time.Millisecond))
 					s.runFor(1500 * time.Millisecond)
 					s.healFaults()
 					s.runFor(6500 * time.Millisecond)
@@ -235,8 +235,8 @@ func TestDelayedProbeBeforeOneWayIsolationDelaysNoElection(t *testing.T) {
 		if len(s.listMembers()) == 3 {
 			s.runFor(30 * time.Second) // The others have no quorum until the links return.
 		}
-		survivor := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h != isolated && h != leader.host })]
-		survivor.measureCommit(time.Second)
+		remainingMember := s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h != isolated && h != leader.host })]
+		remainingMember.measureCommit(time.Second)
 	})
 }
 

@@ -45,7 +45,7 @@ func TestMassExpiryIsBoundedByKeysAndTakesSmallLeasesFirst(t *testing.T) {
 
 		renewed, clients, leader := clients[leaseCount-1], clients[:leaseCount-1], s.findLeader()
 		renewed.renewedAt = s.now // checkExpiry requires a full TTL from here.
-		leader.replica.RenewLease(renewed.id, auth.NoStamp, func(replica.Answer, error) {})
+		leader.replica.RenewLease(renewed.id, auth.NoStamp, func(replica.Response, error) {})
 		leader.finishStep()
 		s.waitUntil("the large leases expire", func() bool {
 			return !slices.ContainsFunc(clients, func(c *leaseClient) bool { return c.expiry == nil })
@@ -72,8 +72,8 @@ func TestRenewalWaitsOnlyForChangesOfItsOwnLease(t *testing.T) {
 
 		ttls := map[int64]int64{}
 		for _, id := range []int64{revoked.id, kept.id, granted.id} {
-			follower.replica.RenewLease(id, auth.NoStamp, newCallback(follower, func(answer replica.Answer, err error) {
-				ttls[id] = answer.TTL
+			follower.replica.RenewLease(id, auth.NoStamp, newCallback(follower, func(response replica.Response, err error) {
+				ttls[id] = response.TTL
 				if err != nil {
 					s.fail("scenario", "the renewal of lease %d failed: %v", id, err)
 				}

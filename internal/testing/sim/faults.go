@@ -41,7 +41,7 @@ func listFaults() []fault {
 		{"partition", (*host).injectPartition},
 		{"single-link partition", (*host).injectLinkPartition},
 		{"degraded links", (*host).injectDegradedLinks},
-		{"damaged packets", (*host).injectPacketDamage},
+		{"damaged packets", (*host).injectPacketCorruption},
 		{"stalled channels", (*host).injectChannelStall},
 		{"link reset", (*host).injectLinkReset},
 		{"disk stall", (*host).injectDiskStall},
@@ -52,9 +52,9 @@ func listFaults() []fault {
 		{"transient errors on all", (*host).injectSharedTransientErrors},
 		{corruptionFault, (*host).injectCorruption},
 		{segmentLossFault, (*host).injectSegmentLoss},
-		{"different damaged values on all", (*host).injectValueDamage},
+		{"different damaged values on all", (*host).injectValueCorruption},
 		{"one value damaged on all", (*host).injectValueLoss},
-		{"wiped disk", (*host).injectWipe},
+		{"wiped disk", (*host).injectErasure},
 		{"rolled-back disk", (*host).injectRollback},
 		{"rolled-back disks of several", (*host).injectSeveralRollbacks},
 		{"copy limit change", (*host).injectCopyLimitChange},
@@ -80,7 +80,7 @@ type faultState struct {
 	changeDeadlines []time.Duration
 	// isPermanent makes drawEnd return a time after the end of the run.
 	isPermanent bool
-	values      valueDamage
+	values      valueCorruption
 }
 
 func (s *simulation) startFaults() {
@@ -305,11 +305,13 @@ func (h *host) canLoseData(mayBeUndetected bool) bool {
 	if h.faults.values.isPresent() {
 		return false
 	}
-	isOtherDamaged := slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.damage.isPresent() })
-	if count := h.countOpenChanges(); count > 0 && (isOtherDamaged || h.oracle.configuration.CountVoters()-count < 3) {
+	isOtherCorrupted := slices.ContainsFunc(h.hosts, func(other *host) bool { return other != h && other.corruption.isPresent() })
+	if count := h.countOpenChanges(); count > 0 && (isOtherCorrupted || h.oracle.configuration.CountVoters()-count < 3) {
 		return false
 	}
-	unawareOthers := slices.DeleteFunc(slices.Clone(h.hosts), func(other *host) bool { return other == h || !other.damage.isUndetected && !other.damage.isCorrupt })
+	unawareOthers := slices.DeleteFunc(slices.Clone(h.hosts), func(other *host) bool {
+		return other == h || !other.corruption.isUndetected && !other.corruption.isCorrupt
+	})
 	if mayBeUndetected && len(unawareOthers) >= h.getToleratedCopyCount() {
 		return false
 	}
@@ -318,39 +320,39 @@ func (h *host) canLoseData(mayBeUndetected bool) bool {
 		if configuration.CountVoters() == 2 && !h.faults.changesMembership {
 			toleratedCount = 1
 		}
-		return countVoters(configuration, func(id uint64) bool { return id == h.id || h.getHost(id).damage.isPresent() }) > toleratedCount
+		return countVoters(configuration, func(id uint64) bool { return id == h.id || h.getHost(id).corruption.isPresent() }) > toleratedCount
 	})
 }
 
 // injectCorruption changes one byte. If it is in the log's last frame, recovery
 // sees a torn tail, and only the marker can reveal the loss.
 func (h *host) injectCorruption() bool {
-	if h.damage.isCorrupt || !h.canLoseData(true) {
+	if h.corruption.isCorrupt || !h.canLoseData(true) {
 		return false
 	}
 	path, offset := h.disk.CorruptRandomByte(h.random)
 	h.logger.Info("corrupted a byte", "member", h.id, "path", path, "offset", offset)
 	h.recordLossOfOnlyCopy(path, offset)
-	h.damage.isCorrupt = true
+	h.corruption.isCorrupt = true
 	if h.drawBool(0.5) {
 		h.injectCrash()
 	}
 	return true
 }
 
-func (h *host) injectWipe() bool {
+func (h *host) injectErasure() bool {
 	if !h.canLoseData(false) {
 		return false
 	}
-	h.replaceDisk(vfs.NewMemory(), damage{isLost: true})
+	h.replaceDisk(vfs.NewMemory(), corruption{isLost: true})
 	return true
 }
 
 // injectRollback alternates between copying the disk and restoring the copy.
 func (h *host) injectRollback() bool {
 	if h.backup == nil || h.drawBool(0.2) {
-		// A copy from the time of a sole voter would be a cluster of its own.
-		if h.process != nil && !h.damage.isCorrupt && h.process.status.CommittedConfiguration.CountVoters() > 1 {
+		// A copy from the time of a single voter would be a cluster of its own.
+		if h.process != nil && !h.corruption.isCorrupt && h.process.status.CommittedConfiguration.CountVoters() > 1 {
 			h.backup = h.disk.Clone()
 		}
 		return false
@@ -358,14 +360,14 @@ func (h *host) injectRollback() bool {
 	if !h.canLoseData(true) {
 		return false
 	}
-	h.replaceDisk(h.backup.Clone(), damage{isLost: true, isUndetected: true})
+	h.replaceDisk(h.backup.Clone(), corruption{isLost: true, isUndetected: true})
 	return true
 }
 
-func (h *host) replaceDisk(disk *vfs.Memory, result damage) {
+func (h *host) replaceDisk(disk *vfs.Memory, result corruption) {
 	h.injectCrash()
 	h.installDisk(disk)
-	h.damage = result
+	h.corruption = result
 	if h.drawBool(0.5) {
 		h.marker = storage.MarkerValue{}
 	}

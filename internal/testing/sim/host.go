@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxHosts bounds the founders plus the members that a run adds.
+	// maxHosts bounds the initial members plus the members that a run adds.
 	maxHosts = 8
 	// restartInterval is the period at which a supervisor starts a member that is not running.
 	restartInterval = 50 * time.Millisecond
@@ -44,7 +44,7 @@ type host struct {
 	failsNextSync  bool
 	hasFailedSync  bool
 	transient      transientFault
-	damage         damage
+	corruption     corruption
 	// backup is an earlier copy of disk, or nil.
 	backup *vfs.Memory
 	synced syncedState
@@ -56,8 +56,8 @@ type host struct {
 	peakBacklogBytes int64
 }
 
-// damage is data loss that a fault has caused and the member has not repaired.
-type damage struct {
+// corruption is data loss that a fault has caused and the member has not repaired.
+type corruption struct {
 	// isLost is set from the loss of acknowledged data until the next promotion is durable.
 	isLost bool
 	// isUndetected is set until the member has durably recorded that its disk is stale.
@@ -66,11 +66,11 @@ type damage struct {
 	isCorrupt bool
 	// isColdCopy is set with isLost for a stale disk that lacks nothing.
 	isColdCopy bool
-	// isForeign is set from the return of a machine whose replacement was promoted until its disk is stale.
-	isForeign bool
+	// isMismatched is set from the return of a machine whose replacement was promoted until its disk is stale.
+	isMismatched bool
 }
 
-func (d damage) isPresent() bool { return d.isLost || d.isCorrupt }
+func (d corruption) isPresent() bool { return d.isLost || d.isCorrupt }
 
 func (s *simulation) addHost() *host {
 	h := &host{simulation: s, id: uint64(len(s.hosts) + 1)}
@@ -87,9 +87,9 @@ func (h *host) describeMember() raft.Member {
 
 func (s *simulation) foundCluster() {
 	var members []raft.Member
-	for index := range s.parameters.founderCount + s.parameters.learnerCount {
+	for index := range s.parameters.initialMemberCount + s.parameters.learnerCount {
 		member := s.addHost().describeMember()
-		member.Generation, member.IsLearner = s.random.Uint64()|1, index >= s.parameters.founderCount
+		member.Generation, member.IsLearner = s.random.Uint64()|1, index >= s.parameters.initialMemberCount
 		members = append(members, member)
 	}
 	configuration := raft.NewConfiguration(members)
@@ -176,16 +176,16 @@ var errNotAdded = errors.New("no reachable member lists this member")
 
 // establishIdentity stands in for package formation, and then writes what
 // package member does. The identity is a nonce and the initial configuration.
-// founders is nil unless this process forms the cluster.
-func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored, founders *raft.Configuration) (*raft.Configuration, error) {
+// initial members is nil unless this process forms the cluster.
+func (h *host) establishIdentity(store *storage.Storage, restored *raft.Restored, initialMembers *raft.Configuration) (*raft.Configuration, error) {
 	if identity := store.ReadIdentity(); identity != nil {
 		return raft.DecodeConfiguration(identity[nonceBytes:])
 	}
-	configuration, nonce := founders, h.random.Uint64()|1
-	if founders == nil {
+	configuration, nonce := initialMembers, h.random.Uint64()|1
+	if initialMembers == nil {
 		configuration, restored.DiskStatus = h.discoverConfiguration(), raft.DiskStale
 	} else {
-		nonce, restored.DiskStatus = founders.FindMember(h.id).Generation, raft.DiskVerified
+		nonce, restored.DiskStatus = initialMembers.FindMember(h.id).Generation, raft.DiskVerified
 	}
 	if configuration.FindMember(h.id) == nil {
 		return nil, errNotAdded

@@ -36,7 +36,7 @@ func listBlockingFaults() []fault {
 		{"stale disk", func(h *host) bool {
 			h.schedule(200*time.Millisecond, func() {
 				h.killProcess()
-				h.marker, h.damage = storage.MarkerValue{Term: math.MaxUint64}, damage{isLost: true}
+				h.marker, h.corruption = storage.MarkerValue{Term: math.MaxUint64}, corruption{isLost: true}
 			})
 			return true
 		}},

@@ -2,14 +2,14 @@ package sim
 
 import "steadykv.example/steadykv/internal/consensus/raft"
 
-// selectLearners adds permanent learners to the founders, and gives the hosts zones. A learner
+// selectLearners adds permanent learners to the initial members, and gives the hosts zones. A learner
 // in a zone without a voter is fed by another learner, and learners of different zones have no link.
 func (s *simulation) selectLearners() {
 	p := &s.parameters
-	p.learnerCount = min(2+s.random.IntN(3), maxHosts-p.founderCount)
+	p.learnerCount = min(2+s.random.IntN(3), maxHosts-p.initialMemberCount)
 	learnerZones := choose(s, []string{""}, []string{"far"}, []string{"near", "far", "far"})
 	for index := range p.zones {
-		if index < p.founderCount {
+		if index < p.initialMemberCount {
 			p.zones[index] = "near"
 		} else {
 			p.zones[index] = choose(s, learnerZones...)

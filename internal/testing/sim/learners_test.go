@@ -39,12 +39,12 @@ func TestLearnerMasksAFaultAnywhereOnItsPath(t *testing.T) {
 			t.Parallel()
 			for _, isFollower := range []bool{false, true} {
 				runWithLearners(t, func(s *simulation, learner *host) {
-					victim := s.getHost(learner.process.status.FeedSource)
-					for isFollower && victim.process.status.FeedSource != 0 {
-						victim = s.getHost(victim.process.status.FeedSource)
+					faultTarget := s.getHost(learner.process.status.FeedSource)
+					for isFollower && faultTarget.process.status.FeedSource != 0 {
+						faultTarget = s.getHost(faultTarget.process.status.FeedSource)
 					}
 					s.faults.isPermanent = true
-					inject(victim)
+					inject(faultTarget)
 					// A write needs the new path in both directions.
 					learner.measureCommit(230 * time.Millisecond)
 				})
@@ -79,8 +79,8 @@ func TestFedLearnerBecomesAVoterAndLeads(t *testing.T) {
 	})
 }
 
-// A value counts as lost only once every other member has reported a damaged copy.
-func TestLearnerAsksOtherGroupsForADamagedValue(t *testing.T) {
+// A value counts as lost only once every other member has reported a corrupted copy.
+func TestLearnerAsksOtherGroupsForACorruptedValue(t *testing.T) {
 	runConfigured(t, 1, func(p *parameters) {
 		p.learnerCount, p.zones = 2, [maxHosts]string{"a", "b", "c"}
 		p.initialCopyLimit, p.holdProbability, p.raft = new(raft.AnyCopies), 0, raft.Config{}

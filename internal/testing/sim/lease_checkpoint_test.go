@@ -54,7 +54,7 @@ func TestRenewalClearsCheckpointBeforeItIsAcknowledged(t *testing.T) {
 		s.waitUntil("the lease has a checkpoint", hasCheckpoint)
 		isRenewed := false
 		client.renewedAt = s.now
-		leader.replica.RenewLease(client.id, auth.NoStamp, func(answer replica.Answer, err error) { isRenewed = err == nil && answer.TTL == ttlSeconds })
+		leader.replica.RenewLease(client.id, auth.NoStamp, func(response replica.Response, err error) { isRenewed = err == nil && response.TTL == ttlSeconds })
 		leader.finishStep()
 		s.waitUntil("the lease is renewed", func() bool { return isRenewed })
 		if hasCheckpoint() {

@@ -71,7 +71,7 @@ func TestLeasesExpireWhileChannelsDeliverInBursts(t *testing.T) {
 func requireTimelyExpiry(t *testing.T, stallDuration time.Duration) {
 	result := runScenario(1, newTestOptions(), func(s *simulation) {
 		p := &s.parameters
-		p.founderCount, p.raft.HeartbeatInterval, p.raft.ElectionTimeout = 3, 200*time.Millisecond, time.Second
+		p.initialMemberCount, p.raft.HeartbeatInterval, p.raft.ElectionTimeout = 3, 200*time.Millisecond, time.Second
 		p.stepLatency, p.linkLatency = 100*time.Microsecond, time.Millisecond
 		s.foundCluster()
 		s.workload.writes = map[string]*write{}

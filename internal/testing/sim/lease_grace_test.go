@@ -22,7 +22,7 @@ func (s *simulation) grantThrough(carrier *host, ttl time.Duration) *leaseClient
 	carrier.process.finishStep()
 	s.waitUntil("the lease is granted", func() bool { return isDone })
 	client.renewedAt, isDone = s.now, false
-	carrier.process.replica.RenewLease(client.id, auth.NoStamp, func(_ replica.Answer, err error) { isDone = err == nil })
+	carrier.process.replica.RenewLease(client.id, auth.NoStamp, func(_ replica.Response, err error) { isDone = err == nil })
 	carrier.process.finishStep()
 	s.waitUntil("the lease is renewed", func() bool { return isDone })
 	return client

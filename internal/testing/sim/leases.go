@@ -64,10 +64,10 @@ func (s *simulation) keepLeaseAlive(client *leaseClient) {
 
 func (p *process) submitRenewal(client *leaseClient) {
 	submittedAt, existed, isRenewal := p.now, p.oracle.model.leases[client.id], p.drawBool(0.85)
-	checkAnswer := func(answer replica.Answer, err error) {
+	checkResponse := func(response replica.Response, err error) {
 		switch {
 		case err != nil:
-		case answer.TTL == 0:
+		case response.TTL == 0:
 			p.count("renewal of an ended lease")
 			if p.oracle.model.leases[client.id] {
 				p.fail("lease exists", "member %d reports that the granted lease %d does not exist", p.id, client.id)
@@ -81,14 +81,14 @@ func (p *process) submitRenewal(client *leaseClient) {
 		}
 	}
 	if x := p.chooseProxy(); x != nil && isRenewal {
-		x.renewals.submitRenewal(client.id, checkAnswer)
+		x.renewals.submitRenewal(client.id, checkResponse)
 		return
 	}
-	done := newCallback(p, checkAnswer)
+	done := newCallback(p, checkResponse)
 	switch {
 	case p.options.defect == defectRenewLocally:
 		granted, _ := p.machine.Leases().Get(client.id)
-		done(replica.Answer{TTL: max(granted.TTL, 1)}, nil)
+		done(replica.Response{TTL: max(granted.TTL, 1)}, nil)
 	case isRenewal:
 		p.replica.RenewLease(client.id, auth.NoStamp, done)
 	default:

@@ -50,7 +50,7 @@ func (s *simulation) checkMajorityLiveness() {
 	s.faults.isPermanent = true
 	isFaulty := map[uint64]bool{}
 	lacksMajority := func(configuration *raft.Configuration) bool {
-		return countVoters(configuration, func(id uint64) bool { return isFaulty[id] || s.getHost(id).damage.isPresent() }) > (configuration.CountVoters()-1)/2
+		return countVoters(configuration, func(id uint64) bool { return isFaulty[id] || s.getHost(id).corruption.isPresent() }) > (configuration.CountVoters()-1)/2
 	}
 	for _, index := range s.random.Perm(len(s.hosts)) {
 		h := s.hosts[index]
@@ -95,7 +95,7 @@ func (s *simulation) checkMajorityLiveness() {
 // stopBlockingMembers acts as the operator who stops a faulty member that status names for its longer log.
 // That loses no acknowledged write unless a disk is old, which the members cannot know.
 func (s *simulation) stopBlockingMembers(isFaulty map[uint64]bool) {
-	if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isUndetected }) {
+	if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.corruption.isUndetected }) {
 		return
 	}
 	for _, h := range s.hosts {
@@ -118,7 +118,7 @@ func (s *simulation) isBlockedByStaleLogBesideCopy(isFaulty map[uint64]bool) boo
 	}
 	majority, diskCount := s.oracle.configuration.CountVoters()/2+1, countHealthyVoters(raft.DiskUnverified)
 	return countHealthyVoters(raft.DiskVerified) < majority && diskCount >= majority && diskCount < countRequiredDisks(s.oracle.configuration) &&
-		slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isUndetected }) &&
+		slices.ContainsFunc(s.hosts, func(h *host) bool { return h.corruption.isUndetected }) &&
 		slices.ContainsFunc(s.hosts, func(h *host) bool {
 			return isFaulty[h.id] && h.findBlockingMember(isFaulty) == h.id && h.process.status.Recovery == raft.RecoveryAcceptOld && s.now >= h.pausedUntil
 		})
@@ -135,7 +135,7 @@ func (h *host) findBlockingMember(isFaulty map[uint64]bool) uint64 {
 		return 0
 	case p.status.Recovery == raft.RecoveryAcceptUnverified:
 		return p.status.BlockingMember
-	case p.status.Recovery == raft.RecoveryAcceptOld && h.damage.isLost && !h.damage.isColdCopy && !slices.ContainsFunc(h.listMembers(), hasWholeLog):
+	case p.status.Recovery == raft.RecoveryAcceptOld && h.corruption.isLost && !h.corruption.isColdCopy && !slices.ContainsFunc(h.listMembers(), hasWholeLog):
 		return h.id
 	default:
 		return 0
@@ -158,7 +158,7 @@ func (s *simulation) checkConvergence() {
 	start := s.now
 	s.runUntil("full liveness", progressTimeout, func() string {
 		// With intact disks, even a full power loss needs no operator.
-		if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.damage.isPresent() }) || s.faults.changesMembership {
+		if slices.ContainsFunc(s.hosts, func(h *host) bool { return h.corruption.isPresent() }) || s.faults.changesMembership {
 			s.acceptDisksIfSafe()
 		}
 		if s.isCompareResultLost() {
@@ -253,9 +253,9 @@ func (p *process) checkDiskUsage() {
 		liveBytes += int64(len(event.Kv.Value) + versionOverheadBytes)
 	}
 	limit := 2*liveBytes + p.peakBacklogBytes + 2*config.MinReplayBytes + checkpointFactor*stats.CheckpointBytes + spareSegmentCount*int64(config.SegmentBytes)
-	// A damaged value keeps its segment, which a large value may have made oversized.
-	damagedCount, _ := p.storage.CountDamagedValues()
-	limit += damagedCount * int64(config.SegmentBytes+16*p.parameters.maxValueBytes)
+	// A corrupted value keeps its segment, which a large value may have made oversized.
+	corruptedCount, _ := p.storage.CountCorruptedValues()
+	limit += corruptedCount * int64(config.SegmentBytes+16*p.parameters.maxValueBytes)
 	if config.PoolHorizon == 0 {
 		limit += stats.FreeBytes // the default keeps free files while the log is written
 	}
@@ -268,7 +268,7 @@ func (s *simulation) describeCluster() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "applied index %d, configuration %+v\n", s.oracle.getLastIndex(), *s.oracle.configuration)
 	for _, h := range s.hosts {
-		fmt.Fprintf(&text, "member %d: damage=%+v is_removed=%t", h.id, h.damage, h.isRemoved)
+		fmt.Fprintf(&text, "member %d: damage=%+v is_removed=%t", h.id, h.corruption, h.isRemoved)
 		if p := h.process; p != nil {
 			status := p.replica.GetStatus()
 			fmt.Fprintf(&text, " mode=%s (%s) applied=%d complete_history=%t pending_requests=%d\n\t%+v", status.Mode, status.ModeReason,

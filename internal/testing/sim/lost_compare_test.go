@@ -18,7 +18,7 @@ func TestLaggingMemberImportsResultOfCollidingCompare(t *testing.T) {
 		var lost *mvccpb.KeyValue
 		s.waitUntil("a current value can be damaged", func() bool {
 			var values [][]byte
-			segments, values = s.listDamageableValues()
+			segments, values = s.listCorruptibleValues()
 			for _, current := range s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision) {
 				if containsValue(values, current.Value) {
 					lost = current
@@ -29,7 +29,7 @@ func TestLaggingMemberImportsResultOfCollidingCompare(t *testing.T) {
 		s.workload.isPaused, s.faults.values.lost = true, [][]byte{lost.Value}
 		for i, h := range s.hosts {
 			h.process.maintenance.starvedUntil = s.now + time.Hour
-			s.damageValue(segments[i], lost.Value)
+			s.corruptValue(segments[i], lost.Value)
 		}
 		s.findFollower().process.applier.starvedUntil = s.now + time.Hour
 		leader, operand := s.findLeader(), bytes.Clone(lost.Value)
@@ -54,13 +54,13 @@ func TestNoMemberGuessesResultOfCompareOfLostValue(t *testing.T) {
 	runCompareOfLostValue(t, true)
 }
 
-// runCompareOfLostValue damages every copy of a value, commits a compare of it, and restarts all members before they apply that.
+// runCompareOfLostValue corrupts every copy of a value, commits a compare of it, and restarts all members before they apply that.
 func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
 	counters := runConfigured(t, 3, func(p *parameters) { p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0 }, func(s *simulation) {
 		var segments [][]segmentFile
 		s.waitUntil("a current value can be damaged", func() bool {
 			var values [][]byte
-			segments, values = s.listDamageableValues()
+			segments, values = s.listCorruptibleValues()
 			for _, current := range s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision) {
 				if containsValue(values, current.Value) {
 					s.faults.values.lost = append(s.faults.values.lost, current.Value)
@@ -72,7 +72,7 @@ func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
 		for i, h := range s.hosts {
 			h.process.applier.starvedUntil, h.process.maintenance.starvedUntil = s.now+time.Hour, s.now+time.Hour
 			for _, value := range s.faults.values.lost {
-				s.damageValue(segments[i], value)
+				s.corruptValue(segments[i], value)
 			}
 		}
 		leader := s.findLeader()

@@ -23,7 +23,7 @@ func (h *host) injectMembershipChange() bool {
 		change = raft.Change{Type: raft.ChangePromote, Member: configuration.Members[learner]}
 	}
 	change.Member.IsLearner = change.Type == raft.ChangeAdd && s.drawBool(0.5)
-	if !s.canTolerateDamageAfter(change) {
+	if !s.canTolerateCorruptionAfter(change) {
 		return false
 	}
 	switch change.Type {
@@ -50,7 +50,7 @@ func (h *host) injectMembershipChange() bool {
 	index := len(s.faults.changeDeadlines)
 	s.faults.changeDeadlines = append(s.faults.changeDeadlines, s.now+2*s.parameters.requestTimeout)
 	p.pendingChangeCount++
-	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Answer, err error) {
+	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Response, err error) {
 		p.pendingChangeCount--
 		if err == nil {
 			s.count("membership changed")
@@ -67,7 +67,7 @@ func (h *host) injectMembershipChange() bool {
 // addJoiner adds a host that joins once a member lists it. Its empty disk counts as lost.
 func (s *simulation) addJoiner() *host {
 	added := s.addHost()
-	added.damage.isLost = true
+	added.corruption.isLost = true
 	added.supervise()
 	return added
 }
@@ -90,21 +90,21 @@ func (s *simulation) countOpenChanges() (count int) {
 	return count
 }
 
-// canTolerateDamageAfter reports whether the members that lost data stay a
-// minority. The leader cannot refuse a change for damage that it has not seen.
-func (s *simulation) canTolerateDamageAfter(change raft.Change) bool {
-	isDamaged := func(id uint64) bool {
-		return s.getHost(id).damage.isPresent() && (change.Type != raft.ChangeRemove || id != change.Member.ID)
+// canTolerateCorruptionAfter reports whether the members that lost data stay a
+// minority. The leader cannot reject a change for corruption that it has not seen.
+func (s *simulation) canTolerateCorruptionAfter(change raft.Change) bool {
+	isCorrupted := func(id uint64) bool {
+		return s.getHost(id).corruption.isPresent() && (change.Type != raft.ChangeRemove || id != change.Member.ID)
 	}
-	if !slices.ContainsFunc(s.hosts, func(h *host) bool { return isDamaged(h.id) }) || change.Type == raft.ChangeUpdate || change.Member.IsLearner {
+	if !slices.ContainsFunc(s.hosts, func(h *host) bool { return isCorrupted(h.id) }) || change.Type == raft.ChangeUpdate || change.Member.IsLearner {
 		return true
 	}
 	configuration := s.oracle.configuration
-	damagedCount, voterCount := countVoters(configuration, isDamaged), configuration.CountVoters()+1
+	corruptedCount, voterCount := countVoters(configuration, isCorrupted), configuration.CountVoters()+1
 	if change.Type == raft.ChangeRemove {
 		voterCount -= 2
-	} else if change.Type == raft.ChangeAdd || isDamaged(change.Member.ID) {
-		damagedCount++
+	} else if change.Type == raft.ChangeAdd || isCorrupted(change.Member.ID) {
+		corruptedCount++
 	}
-	return s.countOpenChanges() == 0 && len(s.oracle.listPossibleConfigurations()) == 1 && damagedCount <= (voterCount-1)/2
+	return s.countOpenChanges() == 0 && len(s.oracle.listPossibleConfigurations()) == 1 && corruptedCount <= (voterCount-1)/2
 }

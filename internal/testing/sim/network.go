@@ -28,9 +28,9 @@ type link struct {
 	degradedUntil                       time.Duration
 	lossProbability, reorderProbability float64
 	extraDelay                          time.Duration
-	// damageProbability applies to each message before damagedUntil.
-	damagedUntil      time.Duration
-	damageProbability float64
+	// corruptionProbability applies to each message before corruptedUntil.
+	corruptedUntil        time.Duration
+	corruptionProbability float64
 
 	// queue is the sequenced channel. isDelivering is set while an event will deliver its head.
 	queue        []sequencedMessage
@@ -96,7 +96,7 @@ func (p *process) SendDatagram(to uint64, message []byte) {
 	p.addToDigest(xxhash.Sum64(message))
 	p.checkDatagram(message)
 	l, peer := p.getLink(to), p.getHost(to)
-	if p.now < l.blockedUntil || !p.hasSession(peer) || p.drawDamage(to) {
+	if p.now < l.blockedUntil || !p.hasSession(peer) || p.drawCorruption(to) {
 		return
 	}
 	delay := p.drawLatency(p.parameters.linkLatency)
@@ -136,7 +136,7 @@ func (p *process) Send(to uint64, parts ...[]byte) bool {
 			message.arrivesAt += retransmissionDelay
 		}
 	}
-	if p.drawDamage(to) && !p.damageBatch(message.data) {
+	if p.drawCorruption(to) && !p.corruptBatch(message.data) {
 		message.arrivesAt += retransmissionDelay
 	}
 	l.queue = append(l.queue, message)

@@ -44,7 +44,7 @@ func TestChecksRejectFalsifiedRecords(t *testing.T) {
 			p.runHousekeeping()
 		},
 		"old disk is not trusted": func(_ *simulation, p *process) {
-			p.damage.isLost = true
+			p.corruption.isLost = true
 			p.checkRestored(raft.Restored{DiskStatus: raft.DiskVerified})
 		},
 		"no spurious failure": func(_ *simulation, p *process) { p.handleDiskFailure(errCrashed) },
@@ -54,7 +54,7 @@ func TestChecksRejectFalsifiedRecords(t *testing.T) {
 		},
 	} {
 		result := runScenario(1, Options{}, func(s *simulation) {
-			s.parameters.founderCount, s.parameters.triggerProbability = 3, 0
+			s.parameters.initialMemberCount, s.parameters.triggerProbability = 3, 0
 			s.foundCluster()
 			s.startWorkload()
 			s.runFor(2 * time.Second)

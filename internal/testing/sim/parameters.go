@@ -16,7 +16,7 @@ import (
 // parameters are drawn once per run. The sizes are tiny, so that checkpoints,
 // cleaning, trimming and imports occur within seconds.
 type parameters struct {
-	founderCount                  int
+	initialMemberCount            int
 	raft                          raft.Config
 	health                        health.Config
 	routing                       routing.Config
@@ -45,7 +45,7 @@ type parameters struct {
 	checkpointProbability float64
 	// initialCopyLimit, unless nil, founds the cluster at version.MaxCluster with that limit.
 	initialCopyLimit *raft.CopyLimit
-	// learnerCount hosts after the first founderCount found the cluster as permanent learners.
+	// learnerCount hosts after the first initialMemberCount found the cluster as permanent learners.
 	learnerCount int
 	// zones[i] is the zone of hosts[i].
 	zones [maxHosts]string
@@ -57,7 +57,7 @@ func (s *simulation) drawParameters() parameters {
 	const kibibyte = 1 << 10
 	segmentBytes := choose(s, 4, 8, 32) * kibibyte
 	drawn := parameters{
-		founderCount: choose(s, 1, 2, 2, 3, 3, 3, 3, 3, 5, 5, 5, 5),
+		initialMemberCount: choose(s, 1, 2, 2, 3, 3, 3, 3, 3, 5, 5, 5, 5),
 		raft: raft.Config{
 			ElectionTimeout:  choose[time.Duration](s, 100, 0, 0) * time.Millisecond,
 			MaxLogBytes:      choose(s, 4, 8, 32, 1024) * kibibyte,

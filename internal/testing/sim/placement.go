@@ -14,7 +14,7 @@ func (h *host) injectPlacementChange() bool {
 	if p == nil || change.Validate(h.oracle.configuration) != nil {
 		return false
 	}
-	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Answer, err error) {
+	p.replica.ChangeMembership(change, newCallback(p, func(_ replica.Response, err error) {
 		if err == nil {
 			h.count("placement changed")
 		}

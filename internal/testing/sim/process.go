@@ -57,7 +57,7 @@ type process struct {
 	unsyncedWrites  []loggedWrite
 	unapplied       []*appendedEntry
 	catchUp         catchUp
-	// pendingRequestCount counts the client requests that have no answer yet.
+	// pendingRequestCount counts the client requests that have no response yet.
 	pendingRequestCount int
 	// pendingChangeCount counts the membership changes among them.
 	pendingChangeCount int
@@ -71,13 +71,13 @@ type process struct {
 	recoveryRecord     worker.RecoveryRecord
 }
 
-func (h *host) startProcess(founders *raft.Configuration) error {
+func (h *host) startProcess(initialMembers *raft.Configuration) error {
 	store, err := h.openStorage()
 	if err != nil {
 		return err
 	}
 	restored := store.TakeRestored()
-	initial, err := h.establishIdentity(store, &restored, founders)
+	initial, err := h.establishIdentity(store, &restored, initialMembers)
 	if err != nil || h.hasCrashed {
 		store.CloseWithoutFlush()
 		return err
@@ -89,7 +89,7 @@ func (h *host) startProcess(founders *raft.Configuration) error {
 	p.SetConfiguration(initial)
 
 	raftConfig := h.parameters.raft
-	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsFounder = h.id, p.incarnation, initial, founders != nil
+	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsInitialMember = h.id, p.incarnation, initial, initialMembers != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
 	raftConfig.FirstGeneration, raftConfig.ReadWallClock = readNonce(store), p.readWallClock
 	raftConfig.DiskLog = store.GetDiskLog()
@@ -313,7 +313,7 @@ func (p *process) runHousekeeping() {
 	p.counters["relocated bytes"] += int(stats.RelocatedBytes - p.stats.RelocatedBytes)
 	p.stats = stats
 	p.delayTrim()
-	p.checkValueDamage()
+	p.checkValueCorruption()
 	p.reportClients()
 	p.maintenance.wake()
 }

@@ -16,7 +16,7 @@ const (
 	proxyCount = 2
 	// proxyPollInterval is the mean time until a proxy notices a reset, or its streams advance.
 	proxyPollInterval = 5 * time.Millisecond
-	// proxyProgressTimeout covers the trials and the dials by which a proxy replaces both its members.
+	// proxyProgressTimeout covers the probes and the dials by which a proxy replaces both its members.
 	proxyProgressTimeout = time.Minute
 )
 
@@ -38,8 +38,8 @@ type proxy struct {
 	// waiting has the writes that need the session which is being opened.
 	waiting  []*write
 	renewals renewalRelay
-	// lastAnswerAt is the latest start time of a call that a member has answered, other than a trial.
-	lastAnswerAt time.Duration
+	// lastResponseAt is the latest start time of a call that a member has answered, other than a probe.
+	lastResponseAt time.Duration
 }
 
 // proxyConnection is a proxy's connection to one process.
@@ -48,8 +48,8 @@ type proxyConnection struct {
 	member            *hedging.Member
 	server            *process
 	isRetired, isLost bool
-	// unanswered ends each copy that may still be pending.
-	unanswered []func(error)
+	// awaitingResponse ends each copy that may still be pending.
+	awaitingResponse []func(error)
 }
 
 // configureProxies precedes foundCluster. Its draws leave the parameters of the other runs unchanged.
@@ -129,14 +129,14 @@ func (x *proxy) maintain() {
 	for _, member := range plan.Retired {
 		x.findConnection(member).isRetired = true
 	}
-	for _, member := range plan.Trials {
+	for _, member := range plan.Probes {
 		x.count("proxy trial")
 		x.startCall(&proxyCall{
-			kind: hedging.KindRead, state: x.policy.NewTrial(member, x.getTime()), deadline: x.now + x.policy.GetStallTimeout(),
+			kind: hedging.KindRead, state: x.policy.NewProbe(member, x.getTime()), deadline: x.now + x.policy.GetStallTimeout(),
 			serve: func(p *process, reply func(error)) {
-				p.replica.Read(newCallback(p, func(_ replica.Answer, err error) { reply(err) }))
+				p.replica.Read(newCallback(p, func(_ replica.Response, err error) { reply(err) }))
 			},
-			finish: func(hedging.Verdict, error) {},
+			finish: func(hedging.Decision, error) {},
 		})
 	}
 	x.scheduleMaintenance()
@@ -188,7 +188,7 @@ func (c *proxyConnection) call(extraDelay time.Duration, serve func(p *process, 
 			finish(err)
 		}
 	}
-	c.unanswered = append(c.unanswered, finishOnce)
+	c.awaitingResponse = append(c.awaitingResponse, finishOnce)
 	reply := func(err error) { c.transmit(0, func() { finishOnce(err) }) }
 	c.transmit(extraDelay, func() { c.server.runLater(func() { serve(c.server, reply) }) })
 }
@@ -197,16 +197,16 @@ func (c *proxyConnection) close() {
 	x := c.proxy
 	c.isLost, x.connections = true, slices.DeleteFunc(x.connections, func(other *proxyConnection) bool { return other == c })
 	x.policy.RemoveMember(c.member, errConnectionLost, x.getTime())
-	for _, finish := range c.unanswered {
+	for _, finish := range c.awaitingResponse {
 		finish(errConnectionLost)
 	}
 }
 
-// checkProxyLiveness requires that each proxy gets an answer to a new call, unless isExempt.
+// checkProxyLiveness requires that each proxy gets a response to a new call, unless isExempt.
 func (s *simulation) checkProxyLiveness(isExempt func() bool) {
 	start := s.now
 	s.runUntil("proxy liveness", proxyProgressTimeout, func() string {
-		if slices.ContainsFunc(s.workload.proxies, func(x *proxy) bool { return x.lastAnswerAt <= start }) && !isExempt() {
+		if slices.ContainsFunc(s.workload.proxies, func(x *proxy) bool { return x.lastResponseAt <= start }) && !isExempt() {
 			return "no write through a proxy has succeeded"
 		}
 		return ""

@@ -27,8 +27,8 @@ type proxyCall struct {
 	serve func(p *process, reply func(error))
 	// prepareCopy, unless it is nil, replaces serve before each copy is sent.
 	prepareCopy func() func(p *process, reply func(error))
-	// finish gets VerdictPending at the deadline. err is that of the last copy that ended.
-	finish func(verdict hedging.Verdict, err error)
+	// finish gets DecisionPending at the deadline. err is that of the last copy that ended.
+	finish func(decision hedging.Decision, err error)
 
 	lastErr    error
 	stepCount  int
@@ -40,19 +40,19 @@ func (x *proxy) startCall(c *proxyCall) {
 	c.advance()
 }
 
-func (x *proxy) startClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Verdict, error)) {
+func (x *proxy) startClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Decision, error)) {
 	x.startCall(x.newClientCall(kind, serve, finish))
 }
 
-func (x *proxy) newClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Verdict, error)) *proxyCall {
+func (x *proxy) newClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Decision, error)) *proxyCall {
 	startedAt := x.now
 	return &proxyCall{
 		kind: kind, state: x.policy.NewCall(kind, x.getTime()), deadline: x.now + choose(x.simulation, 50*time.Millisecond, time.Second, 3*time.Second), serve: serve,
-		finish: func(verdict hedging.Verdict, err error) {
-			if verdict == hedging.VerdictAnswered {
-				x.lastAnswerAt = max(x.lastAnswerAt, startedAt)
+		finish: func(decision hedging.Decision, err error) {
+			if decision == hedging.DecisionResponded {
+				x.lastResponseAt = max(x.lastResponseAt, startedAt)
 			}
-			finish(verdict, err)
+			finish(decision, err)
 		},
 	}
 }
@@ -64,13 +64,13 @@ func (c *proxyCall) advance() {
 	if target := c.findConnection(step.Target); target != nil {
 		c.sendCopy(target, step.CopyIndex)
 	}
-	if verdict := c.plantVerdictDefect(step.Verdict); verdict != hedging.VerdictPending || c.now >= c.deadline {
+	if decision := c.plantHealthStatusDefect(step.Decision); decision != hedging.DecisionPending || c.now >= c.deadline {
 		c.isFinished = true
 		c.schedule(c.policy.GetGracePeriod(&c.state), func() {
 			c.policy.FinishCall(&c.state, c.getTime())
 			c.serve = nil
 		})
-		c.finish(verdict, c.lastErr)
+		c.finish(decision, c.lastErr)
 		return
 	}
 	c.scheduleAt(step.WakeTime, func() {
@@ -96,7 +96,7 @@ func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
 		if err == nil && !c.faults.isStopped && c.drawBool(0.15) {
 			err = errConnectionLost // A reset of only this stream repeats far more calls than the budget of copies would.
 		}
-		outcome := hedging.OutcomeAnswer
+		outcome := hedging.OutcomeResponse
 		c.lastErr = err
 		if err != nil {
 			outcome = upstream.ClassifyError(c.kind, err)
@@ -120,8 +120,8 @@ func (x *proxy) submitWrite(request *write) {
 	command := append(state.AppendIdentity(nil, id, x.plantDigestDefect(xxhash.Sum64(request.command))), request.command...)
 	identified, fenced, fenceSession := &identifiedWrite{write: request}, &hedging.FencedWrite{Fence: &x.fence}, x.slots.GetFenceSession()
 	request.sender = x
-	call := x.newClientCall(hedging.KindWrite, nil, func(verdict hedging.Verdict, err error) {
-		x.slots.Release(x.plantSequenceDefect(id, verdict))
+	call := x.newClientCall(hedging.KindWrite, nil, func(decision hedging.Decision, err error) {
+		x.slots.Release(x.plantSequenceDefect(id, decision))
 		isSessionLost := errors.Is(err, requestid.ErrUnknownSession)
 		if isSessionLost {
 			x.slots.RemoveSession(id.Session)
@@ -131,10 +131,10 @@ func (x *proxy) submitWrite(request *write) {
 			x.slots.RemoveSession(fenceSession)
 		}
 		switch {
-		case verdict == hedging.VerdictAnswered:
+		case decision == hedging.DecisionResponded:
 			x.count("proxied write acknowledged")
 			x.acknowledgeWrite(request)
-		case verdict != hedging.VerdictRefused:
+		case decision != hedging.DecisionRejected:
 			x.count("proxied write with unknown outcome")
 			request.abandonedAt = x.now
 			if x.options.defect != defectKeepFloor {
@@ -144,13 +144,13 @@ func (x *proxy) submitWrite(request *write) {
 			x.count("write repeated in a new session")
 			x.submitWrite(request)
 		default:
-			request.isRefused = true
-			x.checkRefusal(request)
+			request.isRejected = true
+			x.checkRejection(request)
 		}
 	})
 	call.prepareCopy = func() func(*process, func(error)) {
 		if errors.Is(call.lastErr, requestid.ErrFenced) {
-			fenced.RecordRefusal()
+			fenced.RecordRejection()
 		}
 		fence := requestid.Fence{Session: fenceSession}
 		fence.Floor, fence.Number = fenced.NumberCopy()
@@ -182,10 +182,10 @@ func (x *proxy) openSession() {
 			session.Index = max(session.Index, result.SessionIndex)
 			reply(err)
 		}))
-	}, func(verdict hedging.Verdict, err error) {
+	}, func(decision hedging.Decision, err error) {
 		waiting := x.waiting
 		x.waiting = nil
-		if verdict == hedging.VerdictAnswered && err == nil {
+		if decision == hedging.DecisionResponded && err == nil {
 			x.slots.AddSession(session, open.SlotCount)
 			for _, request := range waiting[:min(len(waiting), open.SlotCount)] {
 				x.submitWrite(request)
@@ -194,7 +194,7 @@ func (x *proxy) openSession() {
 	})
 }
 
-// serveCopy checks the answer to every copy, even if its call has ended.
+// serveCopy checks the response to every copy, even if its call has ended.
 func (p *process) serveCopy(request *write, command state.Command, reply func(error)) {
 	if p.isLocalReadFailure(p.machine.CheckValues(command)) {
 		reply(apierror.ErrRedirect)
@@ -206,7 +206,7 @@ func (p *process) serveCopy(request *write, command state.Command, reply func(er
 		case !result.IsRecorded:
 			err = result.Err
 			p.count("copy refused: " + status.Convert(err).Message())
-		case !p.checkAnswer(request, result):
+		case !p.checkResponse(request, result):
 			err = errUnreadableResponse
 		case result.Txn != nil && result.Revision < p.machine.Store().CompactRevision():
 			p.count("copy answered from compacted history")

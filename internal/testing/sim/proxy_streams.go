@@ -184,26 +184,26 @@ type renewalRelay struct {
 	route    route
 	renewals *watchrelay.Renewals
 	// callbacks has those of the unanswered renewals of each lease, in order.
-	callbacks map[int64][]func(replica.Answer, error)
+	callbacks map[int64][]func(replica.Response, error)
 	// responses is the queue of the current upstream stream. A nil element ends that stream.
 	responses *[]*pb.LeaseKeepAliveResponse
 }
 
 func (x *proxy) startRenewalRelay() {
 	r := &x.renewals
-	*r = renewalRelay{route: route{proxy: x}, callbacks: map[int64][]func(replica.Answer, error){}}
+	*r = renewalRelay{route: route{proxy: x}, callbacks: map[int64][]func(replica.Response, error){}}
 	r.renewals = watchrelay.NewRenewals(func(data []byte) error {
 		var response pb.LeaseKeepAliveResponse
 		x.requireNoError(proto.Unmarshal(data, &response))
 		x.count("renewal relayed")
 		callbacks := r.callbacks[response.ID]
 		r.callbacks[response.ID] = callbacks[1:]
-		callbacks[0](replica.Answer{TTL: response.TTL}, nil)
+		callbacks[0](replica.Response{TTL: response.TTL}, nil)
 		return nil
 	})
 }
 
-func (r *renewalRelay) submitRenewal(id int64, done func(replica.Answer, error)) {
+func (r *renewalRelay) submitRenewal(id int64, done func(replica.Response, error)) {
 	x := r.route.proxy
 	isHandled, err := r.renewals.HandleRequest(x.encodeMessage(&pb.LeaseKeepAliveRequest{ID: id}))
 	x.requireNoError(err)
@@ -217,7 +217,7 @@ func (r *renewalRelay) poll() {
 	hasMoved, isReady := r.route.update()
 	if hasMoved {
 		r.renewals.Restart()
-		if r.responses == nil || x.options.defect != defectKeepOldRenewalAnswers {
+		if r.responses == nil || x.options.defect != defectKeepOldRenewalResponses {
 			r.responses = new([]*pb.LeaseKeepAliveResponse)
 		}
 	}
@@ -235,10 +235,10 @@ func (r *renewalRelay) poll() {
 	for _, data := range r.renewals.TakeRequests() {
 		request := &pb.LeaseKeepAliveRequest{}
 		x.requireNoError(proto.Unmarshal(data, request))
-		p.replica.RenewLease(request.ID, auth.NoStamp, func(answer replica.Answer, err error) {
+		p.replica.RenewLease(request.ID, auth.NoStamp, func(reply replica.Response, err error) {
 			var response *pb.LeaseKeepAliveResponse
 			if err == nil {
-				response = &pb.LeaseKeepAliveResponse{ID: request.ID, TTL: answer.TTL}
+				response = &pb.LeaseKeepAliveResponse{ID: request.ID, TTL: reply.TTL}
 			}
 			*responses = append(*responses, response)
 		})

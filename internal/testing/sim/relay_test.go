@@ -17,7 +17,7 @@ func (s *simulation) addVoter() *host {
 	return added
 }
 
-// runWithOutdatedMember isolates one of three founders and adds two voters. The first of them leads when script starts.
+// runWithOutdatedMember isolates one of three initial members and adds two voters. The first of them leads when script starts.
 func runWithOutdatedMember(t *testing.T, script func(s *simulation, outdated, leader *host)) {
 	for name, maxLogBytes := range map[string]int{"log replication": 16 << 20, "import": 8 << 10} {
 		t.Run(name, func(t *testing.T) {
@@ -52,11 +52,11 @@ func runWithOutdatedMember(t *testing.T, script func(s *simulation, outdated, le
 }
 
 func TestOutdatedMemberReachesTheLeaderThroughARelay(t *testing.T) {
-	for name, isRelayFounder := range map[string]bool{"known relay": true, "unknown relay": false} {
+	for name, isRelayInitialMember := range map[string]bool{"known relay": true, "unknown relay": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithOutdatedMember(t, func(s *simulation, outdated, leader *host) {
 				for _, h := range s.hosts {
-					if h != leader && (h.id <= 3) == isRelayFounder {
+					if h != leader && (h.id <= 3) == isRelayInitialMember {
 						s.cutLink(outdated, h, 0)
 					}
 				}

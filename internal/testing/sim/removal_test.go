@@ -18,7 +18,7 @@ func TestWritesOfARemovedMemberSucceedOrAreRedirected(t *testing.T) {
 			if removesLeader {
 				removed = leader.host
 			}
-			leader.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Answer, error) {})
+			leader.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Response, error) {})
 			var outcomes []func() (bool, error)
 			for deadline := s.now + progressTimeout; removed.process != nil && s.now < deadline; s.runFor(time.Millisecond) {
 				outcomes = append(outcomes, removed.proposeHashCheck())

@@ -9,24 +9,24 @@ import (
 
 const maxImportAttempts = 10
 
-func wipeAndAwaitImport(s *simulation, wiped *host, founderCount int) {
-	s.waitUntil("the member can be wiped", wiped.injectWipe)
+func eraseAndAwaitImport(s *simulation, erased *host, initialMemberCount int) {
+	s.waitUntil("the member can be wiped", erased.injectErasure)
 	// waitUntil polls so seldom that the backfill could end between two polls.
-	for deadline := s.now + progressTimeout; wiped.process == nil || wiped.process.machine.Applied().Index == 0; s.runFor(100 * time.Microsecond) {
-		if founderCount == 2 {
+	for deadline := s.now + progressTimeout; erased.process == nil || erased.process.machine.Applied().Index == 0; s.runFor(100 * time.Microsecond) {
+		if initialMemberCount == 2 {
 			s.acceptDisksIfSafe()
 		}
 		if s.now > deadline {
-			s.fail("scenario", "member %d has not imported the later version", wiped.id)
+			s.fail("scenario", "member %d has not imported the later version", erased.id)
 		}
 	}
 }
 
 // A member that has imported only the later version of a repeated value cannot supply the earlier one.
 func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
-	for _, founderCount := range []int{2, 3} {
-		runScripted(t, founderCount, func(s *simulation) {
-			leader, wiped, m := s.findLeader(), s.findFollower(), &s.oracle.model
+	for _, initialMemberCount := range []int{2, 3} {
+		runScripted(t, initialMemberCount, func(s *simulation) {
+			leader, erased, m := s.findLeader(), s.findFollower(), &s.oracle.model
 			key, value := leader.drawKey(), []byte("the value of two versions")
 			s.workload.isPaused = true
 			for _, put := range []*pb.PutRequest{{Key: key, Value: value, PrevKv: true}, {Key: key, IgnoreValue: true, PrevKv: true}} {
@@ -38,15 +38,15 @@ func TestEarlierVersionIsLostOnlyIfNoOtherMemberStoresIt(t *testing.T) {
 			later := m.getVersion(string(key), m.revision)
 			earlier := m.getVersion(string(key), later.ModRevision-1)
 			// Depending on the schedule, an import stores the value twice, so that the scenario does not arise.
-			for attempt := 0; attempt == 0 || wiped.countStoredCopies(value) != 1; attempt++ {
+			for attempt := 0; attempt == 0 || erased.countStoredCopies(value) != 1; attempt++ {
 				if attempt == maxImportAttempts {
-					s.fail("scenario", "member %d stored the value twice in %d imports", wiped.id, attempt)
+					s.fail("scenario", "member %d stored the value twice in %d imports", erased.id, attempt)
 				}
-				wipeAndAwaitImport(s, wiped, founderCount)
+				eraseAndAwaitImport(s, erased, initialMemberCount)
 			}
 			leader.recordLossOfEarlierVersions(value)
-			if damage := &s.faults.values; damage.isLost(later) || damage.isLost(earlier) != (founderCount == 2) {
-				s.fail("scenario", "lostVersions=%v with founderCount=%d", damage.lostVersions, founderCount)
+			if corruption := &s.faults.values; corruption.isLost(later) || corruption.isLost(earlier) != (initialMemberCount == 2) {
+				s.fail("scenario", "lostVersions=%v with founderCount=%d", corruption.lostVersions, initialMemberCount)
 			}
 			s.workload.isPaused, s.faults.values.lostVersions = false, nil
 		})

@@ -54,25 +54,25 @@ func (h *host) injectVolumeMove() bool {
 
 // injectMachineReplacement replaces h by an empty machine, and lets the old one return later.
 func (h *host) injectMachineReplacement() bool {
-	if h.replaced != nil || h.damage.isPresent() || !h.toleratesReplacedMachine() {
+	if h.replaced != nil || h.corruption.isPresent() || !h.toleratesReplacedMachine() {
 		return false
 	}
 	h.killProcess()
 	h.replaced = &replacedMachine{h.disk, h.marker, h.synced}
-	h.installMachine(&replacedMachine{disk: vfs.NewMemory()}, damage{isLost: true})
+	h.installMachine(&replacedMachine{disk: vfs.NewMemory()}, corruption{isLost: true})
 	h.schedule(h.drawDuration(2*time.Second), func() {
 		if old := h.replaced; h.toleratesReplacedMachine() && !h.faults.isStopped && !h.isRemoved {
 			h.killProcess()
-			h.installMachine(old, damage{isLost: true, isForeign: !h.damage.isLost})
+			h.installMachine(old, corruption{isLost: true, isMismatched: !h.corruption.isLost})
 		}
 		h.replaced = nil
 	})
 	return true
 }
 
-func (h *host) installMachine(machine *replacedMachine, result damage) {
+func (h *host) installMachine(machine *replacedMachine, result corruption) {
 	h.installDisk(machine.disk)
-	h.marker, h.otherMarker, h.backup, h.synced, h.damage = machine.marker, storage.MarkerValue{}, nil, machine.synced, result
+	h.marker, h.otherMarker, h.backup, h.synced, h.corruption = machine.marker, storage.MarkerValue{}, nil, machine.synced, result
 }
 
 // toleratesReplacedMachine reports whether the cluster never had fewer than three voters.
@@ -86,42 +86,42 @@ func (h *host) toleratesReplacedMachine() bool {
 func (h *host) injectColdCopy() bool {
 	s := h.simulation
 	if s.faults.changesMembership || slices.ContainsFunc(s.hosts, func(other *host) bool {
-		return other.damage.isPresent() || other.synced.lastIndex == 0
+		return other.corruption.isPresent() || other.synced.lastIndex == 0
 	}) {
 		return false
 	}
 	for _, other := range s.hosts {
 		other.killProcess()
-		other.marker, other.damage = storage.MarkerValue{Term: math.MaxUint64}, damage{isLost: true, isColdCopy: true}
+		other.marker, other.corruption = storage.MarkerValue{Term: math.MaxUint64}, corruption{isLost: true, isColdCopy: true}
 	}
 	s.repeat(200*time.Millisecond, func() bool {
 		s.acceptDisksIfSafe()
-		return slices.ContainsFunc(s.hosts, func(other *host) bool { return other.damage.isColdCopy })
+		return slices.ContainsFunc(s.hosts, func(other *host) bool { return other.corruption.isColdCopy })
 	})
 	return true
 }
 
 // acceptDisksIfSafe acts as the operator whom status asks to accept disks, and who
 // knows that no write is lost by it. The command reaches only the member that gets it and the
-// voters of its configuration. It reports whether the operator had to refuse unverified disks.
-func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
+// voters of its configuration. It reports whether the operator had to reject unverified disks.
+func (s *simulation) acceptDisksIfSafe() (isRejected bool) {
 	for _, h := range s.hosts {
 		p := h.process
 		if p == nil || s.now < h.pausedUntil {
 			continue
 		}
 		mayBeOld := func(other *host) bool {
-			return (other.damage.isUndetected || other.damage.isCorrupt && other.process == nil) &&
+			return (other.corruption.isUndetected || other.corruption.isCorrupt && other.process == nil) &&
 				(other == h || p.status.Configuration.IsVoter(other.id))
 		}
 		lacksData := func(other *host) bool {
-			return other.damage.isCorrupt || other.damage.isLost && !other.damage.isColdCopy
+			return other.corruption.isCorrupt || other.corruption.isLost && !other.corruption.isColdCopy
 		}
 		comparesAllLogs := p.status.Configuration.CountVoters() == 2 || s.isBlockedOnlyByStaleLog()
 		switch action := p.status.Recovery; {
-		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByForeignCopy():
+		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByMismatchedCopy():
 			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
-			isRefused = true
+			isRejected = true
 			if s.faults.isStopped && !s.faults.changesMembership || s.isHealed() && !s.isVoterChangePending() {
 				p.acceptDisksBesideCopy()
 			}
@@ -137,7 +137,7 @@ func (s *simulation) acceptDisksIfSafe() (isRefused bool) {
 			h.downUntil = s.now + progressTimeout/2
 		}
 	}
-	return isRefused
+	return isRejected
 }
 
 // acceptDisksBesideCopy runs the command as its program does, if a running voter has every committed entry.
@@ -182,34 +182,34 @@ func (s *simulation) isBlockedOnlyByStaleLog() bool {
 func (s *simulation) hasQuorumWithoutStaleDisks(configuration *raft.Configuration) bool {
 	countDisks := func(maxStatus raft.DiskStatus) int {
 		return countVoters(configuration, func(id uint64) bool {
-			// A damaged disk can be foreign, which its own status does not show.
+			// A corrupted disk can be mismatched, which its own status does not show.
 			h := s.getHost(id)
-			return h.process != nil && !h.damage.isPresent() && h.process.status.DiskStatus <= maxStatus
+			return h.process != nil && !h.corruption.isPresent() && h.process.status.DiskStatus <= maxStatus
 		})
 	}
 	majority := configuration.CountVoters()/2 + 1
 	return countDisks(raft.DiskVerified) >= majority || countDisks(raft.DiskUnverified) >= countRequiredDisks(configuration)
 }
 
-// isBlockedOnlyByForeignCopy reports whether every member runs without a fault, one of them on a
-// foreign copy. Unlike any other copy, that does not complete the quorum after a power loss.
-func (s *simulation) isBlockedOnlyByForeignCopy() bool {
+// isBlockedOnlyByMismatchedCopy reports whether every member runs without a fault, one of them on a
+// mismatched copy. Unlike any other copy, that does not complete the quorum after a power loss.
+func (s *simulation) isBlockedOnlyByMismatchedCopy() bool {
 	if !s.isHealed() {
 		return false
 	}
 	for _, h := range s.hosts {
-		if !h.damage.isUndetected || h.process == nil {
+		if !h.corruption.isUndetected || h.process == nil {
 			continue
 		}
 		generations := h.synced.hardState.Generations
 		if len(generations) == 0 {
 			generations = []uint64{readNonce(h.process.storage)}
 		}
-		isForeign := func(configuration *raft.Configuration) bool {
+		isMismatched := func(configuration *raft.Configuration) bool {
 			member := configuration.FindMember(h.id)
 			return member != nil && member.Generation != 0 && !slices.Contains(generations, member.Generation)
 		}
-		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isForeign) {
+		if slices.ContainsFunc(s.oracle.listPossibleConfigurations(), isMismatched) {
 			return true
 		}
 	}
@@ -236,10 +236,10 @@ func (p *process) observeDiskStatus(previous raft.Status) {
 	if p.hasToken && !p.status.IsPromoted && p.status.DiskStatus < previous.DiskStatus {
 		p.count("token verified a disk")
 	}
-	if p.damage.isForeign && p.status.DiskStatus == raft.DiskStale {
+	if p.corruption.isMismatched && p.status.DiskStatus == raft.DiskStale {
 		p.count("replaced disk became stale")
-		p.damage.isForeign = false
-	} else if p.damage.isForeign && p.status.IsPromoted {
+		p.corruption.isMismatched = false
+	} else if p.corruption.isMismatched && p.status.IsPromoted {
 		p.fail("replaced disk is not trusted", "member %d was promoted with a replaced disk that never became stale", p.id)
 	}
 }

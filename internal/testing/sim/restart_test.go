@@ -35,7 +35,7 @@ func TestVolumesReturnToOutdatedMarkers(t *testing.T) {
 // The copy has stored no list. Its only generation is the nonce of its data directory.
 func TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration(t *testing.T) {
 	result := runScenario(1, Options{}, func(s *simulation) {
-		s.parameters.founderCount, s.parameters.holdProbability = 3, 0
+		s.parameters.initialMemberCount, s.parameters.holdProbability = 3, 0
 		s.foundCluster()
 		copied := s.hosts[0]
 		backup := copied.disk.Clone()
@@ -45,7 +45,7 @@ func TestOperatorRecoversPowerLossBesideCopyWithFirstGeneration(t *testing.T) {
 		})
 		s.injectOnEach(1, (*host).injectPowerLoss)
 		s.waitUntil("the rebooted member is promoted", func() bool { return copied.process != nil && copied.process.status.IsPromoted })
-		copied.replaceDisk(backup, damage{isLost: true, isUndetected: true})
+		copied.replaceDisk(backup, corruption{isLost: true, isUndetected: true})
 		s.injectOnEach(1, (*host).injectPowerLoss)
 		s.startWorkload()
 		s.checkConvergence()
@@ -95,7 +95,7 @@ func runOperatorBesideHungDisk(t *testing.T, seed uint64) map[string]int {
 		lagging.killProcess()
 		lagging.downUntil = s.now + 3*time.Second
 		s.runFor(2 * time.Second)
-		copied.replaceDisk(backup, damage{isLost: true, isUndetected: true})
+		copied.replaceDisk(backup, corruption{isLost: true, isUndetected: true})
 		copied.injectPowerLoss()
 		current.stalledUntil = s.now + 10*time.Second
 		for s.now < current.stalledUntil {

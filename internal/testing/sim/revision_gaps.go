@@ -8,7 +8,7 @@ import (
 )
 
 // The simulator's faults lose no write, but no member can know that after an election without a verified majority. This
-// file checks that the cluster then behaves as if writes were lost: it skips their revisions, and refuses clients that hold one.
+// file checks that the cluster then behaves as if writes were lost: it skips their revisions, and rejects clients that hold one.
 const (
 	oneMeaning = "one meaning per revision"
 	// minGapLength is what a right clock adds in a millisecond. Two elections are further apart.

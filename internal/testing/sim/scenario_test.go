@@ -15,23 +15,23 @@ import (
 
 // runScripted runs script on a loaded cluster without random faults or client
 // compactions, and then checks convergence. It returns the counters.
-func runScripted(t *testing.T, founderCount int, script func(*simulation)) map[string]int {
+func runScripted(t *testing.T, initialMemberCount int, script func(*simulation)) map[string]int {
 	t.Helper()
-	return runConfigured(t, founderCount, func(*parameters) {}, script)
+	return runConfigured(t, initialMemberCount, func(*parameters) {}, script)
 }
 
 // runConfigured is runScripted with the parameters that configure leaves.
-func runConfigured(t *testing.T, founderCount int, configure func(*parameters), script func(*simulation)) map[string]int {
+func runConfigured(t *testing.T, initialMemberCount int, configure func(*parameters), script func(*simulation)) map[string]int {
 	t.Helper()
-	return runSeeded(t, 1, founderCount, configure, script)
+	return runSeeded(t, 1, initialMemberCount, configure, script)
 }
 
 // runSeeded is runConfigured with the schedule and the remaining parameters that seed selects.
-func runSeeded(t *testing.T, seed uint64, founderCount int, configure func(*parameters), script func(*simulation)) map[string]int {
+func runSeeded(t *testing.T, seed uint64, initialMemberCount int, configure func(*parameters), script func(*simulation)) map[string]int {
 	t.Helper()
 	result := runScenario(seed, newTestOptions(), func(s *simulation) {
 		p := &s.parameters
-		p.founderCount, p.raft.MaxLogBytes, p.chunkBytes, p.triggerProbability = founderCount, 32<<10, 256, 0
+		p.initialMemberCount, p.raft.MaxLogBytes, p.chunkBytes, p.triggerProbability = initialMemberCount, 32<<10, 256, 0
 		p.keyCount, p.maxValueBytes, p.requestInterval, p.compactionInterval = 12, 300, 8*time.Millisecond, 1000*time.Hour
 		p.applyLatency, p.backgroundLatency, p.syncLatency, p.linkLatency = time.Microsecond, 2*time.Millisecond, time.Millisecond, time.Millisecond
 		configure(p)
@@ -59,7 +59,7 @@ func (s *simulation) waitUntil(description string, isDone func() bool) {
 func TestHistoryThatNoMemberHasIsCompacted(t *testing.T) {
 	counters := runScripted(t, 2, func(s *simulation) {
 		for _, h := range s.hosts {
-			if !h.injectWipe() {
+			if !h.injectErasure() {
 				s.fail("scenario", "member %d cannot be wiped", h.id)
 			}
 			s.waitUntilRepaired(h)
@@ -73,7 +73,7 @@ func TestHistoryThatNoMemberHasIsCompacted(t *testing.T) {
 func (s *simulation) commitChange(change raft.Change) {
 	s.waitUntil("the change is committed", func() bool {
 		if leader := s.findLeader(); leader != nil {
-			leader.replica.ChangeMembership(change, func(replica.Answer, error) {})
+			leader.replica.ChangeMembership(change, func(replica.Response, error) {})
 		}
 		return change.IsReflectedIn(s.oracle.configuration)
 	})
@@ -137,10 +137,10 @@ func TestCutLinkToLeaderIsRelayed(t *testing.T) {
 func TestMemberFollowsLeaderWhoseRemovalIsUncommitted(t *testing.T) {
 	runScripted(t, 3, func(s *simulation) {
 		former, removed := s.findLeader(), s.findFollower()
-		isAnswered := false
-		former.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Answer, error) { isAnswered = true })
+		hasResponse := false
+		former.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Response, error) { hasResponse = true })
 		// The leader appends the removal only while the others answer. The links fail before they receive it.
-		for !isAnswered && !former.status.Configuration.IsRemoved(removed.id) {
+		for !hasResponse && !former.status.Configuration.IsRemoved(removed.id) {
 			s.runFor(time.Microsecond)
 		}
 		for _, peer := range s.hosts {
@@ -151,7 +151,7 @@ func TestMemberFollowsLeaderWhoseRemovalIsUncommitted(t *testing.T) {
 			if leader != nil && leader != former && leader != removed.process {
 				leader.replica.HandOff(removed.id, "the scenario asked for it")
 			}
-			return isAnswered && leader == removed.process
+			return hasResponse && leader == removed.process
 		})
 		if !former.status.Configuration.IsRemoved(removed.id) {
 			s.fail("scenario", "member %d has not appended the removal of member %d", former.id, removed.id)

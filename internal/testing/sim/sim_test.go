@@ -154,12 +154,12 @@ func TestChecksFindPlantedDefects(t *testing.T) {
 		{"keep marker beside token", defectKeepMarkerBesideToken, "one proof per disk"},
 		{"ignore caller deadline", defectIgnoreCallerDeadline, "abandoned write order"},
 		{"keep floor", defectKeepFloor, "abandoned write order"},
-		{"pass first refusal", defectPassFirstRefusal, "refusal has no effect"},
-		{"new ID after first refusal", defectNewIDAfterFirstRefusal, "exactly once"},
-		{"loss is refusal", defectLossIsRefusal, "refusal has no effect"},
+		{"pass first refusal", defectPassFirstRejection, "refusal has no effect"},
+		{"new ID after first refusal", defectNewIDAfterFirstRejection, "exactly once"},
+		{"loss is refusal", defectLossIsRejection, "refusal has no effect"},
 		{"reuse sequence", defectReuseSequence, "equal state"},
 		{"move watch without revision", defectMoveWatchWithoutRevision, "complete watches"},
-		{"keep old renewal answers", defectKeepOldRenewalAnswers, "streams continue"},
+		{"keep old renewal answers", defectKeepOldRenewalResponses, "streams continue"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			isFound, otherProperties := false, map[string]int{}

@@ -17,11 +17,11 @@ func configureTakeovers(p *parameters) {
 
 func runWithTakeovers(t *testing.T, script func(s *simulation, leader *host)) {
 	t.Parallel()
-	for _, founderCount := range []int{3, 5} {
+	for _, initialMemberCount := range []int{3, 5} {
 		// After the hold-down, the leader also considers planned handoffs.
 		for seed, duration := range []time.Duration{3 * time.Second, 3 * time.Second, 3 * time.Second, routing.DefaultHoldDown} {
-			t.Run(fmt.Sprintf("founderCount=%d,seed=%d", founderCount, seed), func(t *testing.T) {
-				runSeeded(t, uint64(seed), founderCount, configureTakeovers, func(s *simulation) {
+			t.Run(fmt.Sprintf("founderCount=%d,seed=%d", initialMemberCount, seed), func(t *testing.T) {
+				runSeeded(t, uint64(seed), initialMemberCount, configureTakeovers, func(s *simulation) {
 					s.runFor(duration)
 					script(s, s.findLeader().host)
 				})
@@ -30,7 +30,7 @@ func runWithTakeovers(t *testing.T, script func(s *simulation, leader *host)) {
 	}
 }
 
-// scheduleRisingDelay models a queue that fills, so that the leader is never silent.
+// scheduleRisingDelay models a queue that fills, so that the leader is never unresponsive.
 func (h *host) scheduleRisingDelay(end time.Duration) {
 	for delay := 10 * time.Millisecond; delay <= 100*time.Millisecond; delay += 10 * time.Millisecond {
 		h.schedule(delay/2, func() { h.degradeLinks(end, 0, 0, delay) })

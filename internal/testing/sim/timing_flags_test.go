@@ -43,9 +43,9 @@ func TestFailoverTakesAtMostTwoElectionTimeouts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithTimingFlags(t, test.heartbeatInterval, electionTimeout, func(s *simulation) {
 				test.prepare(s)
-				survivor := s.findFollower()
+				remainingMember := s.findFollower()
 				s.findLeader().crashPermanently()
-				survivor.measureCommit(2 * electionTimeout)
+				remainingMember.measureCommit(2 * electionTimeout)
 			})
 		})
 	}

@@ -13,8 +13,8 @@ import (
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// minDamagedValueBytes, without trailing zeros, make a value unique among the bytes of a disk.
-const minDamagedValueBytes = 12
+// minCorruptedValueBytes, without trailing zeros, make a value unique among the bytes of a disk.
+const minCorruptedValueBytes = 12
 
 // valuePeers implements mvcc.Peers.
 type valuePeers struct{ *process }
@@ -30,27 +30,27 @@ func (p valuePeers) FetchValues(id uint64, request []byte) ([]byte, error) {
 	return peer.process.machine.Store().ServeValues(request)
 }
 
-// valueDamage lists the values that faults have damaged, on one member each or on all.
+// valueCorruption lists the values that faults have corrupted, on one member each or on all.
 // Once there is one, no member loses its data, because it may have the last copy.
-type valueDamage struct {
+type valueCorruption struct {
 	repairable, lost [][]byte
 	// lostVersions have a repairable value, which the other members store only for another version.
 	lostVersions []*mvccpb.KeyValue
 }
 
-func (d *valueDamage) isPresent() bool { return len(d.repairable)+len(d.lost) > 0 }
+func (d *valueCorruption) isPresent() bool { return len(d.repairable)+len(d.lost) > 0 }
 
 func containsValue(values [][]byte, value []byte) bool {
 	return slices.ContainsFunc(values, func(other []byte) bool { return bytes.Equal(other, value) })
 }
 
-func (d *valueDamage) isLost(keyValue *mvccpb.KeyValue) bool {
+func (d *valueCorruption) isLost(keyValue *mvccpb.KeyValue) bool {
 	return containsValue(d.lost, keyValue.GetValue()) || slices.ContainsFunc(d.lostVersions, func(lost *mvccpb.KeyValue) bool {
 		return lost.ModRevision == keyValue.GetModRevision() && bytes.Equal(lost.Key, keyValue.GetKey())
 	})
 }
 
-// segmentFile is a segment of which recovery reads nothing, so that any damage to it affects only values.
+// segmentFile is a segment of which recovery reads nothing, so that any corruption to it affects only values.
 type segmentFile struct {
 	disk    *vfs.Memory
 	path    string
@@ -84,9 +84,9 @@ func (h *host) listUnreplayedSegments() (files []segmentFile) {
 // injectSegmentLoss shortens or deletes a segment whose values another member has.
 func (h *host) injectSegmentLoss() bool {
 	hasOtherCopy := func(p *process) bool {
-		return p != nil && p.host != h && !p.damage.isPresent() && p.machine.Store().HasCompleteHistory() && p.storage.IsTransferDurable()
+		return p != nil && p.host != h && !p.corruption.isPresent() && p.machine.Store().HasCompleteHistory() && p.storage.IsTransferDurable()
 	}
-	if h.process == nil || h.damage.isPresent() || !h.canLoseData(false) || !slices.ContainsFunc(h.listMembers(), hasOtherCopy) {
+	if h.process == nil || h.corruption.isPresent() || !h.canLoseData(false) || !slices.ContainsFunc(h.listMembers(), hasOtherCopy) {
 		return false
 	}
 	files := h.listUnreplayedSegments()
@@ -94,7 +94,7 @@ func (h *host) injectSegmentLoss() bool {
 		return false
 	}
 	h.injectCrash()
-	h.damage.isCorrupt = true
+	h.corruption.isCorrupt = true
 	h.disk.SetHook(nil)
 	h.disk.SetReadHook(nil)
 	defer h.installDisk(h.disk)
@@ -106,22 +106,22 @@ func (h *host) injectSegmentLoss() bool {
 	return err == nil && errors.Join(handle.Truncate(h.random.Int64N(int64(len(file.content)))), handle.Close()) == nil
 }
 
-// listDamageableValues returns the segments of each member, and the retained values that all have in them.
-func (s *simulation) listDamageableValues() (segments [][]segmentFile, values [][]byte) {
+// listCorruptibleValues returns the segments of each member, and the retained values that all have in them.
+func (s *simulation) listCorruptibleValues() (segments [][]segmentFile, values [][]byte) {
 	members := s.listMembers()
 	if s.faults.changesMembership || slices.ContainsFunc(members, func(p *process) bool {
-		return p == nil || p.damage.isPresent() || p.replaced != nil
+		return p == nil || p.corruption.isPresent() || p.replaced != nil
 	}) {
 		return nil, nil
 	}
-	m, damage := &s.oracle.model, &s.faults.values
+	m, corruption := &s.oracle.model, &s.faults.values
 	// Current values are listed twice, and so are chosen more often.
 	retained := m.readRange([]byte(firstKey), []byte(endKey), m.revision)
 	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), m.compactRevision, m.revision) {
 		retained = append(retained, event.Kv)
 	}
 	for _, keyValue := range retained {
-		if len(bytes.TrimRight(keyValue.Value, "\x00")) >= minDamagedValueBytes && !damage.isLost(keyValue) && !containsValue(damage.repairable, keyValue.Value) {
+		if len(bytes.TrimRight(keyValue.Value, "\x00")) >= minCorruptedValueBytes && !corruption.isLost(keyValue) && !containsValue(corruption.repairable, keyValue.Value) {
 			values = append(values, keyValue.Value)
 		}
 	}
@@ -134,7 +134,7 @@ func (s *simulation) listDamageableValues() (segments [][]segmentFile, values []
 	return segments, values
 }
 
-func (s *simulation) damageValue(files []segmentFile, value []byte) {
+func (s *simulation) corruptValue(files []segmentFile, value []byte) {
 	for _, file := range files {
 		if offset := bytes.Index(file.content, value); offset >= 0 {
 			_ = file.disk.CorruptByte(file.path, int64(offset+s.random.IntN(len(value)))) // The offset is in the file.
@@ -142,35 +142,35 @@ func (s *simulation) damageValue(files []segmentFile, value []byte) {
 	}
 }
 
-// injectValueDamage damages different values on every member.
-func (h *host) injectValueDamage() bool {
-	segments, values := h.listDamageableValues()
+// injectValueCorruption corrupts different values on every member.
+func (h *host) injectValueCorruption() bool {
+	segments, values := h.listCorruptibleValues()
 	if len(values) == 0 || len(segments) < 2 {
 		return false
 	}
-	damage, probability := &h.faults.values, choose(h.simulation, 0.1, 1)
+	corruption, probability := &h.faults.values, choose(h.simulation, 0.1, 1)
 	for i, value := range values {
-		if (i == 0 || h.drawBool(probability)) && !containsValue(damage.repairable, value) {
-			index := len(damage.repairable) % len(segments)
+		if (i == 0 || h.drawBool(probability)) && !containsValue(corruption.repairable, value) {
+			index := len(corruption.repairable) % len(segments)
 			h.listMembers()[index].recordLossOfEarlierVersions(value)
 			h.listMembers()[index].recordLossOfLaterVersions(value)
-			h.damageValue(segments[index], value)
-			damage.repairable = append(damage.repairable, value)
+			h.corruptValue(segments[index], value)
+			corruption.repairable = append(corruption.repairable, value)
 		}
 	}
 	// A restart drops the copies in memory.
 	return h.injectOnEach(0.7, (*host).injectCrash)
 }
 
-// injectValueLoss damages one value on every member.
+// injectValueLoss corrupts one value on every member.
 func (h *host) injectValueLoss() bool {
-	segments, values := h.listDamageableValues()
+	segments, values := h.listCorruptibleValues()
 	if len(values) == 0 {
 		return false
 	}
 	lost := values[h.random.IntN(1+h.random.IntN(len(values)))]
 	for _, files := range segments {
-		h.damageValue(files, lost)
+		h.corruptValue(files, lost)
 	}
 	h.faults.values.lost = append(h.faults.values.lost, lost)
 	return h.injectOnEach(choose(h.simulation, 0.5, 1), (*host).injectCrash)
@@ -186,7 +186,7 @@ func (h *host) recordLossOfOnlyCopy(path string, offset int64) {
 	m := &h.oracle.model
 	for _, event := range m.listEvents([]byte(firstKey), []byte(endKey), m.compactRevision, m.revision) {
 		value := event.Kv.Value
-		if len(bytes.TrimRight(value, "\x00")) < minDamagedValueBytes {
+		if len(bytes.TrimRight(value, "\x00")) < minCorruptedValueBytes {
 			continue
 		}
 		surrounding := content[max(0, int(offset)-len(value)+1):min(len(content), int(offset)+len(value))]
@@ -197,7 +197,7 @@ func (h *host) recordLossOfOnlyCopy(path string, offset int64) {
 	}
 }
 
-// recordLossOfEarlierVersions precedes damage to value on h. A put with IgnoreValue repeats a value in a later version.
+// recordLossOfEarlierVersions precedes corruption to value on h. A put with IgnoreValue repeats a value in a later version.
 // It marks the oldest versions with value as lost, as many as every other member has yet to backfill.
 func (h *host) recordLossOfEarlierVersions(value []byte) {
 	others := slices.DeleteFunc(h.listMembers(), func(p *process) bool { return p.host == h })
@@ -228,7 +228,7 @@ func (h *host) recordLossOfEarlierVersions(value []byte) {
 	}
 }
 
-// recordLossOfLaterVersions precedes damage to value on p. If p is the sole voter, it marks the versions with value that no learner has applied as lost.
+// recordLossOfLaterVersions precedes corruption to value on p. If p is the single voter, it marks the versions with value that no learner has applied as lost.
 func (p *process) recordLossOfLaterVersions(value []byte) {
 	if configuration := p.status.Configuration; configuration.CountVoters() > 1 || !configuration.IsVoter(p.id) {
 		return
@@ -258,7 +258,7 @@ func (h *host) countStoredCopies(value []byte) (copyCount int) {
 	return copyCount
 }
 
-// isLostValueError reports whether err is about a value that a fault has damaged on every member.
+// isLostValueError reports whether err is about a value that a fault has corrupted on every member.
 func (s *simulation) isLostValueError(err error) bool {
 	unreadable, isValueError := errors.AsType[*mvcc.ValueError](err)
 	return isValueError && s.faults.values.isLost(s.oracle.model.getVersion(string(unreadable.Key), unreadable.Revision))
@@ -286,20 +286,20 @@ func (s *simulation) waitsForLostValue(isFaulty map[uint64]bool) bool {
 	})
 }
 
-// checkValueDamage requires that only injected damage is taken for damage.
-func (p *process) checkValueDamage() {
-	damagedCount, repairedCount := p.storage.CountDamagedValues()
-	if damagedCount+repairedCount > 0 && !p.faults.values.isPresent() && p.counters["fault: "+corruptionFault]+p.counters["fault: "+segmentLossFault] == 0 {
-		p.fail("no spurious failure", "every disk is intact, but member %d has %d damaged and %d repaired values", p.id, damagedCount, repairedCount)
+// checkValueCorruption requires that only injected corruption is taken for corruption.
+func (p *process) checkValueCorruption() {
+	corruptedCount, repairedCount := p.storage.CountCorruptedValues()
+	if corruptedCount+repairedCount > 0 && !p.faults.values.isPresent() && p.counters["fault: "+corruptionFault]+p.counters["fault: "+segmentLossFault] == 0 {
+		p.fail("no spurious failure", "every disk is intact, but member %d has %d damaged and %d repaired values", p.id, corruptedCount, repairedCount)
 	}
 	p.counters["value repaired"] += int(repairedCount - p.repairedValueCount)
 	p.repairedValueCount = repairedCount
 }
 
-// hasRepairedValues reports whether p has repaired every damaged value that it has found, unless that may be lost.
+// hasRepairedValues reports whether p has repaired every corrupted value that it has found, unless that may be lost.
 func (p *process) hasRepairedValues() bool {
-	damagedCount, _ := p.storage.CountDamagedValues()
-	return damagedCount == 0 || len(p.faults.values.lost)+len(p.faults.values.lostVersions) > 0 && damagedCount == p.machine.Store().Stats().UnavailableValues
+	corruptedCount, _ := p.storage.CountCorruptedValues()
+	return corruptedCount == 0 || len(p.faults.values.lost)+len(p.faults.values.lostVersions) > 0 && corruptedCount == p.machine.Store().Stats().UnavailableValues
 }
 
 // skipLostValue checks that the next revision of w, which the member has canceled, needs a lost value, and advances w past it.
@@ -315,9 +315,9 @@ func (c *watchClient) skipLostValue(w *clientWatch, reason string) {
 
 // findLostEvent returns the index of the first of events for which w needs a lost value, or -1.
 func (c *watchClient) findLostEvent(w *clientWatch, events []*mvccpb.Event) int {
-	damage := &c.faults.values
+	corruption := &c.faults.values
 	return slices.IndexFunc(events, func(event *mvccpb.Event) bool {
-		return damage.isLost(event.Kv) || w.needsPrevious && damage.isLost(event.PrevKv)
+		return corruption.isLost(event.Kv) || w.needsPrevious && corruption.isLost(event.PrevKv)
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// valueSeedDivisor scales -seeds for TestDamagedValuesUnderRandomFaults.
+// valueSeedDivisor scales -seeds for TestCorruptedValuesUnderRandomFaults.
 const valueSeedDivisor = 8
 
 // submitCompares compares the current value of every key, and replaces it.
@@ -24,14 +24,14 @@ func (p *process) submitCompares() {
 	p.finishStep()
 }
 
-// runValueDamageScenario damages values, which members that still have them in memory then compare.
-func runValueDamageScenario(s *simulation) {
+// runValueCorruptionScenario corrupts values, which members that still have them in memory then compare.
+func runValueCorruptionScenario(s *simulation) {
 	p := &s.parameters
 	p.keyCount, p.maxValueBytes, p.raft.MaxLogBytes, p.storage.MinReplayBytes = 48, 300, 8<<20, int64(p.storage.SegmentBytes)
 	s.foundCluster()
 	s.startWorkload()
 	s.runFor(3 * time.Second)
-	choose(s, (*host).injectValueDamage, (*host).injectValueLoss)(s.hosts[0])
+	choose(s, (*host).injectValueCorruption, (*host).injectValueLoss)(s.hosts[0])
 	// The members that are down return after the others have compacted those values.
 	if s.drawBool(0.5) {
 		for _, h := range s.hosts {
@@ -57,7 +57,7 @@ func runValueDamageScenario(s *simulation) {
 }
 
 // The seeds of TestSeeds seldom meet the preconditions of these faults.
-func TestDamagedValuesUnderRandomFaults(t *testing.T) {
+func TestCorruptedValuesUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	totals := map[string]int{}
 	for seed := *firstSeed; seed <= *firstSeed+*seedCount/valueSeedDivisor; seed++ {
@@ -65,7 +65,7 @@ func TestDamagedValuesUnderRandomFaults(t *testing.T) {
 		if *isTraced {
 			options.Trace = t.Output()
 		}
-		result := runScenario(seed, options, runValueDamageScenario)
+		result := runScenario(seed, options, runValueCorruptionScenario)
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
@@ -81,20 +81,20 @@ func TestDamagedValuesUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// blockAppliers returns when each of followers waits for a damaged value that its peers have compacted.
+// blockAppliers returns when each of followers waits for a corrupted value that its peers have compacted.
 func (s *simulation) blockAppliers(leader *process, followers []*host) {
 	s.waitUntil("a current value can be damaged", func() bool {
-		_, values := s.listDamageableValues()
+		_, values := s.listCorruptibleValues()
 		current := s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision)
 		return slices.ContainsFunc(current, func(keyValue *mvccpb.KeyValue) bool { return containsValue(values, keyValue.Value) })
 	})
 	// No client may replace that value before it is compared.
 	s.workload.isPaused = true
-	segments, values := s.listDamageableValues()
+	segments, values := s.listCorruptibleValues()
 	s.faults.values.repairable = values
 	for _, h := range followers {
 		for _, value := range values {
-			s.damageValue(segments[h.id-1], value)
+			s.corruptValue(segments[h.id-1], value)
 		}
 		h.killProcess()
 		if err := h.startProcess(nil); err != nil {
@@ -151,18 +151,18 @@ func TestBlockedApplierDoesNotPreventAnImportForATrimmedLog(t *testing.T) {
 
 // A member is promoted before its backfill ends. Of two members, the other then has the only copy of the history.
 func TestSegmentLossDuringBackfillLeavesOneCopy(t *testing.T) {
-	for _, founderCount := range []int{2, 3} {
-		runScripted(t, founderCount, func(s *simulation) {
-			wiped := s.hosts[1]
-			if !wiped.injectWipe() {
-				s.fail("scenario", "member %d cannot be wiped", wiped.id)
+	for _, initialMemberCount := range []int{2, 3} {
+		runScripted(t, initialMemberCount, func(s *simulation) {
+			erased := s.hosts[1]
+			if !erased.injectErasure() {
+				s.fail("scenario", "member %d cannot be wiped", erased.id)
 			}
-			s.waitUntilRepaired(wiped)
+			s.waitUntilRepaired(erased)
 			s.count("fault: " + segmentLossFault)
 			isInjected := s.hosts[0].injectSegmentLoss()
 			s.runFor(5 * time.Second)
-			if isInjected != (founderCount == 3) {
-				s.fail("scenario", "isInjected=%t with %d members", isInjected, founderCount)
+			if isInjected != (initialMemberCount == 3) {
+				s.fail("scenario", "isInjected=%t with %d members", isInjected, initialMemberCount)
 			}
 		})
 	}

@@ -240,7 +240,7 @@ func (p *process) checkHistory() {
 	}
 	for query.FromRevision <= store.Revision() {
 		events, nextRevision, err := store.ReadChanges(query)
-		if errors.Is(err, mvcc.ErrDamaged) && !p.workload.isStopped {
+		if errors.Is(err, mvcc.ErrCorrupted) && !p.workload.isStopped {
 			return // The peers that have the value may be unreachable.
 		}
 		expected := p.oracle.model.listEvents(nil, []byte{0xff}, query.FromRevision, nextRevision-1)

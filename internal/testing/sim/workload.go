@@ -50,8 +50,8 @@ type write struct {
 	onSuccess func()
 
 	abandonment
-	isApplied, isRefused bool
-	expected             outcome
+	isApplied, isRejected bool
+	expected              outcome
 	// acknowledgedAt is 0 until the client has a response.
 	acknowledgedAt time.Duration
 }
@@ -226,12 +226,12 @@ func (p *process) submitWrite(request *write) {
 // newCallback returns the callback of one request, which runs handle as a later event of p.
 func newCallback[T any](p *process, handle func(T, error)) func(T, error) {
 	p.pendingRequestCount++
-	isAnswered := false
+	hasResponse := false
 	return func(value T, err error) {
-		if isAnswered {
+		if hasResponse {
 			p.fail("exactly once", "member %d answered a request twice", p.id)
 		}
-		isAnswered = true
+		hasResponse = true
 		p.pendingRequestCount--
 		p.runLater(func() { handle(value, err) })
 	}
@@ -244,31 +244,31 @@ func (s *simulation) commitWrite(request *write) {
 	}
 	request.isApplied, request.expected = true, request.execute()
 	s.checkWriteOrder(request)
-	s.checkRefusal(request)
+	s.checkRejection(request)
 }
 
-func (s *simulation) checkRefusal(request *write) {
-	if request.isApplied && request.isRefused {
+func (s *simulation) checkRejection(request *write) {
+	if request.isApplied && request.isRejected {
 		s.fail("refusal has no effect", "the write submitted at %v was refused and applied", request.submittedAt)
 	}
 }
 
-// finishWrite checks an answer. The log orders the writes, and each is applied
-// between its submission and its answer, so equality with the model implies linearizability.
+// finishWrite checks a response. The log orders the writes, and each is applied
+// between its submission and its response, so equality with the model implies linearizability.
 func (p *process) finishWrite(request *write, result state.Result, err error) {
 	switch err = p.plantWriteDefect(request, err); {
 	case errors.Is(err, apierror.ErrRedirect), errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		p.count("write refused")
-		request.isRefused = true
-		p.checkRefusal(request)
+		request.isRejected = true
+		p.checkRejection(request)
 	case err != nil:
 		p.count("write with unknown outcome")
-	case p.checkAnswer(request, result):
+	case p.checkResponse(request, result):
 		p.acknowledgeWrite(request)
 	}
 }
 
-func (p *process) checkAnswer(request *write, result state.Result) (isReadable bool) {
+func (p *process) checkResponse(request *write, result state.Result) (isReadable bool) {
 	if !request.isApplied {
 		p.fail("linearizable writes", "member %d acknowledged the write submitted at %v, which no member has applied", p.id, request.submittedAt)
 	}
@@ -315,13 +315,13 @@ func (p *process) submitRead() {
 		request.Revision = p.drawRevision()
 	}
 	submittedAt, minIndex := p.now, p.oracle.getLastIndex()
-	done := newCallback(p, func(_ replica.Answer, err error) {
+	done := newCallback(p, func(_ replica.Response, err error) {
 		if err == nil && p.checkRead(request, minIndex) {
 			p.workload.lastReadAt = max(p.workload.lastReadAt, submittedAt)
 		}
 	})
 	if p.options.defect == defectReadWithoutConfirmation {
-		done(replica.Answer{}, nil)
+		done(replica.Response{}, nil)
 	} else {
 		p.replica.Read(done)
 	}

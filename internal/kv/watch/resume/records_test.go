@@ -138,15 +138,15 @@ func TestLookupGetsImportedRecordAndItsNeighbors(t *testing.T) {
 	}
 }
 
-func TestFileKeepsOnlyUndamagedRecords(t *testing.T) {
+func TestFileKeepsOnlyUncorruptedRecords(t *testing.T) {
 	saved := NewRecords(1, 2)
 	saved.Add(newTestKey(0), Interval{2, 8})
 	saved.Add(newTestKey(1), Interval{3, 7})
 	data, loaded := saved.EncodeFile(), NewRecords(2, 2)
 	for index := range data {
-		damaged := slices.Clone(data)
-		damaged[index]++
-		if loaded.ImportFile(damaged) == nil || loaded.ImportFile(data[:index]) == nil {
+		corrupted := slices.Clone(data)
+		corrupted[index]++
+		if loaded.ImportFile(corrupted) == nil || loaded.ImportFile(data[:index]) == nil {
 			t.Errorf("ImportFile accepted a file that is damaged or truncated at byte %d", index)
 		}
 	}

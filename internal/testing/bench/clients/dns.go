@@ -28,7 +28,7 @@ func newDNSLibrary(addresses []string) (library, error) {
 		clientEnd, serverEnd := net.Pipe()
 		go func() {
 			defer serverEnd.Close()
-			_ = answerQuery(serverEnd, members) // The resolver reports a missing answer.
+			_ = respondToQuery(serverEnd, members) // The resolver reports a missing answer.
 		}()
 		return clientEnd, nil
 	}}}
@@ -38,8 +38,8 @@ func newDNSLibrary(addresses []string) (library, error) {
 		}))
 }
 
-// answerQuery serves one query in the framing of DNS over TCP.
-func answerQuery(connection net.Conn, members []netip.AddrPort) error {
+// respondToQuery serves one query in the framing of DNS over TCP.
+func respondToQuery(connection net.Conn, members []netip.AddrPort) error {
 	var length uint16
 	if err := binary.Read(connection, binary.BigEndian, &length); err != nil {
 		return err

@@ -38,7 +38,7 @@ type arrival struct {
 
 // release is what the coordinator sends when all workers have reached a barrier.
 type release struct {
-	// Time, on the coordinator's clock, is the start of a window or the answer to a clock probe.
+	// Time, on the coordinator's clock, is the start of a window or the response to a clock probe.
 	Time time.Time
 	// Duration is the length of the current window.
 	Duration time.Duration
@@ -59,14 +59,14 @@ func newLink(ctx context.Context, connection net.Conn) *link {
 }
 
 // passBarrier returns when all workers have called it.
-func (l *link) passBarrier(message arrival) (answer release, err error) {
+func (l *link) passBarrier(message arrival) (response release, err error) {
 	if err = l.Encode(message); err == nil {
-		err = l.Decode(&answer)
+		err = l.Decode(&response)
 	}
 	if err != nil {
 		err = fmt.Errorf("wait for the coordinator: %w", err)
 	}
-	return answer, err
+	return response, err
 }
 
 // joinCoordinator returns the link, and the coordinator's clock minus the local one.
@@ -88,12 +88,12 @@ func joinCoordinator(ctx context.Context, config *WorkerConfig, authority *local
 	shortestRoundTrip := time.Duration(math.MaxInt64)
 	for range clockProbeCount {
 		sentAt := time.Now()
-		answer, err := l.passBarrier(arrival{WorkerIndex: config.WorkerIndex, Plan: string(plan)})
+		response, err := l.passBarrier(arrival{WorkerIndex: config.WorkerIndex, Plan: string(plan)})
 		if err != nil {
 			return nil, 0, err
 		}
 		if roundTrip := time.Since(sentAt); roundTrip < shortestRoundTrip {
-			shortestRoundTrip, clockOffset = roundTrip, answer.Time.Sub(sentAt.Add(roundTrip/2))
+			shortestRoundTrip, clockOffset = roundTrip, response.Time.Sub(sentAt.Add(roundTrip/2))
 		}
 	}
 	return l, clockOffset, nil

@@ -263,7 +263,7 @@ func (c *coordinator) runWindow(ctx context.Context, index int) (result *WindowR
 	if err != nil {
 		return nil, err
 	}
-	result.Mechanism, result.Victims, result.LeaderChanges = run.Mechanism, run.Victims, run.Result.LeaderChanges
+	result.Mechanism, result.FaultTargets, result.LeaderChanges = run.Mechanism, run.FaultTargets, run.Result.LeaderChanges
 	result.Reaction, result.RepeatedWrites, result.RecoveryLeaderChanges = run.Reaction, run.RepeatedWrites, run.Result.RecoveryLeaderChanges
 	result.RelayLag = run.RelayLag
 	result.addReports(reports)

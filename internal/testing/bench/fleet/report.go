@@ -23,7 +23,7 @@ func (p *Plan) FormatResults(results []Result) string {
 			continue
 		}
 		r := result.Window
-		fmt.Fprintf(&text, "%s %s: %.0f s; victims %v\n", result.Server, r.Name, r.Seconds, r.Victims)
+		fmt.Fprintf(&text, "%s %s: %.0f s; victims %v\n", result.Server, r.Name, r.Seconds, r.FaultTargets)
 		r.printFigures(&text)
 		table.AddRow(result.Server, r.Name, r.Writes.P50, r.Writes.P99, r.WorstSecondP99, r.Writes.FailedCount, r.LostLeases, len(r.LeaderChanges),
 			r.WatchDelivery.P99, r.CommonKey.Max, r.WatchStreamRestarts+r.KeepAliveStreamRestarts, r.TriggerDuration, r.Recovery, r.Echo.P99,
@@ -47,7 +47,7 @@ func FormatRows(results []Result) string {
 
 // buildRun returns the figures that scenario.FormatRow prints.
 func (r *WindowResult) buildRun(server string) scenario.Run {
-	return scenario.Run{Server: server, Fault: r.Name, Victims: r.Victims, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, RelayLag: r.RelayLag, Result: &load.Result{
+	return scenario.Run{Server: server, Fault: r.Name, FaultTargets: r.FaultTargets, Reaction: r.Reaction, RepeatedWrites: r.RepeatedWrites, RelayLag: r.RelayLag, Result: &load.Result{
 		Writes: r.Writes, Reads: r.Reads, Lists: r.Lists, WorstSecondP99: r.WorstSecondP99, LostLeases: r.LostLeases, WrongAnswers: r.WrongAnswers,
 		HungWatchStreams: r.HungWatchStreams, WatchStreamRestarts: r.WatchStreamRestarts, KeepAliveStreamRestarts: r.KeepAliveStreamRestarts,
 		LeaderChanges: r.LeaderChanges, RecoveryLeaderChanges: r.RecoveryLeaderChanges, StealShare: r.Generator.StealShare,

@@ -39,11 +39,11 @@ type IdleMemory struct {
 
 // WindowResult holds the figures of all workers. Fields are described in load.Result and scenario.Run.
 type WindowResult struct {
-	Name      string    `json:"name"`
-	Mechanism string    `json:"mechanism"`
-	Victims   []int     `json:"victims,omitempty"`
-	StartTime time.Time `json:"start_time"`
-	Seconds   float64   `json:"seconds"`
+	Name         string    `json:"name"`
+	Mechanism    string    `json:"mechanism"`
+	FaultTargets []int     `json:"victims,omitempty"`
+	StartTime    time.Time `json:"start_time"`
+	Seconds      float64   `json:"seconds"`
 	// TriggerDuration is 0 for a fault that lasts for the whole window.
 	TriggerDuration latency.Milliseconds `json:"trigger_ms"`
 	// Recovery lasts from the trigger's end until the write p99 of every remaining

@@ -69,8 +69,8 @@ func RunWorker(ctx context.Context, input io.Reader, progress io.Writer) (err er
 		return err
 	}
 	err = w.runSteps(ctx, progress)
-	if err != nil && w.generator != nil && !errors.Is(err, load.ErrWrongAnswer) {
-		err = errors.Join(err, w.generator.GetWrongAnswers())
+	if err != nil && w.generator != nil && !errors.Is(err, load.ErrWrongResponse) {
+		err = errors.Join(err, w.generator.GetWrongResponses())
 	}
 	if err != nil {
 		_ = w.coordinator.Encode(arrival{Error: err.Error()}) // The caller reports err too.
@@ -97,9 +97,9 @@ func (w *worker) runSteps(ctx context.Context, progress io.Writer) error {
 		func(release) error { return w.verifyRun(ctx) },
 		func(release) error { w.generator.Close(); return nil })
 	for _, step := range steps {
-		answer, err := w.coordinator.passBarrier(arrival{})
+		response, err := w.coordinator.passBarrier(arrival{})
 		if err == nil {
-			err = step(answer)
+			err = step(response)
 		}
 		if err != nil {
 			return err
@@ -176,8 +176,8 @@ func (w *worker) runWindow(ctx context.Context, index int, current window, start
 	var end release
 	phase := load.Phase{Name: current.name, StartTime: startTime, Warmup: time.Until(startTime).Round(time.Second), Duration: w.Plan.Duration}
 	if config := w.generator.GetConfig(); current.scenario.Name == overloadWindow {
-		phase.SurplusRate, phase.SurplusReadRate = (overloadFactor-1)*config.WriteRate, (overloadFactor-1)*config.ReadRate
-		phase.SurplusDuration = overloadDuration
+		phase.ExcessRate, phase.ExcessReadRate = (overloadFactor-1)*config.WriteRate, (overloadFactor-1)*config.ReadRate
+		phase.ExcessDuration = overloadDuration
 	}
 	phase.OnStart = func(ctx context.Context) error {
 		stopProfile, err := w.startProfile(index)
@@ -191,12 +191,12 @@ func (w *worker) runWindow(ctx context.Context, index int, current window, start
 				return err
 			}
 		}
-		answer, err := w.coordinator.passBarrier(arrival{})
+		response, err := w.coordinator.passBarrier(arrival{})
 		if err != nil {
 			return err
 		}
-		w.generator.SetPhaseDuration(answer.Duration)
-		err = wait.Sleep(ctx, time.Until(startTime.Add(answer.Duration)))
+		w.generator.SetPhaseDuration(response.Duration)
+		err = wait.Sleep(ctx, time.Until(startTime.Add(response.Duration)))
 		report.Usage = readHostCounters().getUsageSince(before)
 		return err
 	}
@@ -241,5 +241,5 @@ func (w *worker) verifyRun(ctx context.Context) error {
 	if w.Plan.ReadBack {
 		return w.generator.VerifyKeys(ctx)
 	}
-	return w.generator.GetWrongAnswers()
+	return w.generator.GetWrongResponses()
 }

@@ -36,7 +36,7 @@ func TestAgentWatchChecks(t *testing.T) {
 				events = append(events, &mvccpb.Event{Kv: f.buildKeyValue(keyIndex, f.commitWrite(keyIndex, writePut, int64(startRevision+1+i)))})
 			}
 			deliverEvents(watch, events, eventIndexes)
-			return errors.Join(f.GetWrongAnswers(), watch.stream.checkComplete())
+			return errors.Join(f.GetWrongResponses(), watch.stream.checkComplete())
 		}
 	}
 	runCheckCases(t, []checkCase{
@@ -73,7 +73,7 @@ func TestBroadcastChecks(t *testing.T) {
 	checkEvents := func(change func([]*mvccpb.Event), eventIndexes ...int) func(fixture) error {
 		return func(f fixture) error {
 			broadcast, err := NewBroadcast("/shared/", 2, 100, 0)
-			requireVerdict(f.t, err, "")
+			requireHealthStatus(f.t, err, "")
 			watch := broadcast.addWatch(f.Generator)
 			watch.handleResponse(createdResponse, time.Now())
 			var events []*mvccpb.Event
@@ -90,9 +90,9 @@ func TestBroadcastChecks(t *testing.T) {
 			deliverEvents(watch, events, eventIndexes)
 			synctest.Test(f.t, func(t *testing.T) {
 				_, err := f.VerifyBroadcast(t.Context(), broadcast, 3, &Result{})
-				requireVerdict(t, err, "")
+				requireHealthStatus(t, err, "")
 			})
-			return f.GetWrongAnswers()
+			return f.GetWrongResponses()
 		}
 	}
 	runCheckCases(t, []checkCase{
@@ -131,14 +131,14 @@ func TestAgentLeaseChecks(t *testing.T) {
 			synctest.Test(f.t, func(t *testing.T) {
 				for _, ttl := range []int64{30, 0} {
 					stream := renewer.observeStream(fixedTTLStream{ttl: ttl})
-					requireVerdict(t, errors.Join(stream.SendMsg(&pb.LeaseKeepAliveRequest{ID: testLeaseID}), stream.RecvMsg(&pb.LeaseKeepAliveResponse{})), "")
+					requireHealthStatus(t, errors.Join(stream.SendMsg(&pb.LeaseKeepAliveRequest{ID: testLeaseID}), stream.RecvMsg(&pb.LeaseKeepAliveResponse{})), "")
 					time.Sleep(delay)
 				}
 			})
 			if lostCount := f.counters.lostLeases.Load(); lostCount != 1 || renewer.getLiveLease() != nil {
 				f.t.Errorf("lost leases=%d, live lease=%v, expected 1 and none", lostCount, renewer.getLiveLease())
 			}
-			return f.GetWrongAnswers()
+			return f.GetWrongResponses()
 		}
 	}
 	runCheckCases(t, []checkCase{

@@ -84,16 +84,16 @@ func (b *Broadcast) GetSequence() uint32 { return b.sequence }
 
 // VerifyBroadcast waits until every agent has received the update with the given
 // sequence number, and returns the delivery latencies since the previous call.
-// It adds missing events to the wrong answers of result.
+// It adds missing events to the wrong responses of result.
 func (g *Generator) VerifyBroadcast(ctx context.Context, b *Broadcast, sequence uint32, result *Result) (latency.Counts, error) {
-	earlierWrongCount := g.wrongAnswers.getCount()
+	earlierWrongCount := g.wrongResponses.getCount()
 	err := g.waitForEvents(ctx, len(b.watches), func(i int) error {
 		if actual := b.watches[i].sequence.Load(); actual != sequence && actual != unknownSequence {
 			return fmt.Errorf("missing events under %q: a watch reached sequence=%d, expected %d", b.model.keyPrefix, actual, sequence)
 		}
 		return nil
 	})
-	result.WrongAnswers += g.wrongAnswers.getCount() - earlierWrongCount
+	result.WrongAnswers += g.wrongResponses.getCount() - earlierWrongCount
 	return b.deliveries.Swap(new(latency.Histogram)).GetCounts(), err
 }
 
@@ -134,7 +134,7 @@ func (w *broadcastWatch) handleResponse(response clientv3.WatchResponse, receive
 	g.counters.watchEvents.Add(int64(len(response.Events)))
 	for _, event := range response.Events {
 		if err := w.checkEvent(event, receivedAt); err != nil {
-			g.wrongAnswers.add(fmt.Errorf("%s event for key %q at revision=%d: %w", event.Type, event.Kv.GetKey(), event.Kv.GetModRevision(), err))
+			g.wrongResponses.add(fmt.Errorf("%s event for key %q at revision=%d: %w", event.Type, event.Kv.GetKey(), event.Kv.GetModRevision(), err))
 		}
 	}
 	return compactedRevision

@@ -53,7 +53,7 @@ func (g *Generator) checkCompactedError(ctx context.Context, err error, requeste
 }
 
 // checkCompacted reports a 'compacted' answer for a revision that no generator
-// has compacted. If the record cannot be read, there is no verdict.
+// has compacted. If the record cannot be read, there is no health status.
 func (g *Generator) checkCompacted(ctx context.Context, requestedRevision int64) {
 	if requestedRevision < g.compactedRevision.Load() {
 		return
@@ -69,7 +69,7 @@ func (g *Generator) checkCompacted(ctx context.Context, requestedRevision int64)
 		raiseTo(&g.compactedRevision, revision)
 	}
 	if compactedRevision := g.compactedRevision.Load(); requestedRevision >= compactedRevision {
-		g.wrongAnswers.add(fmt.Errorf("false 'compacted' for revision=%d: the highest requested compaction is at %d",
+		g.wrongResponses.add(fmt.Errorf("false 'compacted' for revision=%d: the highest requested compaction is at %d",
 			requestedRevision, compactedRevision))
 	}
 }

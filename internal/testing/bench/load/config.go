@@ -1,5 +1,5 @@
 // Package load offers open-loop load to an etcd-compatible cluster and checks
-// every answer.
+// every response.
 //
 // A Generator is the only writer of the keys under its prefix and has at most
 // one write in flight per key. It therefore knows, to within that one write,

@@ -112,7 +112,7 @@ func (g *Generator) adoptBatch(ctx context.Context, client clientv3.KV, firstInd
 			g.model.updateState(index, func(state *keyState) { state.keyVersion = version })
 		}
 		if err != nil {
-			g.wrongAnswers.add(fmt.Errorf("existing key %q: %w", keyValue.Key, err))
+			g.wrongResponses.add(fmt.Errorf("existing key %q: %w", keyValue.Key, err))
 		}
 	}
 	raiseTo(&g.model.observedRevision, response.Header.GetRevision())
@@ -120,13 +120,13 @@ func (g *Generator) adoptBatch(ctx context.Context, client clientv3.KV, firstInd
 }
 
 // VerifyKeys reads every key back and compares it with the last acknowledged
-// write. It returns an error if any answer of the whole run was wrong.
+// write. It returns an error if any response of the whole run was wrong.
 func (g *Generator) VerifyKeys(ctx context.Context) error {
 	err := g.forEachBatch(ctx, "read back", scanBatchKeys, func(ctx context.Context, client clientv3.KV, firstIndex, endIndex int) error {
 		return g.sendList(ctx, client, firstIndex, endIndex, scanBatchKeys)
 	})
-	return errors.Join(err, g.GetWrongAnswers())
+	return errors.Join(err, g.GetWrongResponses())
 }
 
-// GetWrongAnswers returns an error that describes the failed checks, if any.
-func (g *Generator) GetWrongAnswers() error { return g.wrongAnswers.getError() }
+// GetWrongResponses returns an error that describes the failed checks, if any.
+func (g *Generator) GetWrongResponses() error { return g.wrongResponses.getError() }

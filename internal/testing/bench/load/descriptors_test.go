@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestConnectionsBeyondTheDescriptorLimitAreRefused(t *testing.T) {
+func TestConnectionsBeyondTheDescriptorLimitAreRejected(t *testing.T) {
 	if err := CheckDescriptorLimit(10); err != nil {
 		t.Errorf("10 connections were refused: %v", err)
 	}

@@ -13,8 +13,8 @@ import (
 // maxDistinctErrors bounds an errorLog. Further messages are only counted.
 const maxDistinctErrors = 10
 
-// ErrWrongAnswer is the cause of every error that reports a failed check.
-var ErrWrongAnswer = errors.New("wrong answer")
+// ErrWrongResponse is the cause of every error that reports a failed check.
+var ErrWrongResponse = errors.New("wrong answer")
 
 // errorLog counts errors by message. It is safe for concurrent use, and takes no
 // lock because an overload fails every request in flight at once.
@@ -59,11 +59,11 @@ func (l *errorLog) clearMessages() {
 	l.distinctCount.Store(0)
 }
 
-// getError returns nil for an empty log, and otherwise wraps ErrWrongAnswer.
+// getError returns nil for an empty log, and otherwise wraps ErrWrongResponse.
 func (l *errorLog) getError() error {
 	totalCount := l.getCount()
 	if totalCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w (%d in total):\n  %s", ErrWrongAnswer, totalCount, strings.Join(slices.Sorted(maps.Keys(l.getCounts())), "\n  "))
+	return fmt.Errorf("%w (%d in total):\n  %s", ErrWrongResponse, totalCount, strings.Join(slices.Sorted(maps.Keys(l.getCounts())), "\n  "))
 }

@@ -63,8 +63,8 @@ type Generator struct {
 	counters        struct {
 		createdWatches, watchEvents, watchStreamRestarts, keepAliveStreamRestarts, watchResyncs, lostLeases atomic.Int64
 	}
-	wrongAnswers  errorLog
-	requestErrors errorLog
+	wrongResponses errorLog
+	requestErrors  errorLog
 
 	logMutex sync.Mutex
 }
@@ -142,7 +142,7 @@ func (g *Generator) prepare(ctx context.Context) error {
 	if g.config.CompactionInterval > 0 {
 		g.startBackground(g.compactPeriodically)
 	}
-	return g.wrongAnswers.getError()
+	return g.wrongResponses.getError()
 }
 
 func (g *Generator) addLoadClients(endpointLists [][]string) error {

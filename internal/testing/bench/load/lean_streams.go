@@ -40,7 +40,7 @@ func (s *leanWatchStream) HandleMessage(message []byte, now time.Time) {
 	g := s.generator
 	response, err := s.decoder.decodeWatch(message)
 	if err != nil {
-		g.wrongAnswers.add(fmt.Errorf("decode a watch response: %w", err))
+		g.wrongResponses.add(fmt.Errorf("decode a watch response: %w", err))
 		return
 	}
 	compactedRevision := s.handleResponse(response, now)
@@ -90,7 +90,7 @@ func (r *leanRenewer) HandleEnd(err error) { r.recordRestart(err) }
 func (r *leanRenewer) HandleMessage(message []byte, now time.Time) {
 	response := new(pb.LeaseKeepAliveResponse)
 	if err := proto.Unmarshal(message, response); err != nil {
-		r.generator.wrongAnswers.add(fmt.Errorf("decode a keepalive response: %w", err))
+		r.generator.wrongResponses.add(fmt.Errorf("decode a keepalive response: %w", err))
 		return
 	}
 	r.handleResponse(response, now)

@@ -114,9 +114,9 @@ func (c *leanCall) HandleResult(response []byte, err error, now time.Time) {
 	s, g := c.scheduler, c.scheduler.generator
 	switch {
 	case err == nil && c.request.kind == requestRead:
-		g.wrongAnswers.add(c.checkRead(g, response))
+		g.wrongResponses.add(c.checkRead(g, response))
 	case err == nil:
-		g.wrongAnswers.add(c.checkWrite(g, response, now))
+		g.wrongResponses.add(c.checkWrite(g, response, now))
 	case c.request.kind == requestWrite:
 		g.model.abandonWrite(c.attempt)
 	}

@@ -31,7 +31,7 @@ type leaseState struct {
 	// stream, which the server answers in order.
 	sentTimes []time.Time
 	// validUntil is one TTL after the latest acknowledged request was sent. Expiry
-	// before it is a wrong answer.
+	// before it is a wrong response.
 	validUntil time.Time
 	isLost     bool
 }
@@ -173,7 +173,7 @@ func (r *leaseRenewer) handleResponse(response *pb.LeaseKeepAliveResponse, now t
 	defer r.mutex.Unlock()
 	g, lease := r.generator, r.leasesByID[response.ID]
 	if lease == nil || len(lease.sentTimes) == 0 {
-		g.wrongAnswers.add(fmt.Errorf("keepalive response for lease %x without a request", response.ID))
+		g.wrongResponses.add(fmt.Errorf("keepalive response for lease %x without a request", response.ID))
 		return
 	}
 	sentAt := lease.sentTimes[0]
@@ -205,7 +205,7 @@ func (r *leaseRenewer) markLost(lease *leaseState, now time.Time) {
 		current.renewals.Record(0, errLeaseLost)
 	}
 	if now.Before(lease.validUntil) {
-		r.generator.wrongAnswers.add(fmt.Errorf("lease %x expired at least %s before the end of its TTL", lease.id, lease.validUntil.Sub(now)))
+		r.generator.wrongResponses.add(fmt.Errorf("lease %x expired at least %s before the end of its TTL", lease.id, lease.validUntil.Sub(now)))
 	}
 }
 

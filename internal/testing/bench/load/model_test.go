@@ -80,12 +80,12 @@ func (f fixture) beginWrite(index int, kind writeKind) keyAttempt {
 // commitWrite acknowledges a write at revision and returns the key's new state.
 func (f fixture) commitWrite(index int, kind writeKind, revision int64) keyVersion {
 	f.t.Helper()
-	requireVerdict(f.t, f.model.finishWrite(f.beginWrite(index, kind), buildCommit(revision, 1)), "")
+	requireHealthStatus(f.t, f.model.finishWrite(f.beginWrite(index, kind), buildCommit(revision, 1)), "")
 	return f.model.getState(index).keyVersion
 }
 
-// requireVerdict expects no error for an empty expectedText.
-func requireVerdict(t *testing.T, err error, expectedText string) {
+// requireHealthStatus expects no error for an empty expectedText.
+func requireHealthStatus(t *testing.T, err error, expectedText string) {
 	t.Helper()
 	if (err == nil) != (expectedText == "") || err != nil && !strings.Contains(err.Error(), expectedText) {
 		t.Fatalf("err=%v, expected %q", err, expectedText)
@@ -99,7 +99,7 @@ type checkCase struct {
 
 func runCheckCases(t *testing.T, cases []checkCase) {
 	for _, c := range cases {
-		t.Run(c.name, func(t *testing.T) { requireVerdict(t, c.run(newFixture(t)), c.expectedText) })
+		t.Run(c.name, func(t *testing.T) { requireHealthStatus(t, c.run(newFixture(t)), c.expectedText) })
 	}
 }
 

@@ -24,14 +24,14 @@ type Phase struct {
 	// StartTime, if set, replaces Warmup as the start of the measurement, so that the
 	// seconds of several generators coincide.
 	StartTime time.Time
-	// SurplusRate adds writes for the first SurplusDuration of the measurement, so
+	// ExcessRate adds writes for the first ExcessDuration of the measurement, so
 	// that one phase covers an overload and the instant at which it ends.
-	SurplusRate     float64
-	SurplusDuration time.Duration
-	// SurplusReadRate adds reads likewise.
-	SurplusReadRate float64
-	// DropLateSurplus omits the surplus that a saturated generator has not dispatched by the end of SurplusDuration.
-	DropLateSurplus bool
+	ExcessRate     float64
+	ExcessDuration time.Duration
+	// ExcessReadRate adds reads likewise.
+	ExcessReadRate float64
+	// DropLateExcess omits the excess that a saturated generator has not dispatched by the end of ExcessDuration.
+	DropLateExcess bool
 	// OnStart, if set, runs from the start of the measurement, which lasts until
 	// Duration has elapsed and OnStart has returned. It may inject a fault.
 	OnStart func(context.Context) error
@@ -114,12 +114,12 @@ func (g *Generator) takeCheckpoint() checkpoint {
 
 // RunPhase offers the load and measures it. Afterwards it resolves the writes
 // with an unknown outcome and checks that the watches are complete and the
-// leases alive. Wrong answers are counted in the result and detailed by VerifyKeys.
+// leases alive. Wrong responses are counted in the result and detailed by VerifyKeys.
 func (g *Generator) RunPhase(ctx context.Context, phase Phase) (*Result, error) {
 	if phase.WriteRate <= 0 {
 		phase.WriteRate = g.config.WriteRate
 	}
-	earlierWrongCount := g.wrongAnswers.getCount()
+	earlierWrongCount := g.wrongResponses.getCount()
 	result := &Result{Name: phase.Name, OfferedWriteRate: phase.WriteRate, Compressibility: g.compressibility}
 	g.Logf("phase %q: %.0f writes/s, warm-up %s, measurement %s", phase.Name, phase.WriteRate, phase.Warmup, phase.Duration)
 	g.measurement.Store(nil)
@@ -134,7 +134,7 @@ func (g *Generator) RunPhase(ctx context.Context, phase Phase) (*Result, error) 
 	}
 	result.addLatencies(g.measurement.Load())
 	result.addCounters(start, end, g.takeCheckpoint(), g.config.Values.MeanBytes)
-	result.WrongAnswers = g.wrongAnswers.getCount() - earlierWrongCount
+	result.WrongAnswers = g.wrongResponses.getCount() - earlierWrongCount
 	result.Errors = g.requestErrors.getCounts()
 	return result, nil
 }
@@ -156,14 +156,14 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	}
 
 	g.requestErrors.clearMessages()
-	// Reading the members' usage must not delay the surplus and OnStart.
+	// Reading the members' usage must not delay the excess and OnStart.
 	getStart := sync.OnceValue(g.takeCheckpoint)
 	go getStart()
 	defer func() { start = getStart() }()
-	surplus := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.SurplusRate, requestRead: phase.SurplusReadRate}, phase.SurplusDuration)
-	defer surplus.stop()
-	if phase.DropLateSurplus {
-		defer time.AfterFunc(phase.SurplusDuration, surplus.stopScheduling).Stop()
+	excess := g.startTraffic(ctx, [requestKindCount]float64{requestWrite: phase.ExcessRate, requestRead: phase.ExcessReadRate}, phase.ExcessDuration)
+	defer excess.stop()
+	if phase.DropLateExcess {
+		defer time.AfterFunc(phase.ExcessDuration, excess.stopScheduling).Stop()
 	}
 	if phase.OnStart != nil {
 		if err := phase.OnStart(ctx); err != nil {
@@ -183,7 +183,7 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 
 	err = wait.Until(ctx, g.config.RequestTimeout+retryTimeout, "the measured requests have completed", func() bool {
 		endTime := current.startTime.Add(duration)
-		return traffic.hasDispatchedUntil(endTime) && surplus.hasDispatchedUntil(endTime) && current.inFlightCount.Load() == 0
+		return traffic.hasDispatchedUntil(endTime) && excess.hasDispatchedUntil(endTime) && current.inFlightCount.Load() == 0
 	})
 	if err == nil && phase.OnEnd != nil {
 		err = phase.OnEnd(ctx)
@@ -214,6 +214,6 @@ func (g *Generator) reportProgress(previous checkpoint, result *Result) checkpoi
 	g.Logf("%-10s %6.0f writes/s  p50 %s  p99 %s  max %s ms  failed %d  events/s %.0f  term %d  cores %.1f+%.1f  RSS %s  disk %s  wrong %d",
 		state, float64(writes.Count-writes.FailedCount)/seconds, writes.P50, writes.P99, writes.Max, writes.FailedCount,
 		float64(now.watchEvents-previous.watchEvents)/seconds, now.term, sample.ServerCores, sample.GeneratorCores,
-		FormatBytes(sample.MaxResidentBytes), FormatBytes(sample.MaxDirectoryBytes), g.wrongAnswers.getCount())
+		FormatBytes(sample.MaxResidentBytes), FormatBytes(sample.MaxDirectoryBytes), g.wrongResponses.getCount())
 	return now
 }

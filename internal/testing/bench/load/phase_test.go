@@ -45,7 +45,7 @@ func TestLoadIsOpenLoopDuringStall(t *testing.T) {
 		f.config.RequestTimeout = 1500 * time.Millisecond
 
 		result, err := f.RunPhase(t.Context(), Phase{Warmup: 2 * time.Second, Duration: 3 * time.Second})
-		requireVerdict(t, err, "")
+		requireHealthStatus(t, err, "")
 		// Of 3 s, the first is fast, the next 0.5 s times out, and the rest waits up to 1.5 s.
 		reads := result.Reads
 		if reads.Count < 2800 || reads.Count > 3200 || reads.FailedCount < 400 || reads.FailedCount > 600 ||
@@ -58,11 +58,11 @@ func TestLoadIsOpenLoopDuringStall(t *testing.T) {
 	})
 }
 
-func TestSurplusLastsForItsDuration(t *testing.T) {
+func TestExcessLastsForItsDuration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newReadingFixture(t, stallingKV{})
-		result, err := f.RunPhase(t.Context(), Phase{StartTime: time.Now().Add(time.Second), Duration: 3 * time.Second, SurplusReadRate: 2000, SurplusDuration: time.Second})
-		requireVerdict(t, err, "")
+		result, err := f.RunPhase(t.Context(), Phase{StartTime: time.Now().Add(time.Second), Duration: 3 * time.Second, ExcessReadRate: 2000, ExcessDuration: time.Second})
+		requireHealthStatus(t, err, "")
 		if count := result.Reads.Count; count < 4700 || count > 5300 {
 			t.Errorf("reads=%d, expected about 5000", count)
 		}
@@ -96,10 +96,10 @@ func TestMonitorIgnoresStaleReports(t *testing.T) {
 
 func TestShardsDivideTheLoad(t *testing.T) {
 	first, second := NewReferenceConfig(), NewReferenceConfig()
-	requireVerdict(t, first.SelectShard(0, 2), "")
-	requireVerdict(t, second.SelectShard(1, 2), "")
+	requireHealthStatus(t, first.SelectShard(0, 2), "")
+	requireHealthStatus(t, second.SelectShard(1, 2), "")
 	if first.Prefix == second.Prefix || first.WriteRate != 7500 || second.LeaseCount != 20_000 || first.CompactionInterval == 0 || second.CompactionInterval != 0 {
 		t.Errorf("first=%+v, second=%+v, expected halves under different prefixes with one compactor", first, second)
 	}
-	requireVerdict(t, first.SelectShard(2, 2), "shard index is 2")
+	requireHealthStatus(t, first.SelectShard(2, 2), "shard index is 2")
 }

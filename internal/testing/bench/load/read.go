@@ -19,7 +19,7 @@ func (g *Generator) sendRead(ctx context.Context, client clientv3.KV, keyIndex i
 	attempt := g.model.beginRead(keyIndex)
 	response, err := client.Get(ctx, g.model.formatKey(keyIndex), clientv3.WithLimit(1))
 	if err == nil {
-		g.wrongAnswers.add(g.model.checkRead(keyIndex, attempt.before, attempt.minRevision, response))
+		g.wrongResponses.add(g.model.checkRead(keyIndex, attempt.before, attempt.minRevision, response))
 	}
 	return err
 }
@@ -127,7 +127,7 @@ func (g *Generator) sendList(ctx context.Context, client clientv3.KV, firstIndex
 			return err
 		}
 		if err := list.checkPage(page); err != nil {
-			g.wrongAnswers.add(err)
+			g.wrongResponses.add(err)
 			break
 		}
 	}
@@ -177,7 +177,7 @@ func (g *Generator) StreamKeys(ctx context.Context, keyCount int) error {
 	if checkErr == nil && receivedCount != reportedCount {
 		checkErr = fmt.Errorf("RangeStream returned %d keys with count=%d", receivedCount, reportedCount)
 	}
-	g.wrongAnswers.add(checkErr)
+	g.wrongResponses.add(checkErr)
 	return nil
 }
 

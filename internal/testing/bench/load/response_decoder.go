@@ -10,7 +10,7 @@ import (
 
 // responseDecoder decodes the frequent responses without allocations, and leaves the others to proto.Unmarshal.
 // A result aliases its encoding, and is valid until the next call. Its header has only the revision.
-// A malformed message loses its remaining fields, which fails the checks of the answer.
+// A malformed message loses its remaining fields, which fails the checks of the response.
 type responseDecoder struct {
 	header pb.ResponseHeader
 	txn    pb.TxnResponse

@@ -55,7 +55,7 @@ func TestWatchChecks(t *testing.T) {
 		return func(f fixture) error {
 			w := newWatchFixture(f)
 			send(w)
-			return errors.Join(f.GetWrongAnswers(), w.stream.checkComplete())
+			return errors.Join(f.GetWrongResponses(), w.stream.checkComplete())
 		}
 	}
 	runCheckCases(t, []checkCase{
@@ -95,7 +95,7 @@ func TestWatchResumesAfterLastEventAndResynchronizesWhenCompacted(t *testing.T) 
 	w.stream.buildCreateRequest(0)
 	w.respond(&pb.WatchResponse{WatchId: 1, Created: true, Header: &pb.ResponseHeader{Revision: 13}})
 	w.deliver(3)
-	requireVerdict(t, errors.Join(w.GetWrongAnswers(), w.stream.checkComplete()), "")
+	requireHealthStatus(t, errors.Join(w.GetWrongResponses(), w.stream.checkComplete()), "")
 }
 
 func TestOnlyPutAtStartRevisionMayOmitPreviousValue(t *testing.T) {
@@ -109,7 +109,7 @@ func TestOnlyPutAtStartRevisionMayOmitPreviousValue(t *testing.T) {
 			if revision := w.respond(&pb.WatchResponse{WatchId: 1, Events: w.events[resumeIndex:]}); revision != expectedCompactedRevision {
 				f.t.Errorf("compacted revision=%d, expected %d", revision, expectedCompactedRevision)
 			}
-			return errors.Join(f.GetWrongAnswers(), w.stream.checkComplete())
+			return errors.Join(f.GetWrongResponses(), w.stream.checkComplete())
 		}
 	}
 	runCheckCases(t, []checkCase{
@@ -140,7 +140,7 @@ func TestCompactedChecks(t *testing.T) {
 		return func(f fixture) error {
 			f.setStoredKeys(&mvccpb.KeyValue{Value: []byte("0000000000000000007")})
 			f.checkCompacted(t.Context(), requestedRevision)
-			return f.GetWrongAnswers()
+			return f.GetWrongResponses()
 		}
 	}
 	runCheckCases(t, []checkCase{
@@ -153,14 +153,14 @@ func TestReadBackRejectsLostWrite(t *testing.T) {
 	f := newFixture(t)
 	f.config.KeyCount = 1
 	f.setStoredKeys(f.buildKeyValue(0, preloadedVersion))
-	requireVerdict(t, f.VerifyKeys(t.Context()), "")
+	requireHealthStatus(t, f.VerifyKeys(t.Context()), "")
 	f.model.updateState(0, func(state *keyState) { state.keyVersion = preloadedVersion.getSuccessor(5) })
-	requireVerdict(t, f.VerifyKeys(t.Context()), "stale read")
+	requireHealthStatus(t, f.VerifyKeys(t.Context()), "stale read")
 }
 
 func TestLeaseChecks(t *testing.T) {
 	const leaseID = 1
-	// The lease is renewed at startTime, and the answer takes 1 s.
+	// The lease is renewed at startTime, and the response takes 1 s.
 	startTime := time.Now()
 	checkLease := func(expectedLostCount int64, proceed func(fixture, *leaseRenewer)) func(fixture) error {
 		return func(f fixture) error {
@@ -173,7 +173,7 @@ func TestLeaseChecks(t *testing.T) {
 			if lostCount := f.counters.lostLeases.Load(); lostCount != expectedLostCount {
 				f.t.Errorf("lostCount=%d, expected %d", lostCount, expectedLostCount)
 			}
-			return f.GetWrongAnswers()
+			return f.GetWrongResponses()
 		}
 	}
 	expireAfter := func(age time.Duration) func(fixture, *leaseRenewer) {
@@ -188,12 +188,12 @@ func TestLeaseChecks(t *testing.T) {
 		{"unrequested response", "without a request", checkLease(0, expireAfter(2*time.Second))},
 		{"key attached", "", checkLease(0, func(f fixture, _ *leaseRenewer) {
 			f.setStoredKeys(&mvccpb.KeyValue{Key: []byte(f.formatLeaseKey(leaseID)), Lease: leaseID})
-			requireVerdict(f.t, f.verifyLeases(t.Context()), "")
+			requireHealthStatus(f.t, f.verifyLeases(t.Context()), "")
 		})},
 		{"key deleted", "before the end of its TTL", checkLease(1, func(f fixture, renewer *leaseRenewer) {
 			renewer.leases[0].validUntil = time.Now().Add(time.Hour)
 			f.setStoredKeys()
-			requireVerdict(f.t, f.verifyLeases(t.Context()), "")
+			requireHealthStatus(f.t, f.verifyLeases(t.Context()), "")
 		})},
 	})
 }

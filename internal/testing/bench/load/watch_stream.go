@@ -73,7 +73,7 @@ func (g *Generator) startWatches(ctx context.Context) error {
 		return nil
 	}
 	err := wait.Until(ctx, watchCreationTimeout, "all watches are created", func() bool {
-		return g.counters.createdWatches.Load() == expectedCount || g.wrongAnswers.getError() != nil
+		return g.counters.createdWatches.Load() == expectedCount || g.wrongResponses.getError() != nil
 	})
 	g.Logf("%d watches created in %s", g.counters.createdWatches.Load(), time.Since(startTime).Round(time.Millisecond))
 	return err
@@ -222,7 +222,7 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 	if response.WatchId == clientv3.InvalidWatchID && !response.Created && !response.Canceled {
 		for i := range s.watches {
 			if watch := &s.watches[i]; watch.isCreated {
-				g.wrongAnswers.add(watch.checkProgress(revision))
+				g.wrongResponses.add(watch.checkProgress(revision))
 			}
 		}
 		return 0
@@ -233,7 +233,7 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 		return 0
 	}
 	if !isKnownID || s.watches[response.WatchId-1].isCreated == response.Created {
-		g.wrongAnswers.add(fmt.Errorf("unexpected watch response: watch_id=%d, created=%t, cancel_reason=%q", response.WatchId, response.Created, response.CancelReason))
+		g.wrongResponses.add(fmt.Errorf("unexpected watch response: watch_id=%d, created=%t, cancel_reason=%q", response.WatchId, response.Created, response.CancelReason))
 		return 0
 	}
 	switch watch := &s.watches[response.WatchId-1]; {
@@ -244,14 +244,14 @@ func (s *watchStream) handleResponse(response *pb.WatchResponse, receivedAt time
 		watch.needsCancel = true
 		s.setCreated(watch, false)
 	case response.Canceled:
-		g.wrongAnswers.add(fmt.Errorf("the server canceled watch_id=%d: %q", response.WatchId, response.CancelReason))
+		g.wrongResponses.add(fmt.Errorf("the server canceled watch_id=%d: %q", response.WatchId, response.CancelReason))
 	case response.Created:
 		if watch.startRevision == 0 {
 			watch.nextRevision = max(revision, s.baseRevision) + 1
 		}
 		s.setCreated(watch, true)
 	case len(response.Events) == 0:
-		g.wrongAnswers.add(watch.checkProgress(revision))
+		g.wrongResponses.add(watch.checkProgress(revision))
 	default:
 		s.handleEvents(watch, response, receivedAt)
 		if watch.omitsCompactedPrevious(response.Events[0]) {
@@ -269,7 +269,7 @@ func (s *watchStream) handleEvents(watch *streamWatch, response *pb.WatchRespons
 			continue
 		}
 		scheduledUnixNanos, err := watch.checkEvent(g.model, event)
-		g.wrongAnswers.add(err)
+		g.wrongResponses.add(err)
 		if scheduledAt := time.Unix(0, scheduledUnixNanos); scheduledUnixNanos != 0 {
 			if current := g.getMeasurement(scheduledAt); current != nil {
 				current.watchDelivery.Record(receivedAt.Sub(scheduledAt), nil)
@@ -296,7 +296,7 @@ func (g *Generator) verifyWatches(ctx context.Context) error {
 }
 
 // waitForEvents waits until checkComplete passes for each index below checkCount.
-// A check that still fails when events have stopped arriving is a wrong answer.
+// A check that still fails when events have stopped arriving is a wrong response.
 func (g *Generator) waitForEvents(ctx context.Context, checkCount int, checkComplete func(index int) error) error {
 	const pollInterval = 100 * time.Millisecond
 	eventCount, lastEventAt := g.counters.watchEvents.Load(), time.Now()
@@ -306,7 +306,7 @@ func (g *Generator) waitForEvents(ctx context.Context, checkCount int, checkComp
 				eventCount, lastEventAt = count, time.Now()
 			}
 			if time.Since(lastEventAt) > watchIdleTimeout {
-				g.wrongAnswers.add(fmt.Errorf("after %s without any event: %w", watchIdleTimeout, err))
+				g.wrongResponses.add(fmt.Errorf("after %s without any event: %w", watchIdleTimeout, err))
 				break
 			}
 			if err := wait.Sleep(ctx, pollInterval); err != nil {

@@ -76,7 +76,7 @@ func (m *model) abandonWrite(attempt keyAttempt) {
 	m.updateState(attempt.keyIndex, func(state *keyState) { state.isClaimed, state.hasFailedWrite = false, true })
 }
 
-// finishWrite checks the response and releases the key. After a wrong answer the
+// finishWrite checks the response and releases the key. After a wrong response the
 // model follows the server where it can, so that one error is reported once.
 func (m *model) finishWrite(attempt keyAttempt, response *clientv3.TxnResponse) error {
 	check := m.checkFailedCompare
@@ -188,7 +188,7 @@ func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt k
 		g.model.abandonWrite(attempt)
 		return false, err
 	}
-	g.wrongAnswers.add(g.model.finishWrite(attempt, response))
+	g.wrongResponses.add(g.model.finishWrite(attempt, response))
 	return response.Succeeded, nil
 }
 

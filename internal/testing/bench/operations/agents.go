@@ -102,21 +102,21 @@ func (a *agent) receiveEvent(revision int64) error {
 		return err
 	}
 	if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
-		return newWrongAnswer("received events %v at revision=%d, expected one at revision=%d", response.Events, response.Header.GetRevision(), revision)
+		return newWrongResponse("received events %v at revision=%d, expected one at revision=%d", response.Events, response.Header.GetRevision(), revision)
 	}
 	return nil
 }
 
 // agentPool spreads t.size agents, each with a connection of its own, over child processes.
 type agentPool struct {
-	*trial
+	*probe
 	requests  []*json.Encoder
 	responses []*json.Decoder
 }
 
 // startAgentPool starts processes that are killed when ctx ends.
-func (t *trial) startAgentPool(ctx context.Context) (*agentPool, error) {
-	pool := &agentPool{trial: t}
+func (t *probe) startAgentPool(ctx context.Context) (*agentPool, error) {
+	pool := &agentPool{probe: t}
 	for range (t.size + maxProcessAgents - 1) / maxProcessAgents {
 		command := exec.CommandContext(ctx, t.agentCommand[0], t.agentCommand[1:]...)
 		command.Stderr = os.Stderr
@@ -179,12 +179,12 @@ func (p *agentPool) measureConnections(ctx context.Context) (time.Duration, erro
 	return duration, p.putAndDeliver(ctx, 0)
 }
 
-func prepareConnections(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareConnections(ctx context.Context, t *probe) (timedFunction, error) {
 	pool, err := t.startAgentPool(ctx)
 	return pool.measureConnections, err
 }
 
-func prepareReconnections(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareReconnections(ctx context.Context, t *probe) (timedFunction, error) {
 	pool, err := t.startAgentPool(ctx)
 	if err != nil {
 		return nil, err
@@ -192,7 +192,7 @@ func prepareReconnections(ctx context.Context, t *trial) (timedFunction, error) 
 	return pool.measureConnections, pool.connectAll(ctx)
 }
 
-func prepareFanOut(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareFanOut(ctx context.Context, t *probe) (timedFunction, error) {
 	pool, err := t.startAgentPool(ctx)
 	if err != nil {
 		return nil, err

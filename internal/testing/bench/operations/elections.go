@@ -70,7 +70,7 @@ func callLockMethod(ctx context.Context, client *clientv3.Client, method string,
 type contest struct {
 	*leaseSet
 	name []byte
-	// ctx ends with the trial, or with the first error of calls.
+	// ctx ends with the probe, or with the first error of calls.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	calls  sync.WaitGroup
@@ -79,7 +79,7 @@ type contest struct {
 	observations chan *mvccpb.KeyValue
 }
 
-func (t *trial) newContest(ctx context.Context) (*contest, error) {
+func (t *probe) newContest(ctx context.Context) (*contest, error) {
 	c := &contest{leaseSet: t.newLeaseSet(), name: []byte(t.prefix + "contest"), winners: make(chan []byte, t.size), observations: make(chan *mvccpb.KeyValue, t.size)}
 	c.ctx, c.cancel = context.WithCancelCause(ctx)
 	t.addFinalizer(func(context.Context) error {
@@ -104,7 +104,7 @@ func (c *contest) startContenders(method string, firstIndex, endIndex int) (err 
 	}
 	waitErr := wait.Until(c.ctx, operationTimeout, "all contenders have a key", func() bool {
 		err = c.checkKeyCount(c.ctx, endIndex)
-		return !errors.Is(err, load.ErrWrongAnswer)
+		return !errors.Is(err, load.ErrWrongResponse)
 	})
 	return errors.Join(context.Cause(c.ctx), waitErr, err)
 }
@@ -114,7 +114,7 @@ func (c *contest) receiveWinner() ([]byte, error) {
 	select {
 	case winner := <-c.winners:
 		if len(c.winners) > 0 {
-			return nil, newWrongAnswer("%d contenders hold %s at once", 1+len(c.winners), c.name)
+			return nil, newWrongResponse("%d contenders hold %s at once", 1+len(c.winners), c.name)
 		}
 		return winner, nil
 	case <-c.ctx.Done():
@@ -146,7 +146,7 @@ func (c *contest) receiveObservations() (leader *mvccpb.KeyValue, err error) {
 		select {
 		case observed := <-c.observations:
 			if leader != nil && leader.ModRevision != observed.ModRevision {
-				return nil, newWrongAnswer("observers reported both %v and %v", leader, observed)
+				return nil, newWrongResponse("observers reported both %v and %v", leader, observed)
 			}
 			leader = observed
 		case <-c.ctx.Done():
@@ -157,7 +157,7 @@ func (c *contest) receiveObservations() (leader *mvccpb.KeyValue, err error) {
 }
 
 // prepareElection times a call of the leader until all observers have its effect. value is nil for Resign.
-func prepareElection(ctx context.Context, t *trial, method string, value []byte) (timedFunction, error) {
+func prepareElection(ctx context.Context, t *probe, method string, value []byte) (timedFunction, error) {
 	c, err := t.newContest(ctx)
 	if err == nil {
 		err = c.startContenders(electionService+"Campaign", 0, 1)
@@ -184,21 +184,21 @@ func prepareElection(ctx context.Context, t *trial, method string, value []byte)
 		}
 		leader, err := c.receiveObservations()
 		if err == nil && (string(leader.Value) != string(value) || (leader.CreateRevision == previous.CreateRevision) != (value != nil)) {
-			return newWrongAnswer("%s changed the leader from %v to %v", method, previous, leader)
+			return newWrongResponse("%s changed the leader from %v to %v", method, previous, leader)
 		}
 		return err
 	}), errors.Join(winnerErr, err)
 }
 
-func prepareProclamation(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareProclamation(ctx context.Context, t *probe) (timedFunction, error) {
 	return prepareElection(ctx, t, "Proclaim", []byte("proclaimed"))
 }
 
-func prepareResignation(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareResignation(ctx context.Context, t *probe) (timedFunction, error) {
 	return prepareElection(ctx, t, "Resign", nil)
 }
 
-func prepareLockWaiters(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareLockWaiters(ctx context.Context, t *probe) (timedFunction, error) {
 	c, err := t.newContest(ctx)
 	return measureElapsed(func(ctx context.Context) error {
 		err := c.startContenders(lockService+"Lock", 0, t.size)

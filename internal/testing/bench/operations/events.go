@@ -26,7 +26,7 @@ const (
 	expiryLeadTime = 1200 * time.Millisecond
 )
 
-func (t *trial) writeEvents(ctx context.Context, firstIndex, endIndex int, getLease func(index int) clientv3.LeaseID) error {
+func (t *probe) writeEvents(ctx context.Context, firstIndex, endIndex int, getLease func(index int) clientv3.LeaseID) error {
 	return load.RunParallel(ctx, (endIndex-firstIndex+maxTxnPuts-1)/maxTxnPuts, clientCount, func(ctx context.Context, batch int) error {
 		var puts []clientv3.Op
 		value := make([]byte, eventValueBytes)
@@ -43,11 +43,11 @@ func (t *trial) writeEvents(ctx context.Context, firstIndex, endIndex int, getLe
 	})
 }
 
-func prepareEventDelete(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareEventDelete(ctx context.Context, t *probe) (timedFunction, error) {
 	return t.measurePrefixDelete(), t.writeEvents(ctx, 0, t.size, func(int) clientv3.LeaseID { return clientv3.NoLease })
 }
 
-func prepareEventRevocation(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareEventRevocation(ctx context.Context, t *probe) (timedFunction, error) {
 	granted, err := t.getClient(0).Grant(ctx, int64(longTTL/time.Second))
 	if err != nil {
 		return nil, err
@@ -60,9 +60,9 @@ func prepareEventRevocation(ctx context.Context, t *trial) (timedFunction, error
 
 // prepareEventExpiry watches one marker key of each lease. The last lease has no
 // other key, like that of a lock, and its delay is logged.
-func prepareEventExpiry(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareEventExpiry(ctx context.Context, t *probe) (timedFunction, error) {
 	lockIndex := (t.size + eventsPerLease - 1) / eventsPerLease
-	markers := &trial{clients: t.clients, prefix: t.prefix + "markers/", size: lockIndex + 1}
+	markers := &probe{clients: t.clients, prefix: t.prefix + "markers/", size: lockIndex + 1}
 	t.addFinalizer(markers.runFinalizers)
 	leases := markers.newLeaseSet()
 	err := leases.grantWithKeys(ctx, expiryTTL)
@@ -103,7 +103,7 @@ func prepareEventExpiry(ctx context.Context, t *trial) (timedFunction, error) {
 }
 
 // moveLeader restarts all TTLs together. A single member keeps those of the last renewals.
-func (t *trial) moveLeader(ctx context.Context) error {
+func (t *probe) moveLeader(ctx context.Context) error {
 	config, monitor := t.generator.GetConfig(), t.generator.GetMonitor()
 	leader, err := monitor.WaitForLeader(ctx)
 	if err != nil || len(config.Endpoints) == 1 {

@@ -17,28 +17,28 @@ import (
 )
 
 const (
-	// longTTL outlasts all trials, so that a lease that the cleanup left disturbs none.
+	// longTTL outlasts all probes, so that a lease that the cleanup left disturbs none.
 	longTTL   = time.Hour
 	expiryTTL = 10 * time.Second
 	// grantRoundSize is the number of grants between two checks for a due renewal.
 	grantRoundSize = 2048
 	// With a sync of 2 ms, etcd ends fewer than 200 leases a second. These bounds
-	// keep its trials short.
+	// keep its probes short.
 	maxRevocationDuration   = 10 * time.Second
 	maxExpiryDelay          = 10 * time.Second
 	maxLeaseCleanupDuration = 3 * time.Second
 )
 
-// leaseSet holds t.size leases, which are revoked at the end of the trial.
+// leaseSet holds t.size leases, which are revoked at the end of the probe.
 type leaseSet struct {
-	*trial
+	*probe
 	// ids holds NoLease for a lease that is not granted or already gone.
 	ids []clientv3.LeaseID
-	// sentAt and answeredAt enclose the latest renewal of each lease.
-	sentAt, answeredAt []time.Time
+	// sentAt and respondedAt enclose the latest renewal of each lease.
+	sentAt, respondedAt []time.Time
 }
 
-func (t *trial) newLeaseSet() *leaseSet {
+func (t *probe) newLeaseSet() *leaseSet {
 	s := &leaseSet{t, make([]clientv3.LeaseID, t.size), make([]time.Time, t.size), make([]time.Time, t.size)}
 	t.addFinalizer(func(ctx context.Context) error {
 		_, err := s.revokeUntil(ctx, time.Now().Add(maxLeaseCleanupDuration))
@@ -54,7 +54,7 @@ func (s *leaseSet) grantLease(ctx context.Context, index int, ttl time.Duration)
 	}
 	s.ids[index] = response.ID
 	if time.Duration(response.TTL)*time.Second != ttl {
-		return newWrongAnswer("granted TTL=%d s, expected %s", response.TTL, ttl)
+		return newWrongResponse("granted TTL=%d s, expected %s", response.TTL, ttl)
 	}
 	return nil
 }
@@ -129,7 +129,7 @@ func (s *leaseSet) renewFirst(ctx context.Context, leaseCount int) error {
 			if err := errors.Join(sendErr, err); err != nil {
 				return err
 			}
-			s.answeredAt[i] = time.Now()
+			s.respondedAt[i] = time.Now()
 			if response.ID != int64(s.ids[i]) || response.TTL <= 0 {
 				return fmt.Errorf("renewal of lease %x returned lease %x with TTL=%d", s.ids[i], response.ID, response.TTL)
 			}
@@ -141,25 +141,25 @@ func (s *leaseSet) renewFirst(ctx context.Context, leaseCount int) error {
 // recordExpiry returns an error if the lease at index has expired before expiryTTL.
 func (s *leaseSet) recordExpiry(index int) error {
 	if age := time.Since(s.sentAt[index]); age < expiryTTL {
-		return newWrongAnswer("lease %x expired %s after its renewal, expected at least %s", s.ids[index], age, expiryTTL)
+		return newWrongResponse("lease %x expired %s after its renewal, expected at least %s", s.ids[index], age, expiryTTL)
 	}
 	s.ids[index] = clientv3.NoLease
 	return nil
 }
 
-func prepareLeaseGrants(_ context.Context, t *trial) (timedFunction, error) {
+func prepareLeaseGrants(_ context.Context, t *probe) (timedFunction, error) {
 	leases := t.newLeaseSet()
 	return measureParallel(t.size, concurrentRequestCount, func(ctx context.Context, i int) error { return leases.grantLease(ctx, i, longTTL) }), nil
 }
 
-func prepareLeaseRenewals(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareLeaseRenewals(ctx context.Context, t *probe) (timedFunction, error) {
 	leases := t.newLeaseSet()
 	return measureElapsed(leases.renewAll), leases.grantWithKeys(ctx, longTTL)
 }
 
-// prepareLeaseRevocations reduces the trial's size to the revocations that start
+// prepareLeaseRevocations reduces the probe's size to the revocations that start
 // within maxRevocationDuration.
-func prepareLeaseRevocations(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareLeaseRevocations(ctx context.Context, t *probe) (timedFunction, error) {
 	leases := t.newLeaseSet()
 	return func(ctx context.Context) (duration time.Duration, err error) {
 		startTime := time.Now()
@@ -172,7 +172,7 @@ func prepareLeaseRevocations(ctx context.Context, t *trial) (timedFunction, erro
 }
 
 // prepareLeaseExpiry aligns the deadlines with one burst of renewals.
-func prepareLeaseExpiry(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareLeaseExpiry(ctx context.Context, t *probe) (timedFunction, error) {
 	leases := t.newLeaseSet()
 	if err := leases.grantWithKeys(ctx, expiryTTL); err != nil {
 		return nil, err
@@ -185,7 +185,7 @@ func prepareLeaseExpiry(ctx context.Context, t *trial) (timedFunction, error) {
 		ctx, cancel := context.WithTimeout(ctx, expiryTTL+maxExpiryDelay)
 		defer cancel()
 		err = t.receiveEvents(ctx, revision, mvccpb.Event_DELETE, func(i int, _ *mvccpb.Event) error {
-			longestDelay = max(longestDelay, time.Since(leases.answeredAt[i])-expiryTTL)
+			longestDelay = max(longestDelay, time.Since(leases.respondedAt[i])-expiryTTL)
 			return leases.recordExpiry(i)
 		})
 		return longestDelay, err

@@ -35,7 +35,7 @@ var errNeedsLocalCluster = errors.New("the operation restarts members, so it nee
 // The cluster is separate, because the suite's background load has no credentials.
 type loginWave struct {
 	*testbed.Testbed
-	// ctx ends with the trial, and closes the clients.
+	// ctx ends with the probe, and closes the clients.
 	ctx            context.Context
 	isMeasuring    atomic.Bool
 	lostLeaseCount atomic.Int64
@@ -62,7 +62,7 @@ func restartAll(ctx context.Context, cluster *testbed.Testbed) error {
 }
 
 func prepareLoginWave(restart func(context.Context, *testbed.Testbed) error) prepareFunction {
-	return func(ctx context.Context, t *trial) (timedFunction, error) {
+	return func(ctx context.Context, t *probe) (timedFunction, error) {
 		config := t.target.Testbed
 		if len(t.target.Load.Endpoints) > 0 || config.UseNamespaces {
 			return nil, errNeedsLocalCluster

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// operationTimeout bounds a trial with its preparation, and then each finalizer.
+	// operationTimeout bounds a probe with its preparation, and then each finalizer.
 	operationTimeout = 90 * time.Second
 	// clientCount is the number of clients that an operation spreads its requests over.
 	clientCount = 32
@@ -38,10 +38,10 @@ type Operation struct {
 	prepare              prepareFunction
 }
 
-// prepareFunction does the untimed part of a trial and returns the timed one.
-type prepareFunction func(ctx context.Context, t *trial) (timedFunction, error)
+// prepareFunction does the untimed part of a probe and returns the timed one.
+type prepareFunction func(ctx context.Context, t *probe) (timedFunction, error)
 
-// timedFunction returns the figure of a trial.
+// timedFunction returns the figure of a probe.
 type timedFunction func(context.Context) (time.Duration, error)
 
 // List returns all operations.
@@ -71,7 +71,7 @@ func List() []Operation {
 		{"lock", "waiters", "all call Lock at once, then 100 unlock in turn", 500, 5000, prepareLockWaiters},
 		{"login-rolling", "users", "longest delay of a renewal in a rolling restart", 300, 3000, prepareLoginWave(restartInTurn)},
 		{"login-restart", "users", "the same when all members are killed and started", 300, 3000, prepareLoginWave(restartAll)},
-		// Last, because expiries that outlast the trial would disturb the next ones.
+		// Last, because expiries that outlast the probe would disturb the next ones.
 		{"lease-expiry", "leases", "longest delay from the end of a TTL to the delete event", 1, 40_000, prepareLeaseExpiry},
 		{"event-expiry", "keys of 500 bytes", "the same for leases of 1,000 keys, after a leader change", eventsPerLease, 1_000_000, prepareEventExpiry},
 	}
@@ -127,8 +127,8 @@ type Result struct {
 	Background *load.Result `json:"background"`
 }
 
-// trial is one operation at one size.
-type trial struct {
+// probe is one operation at one size.
+type probe struct {
 	generator    *load.Generator
 	clients      []*clientv3.Client
 	agentCommand []string
@@ -136,7 +136,7 @@ type trial struct {
 	// suiteContext is not bounded by operationTimeout.
 	suiteContext context.Context
 	size         int
-	// prefix is empty at the start of the trial and deleted at its end.
+	// prefix is empty at the start of the probe and deleted at its end.
 	prefix string
 	// finalizers run after the measurement, to check and to clean up.
 	finalizers []func(context.Context) error
@@ -144,14 +144,14 @@ type trial struct {
 	background *load.Result
 }
 
-func (t *trial) getClient(index int) *clientv3.Client { return t.clients[index%len(t.clients)] }
+func (t *probe) getClient(index int) *clientv3.Client { return t.clients[index%len(t.clients)] }
 
-func (t *trial) addFinalizer(finalize func(context.Context) error) {
+func (t *probe) addFinalizer(finalize func(context.Context) error) {
 	t.finalizers = append(t.finalizers, finalize)
 }
 
 // runFinalizers calls the finalizers in reverse order.
-func (t *trial) runFinalizers(ctx context.Context) (err error) {
+func (t *probe) runFinalizers(ctx context.Context) (err error) {
 	for _, finalize := range slices.Backward(t.finalizers) {
 		finalizerContext, cancel := context.WithTimeout(ctx, operationTimeout)
 		err = errors.Join(err, finalize(finalizerContext))
@@ -163,7 +163,7 @@ func (t *trial) runFinalizers(ctx context.Context) (err error) {
 // Run passes each result to onResult. An operation that fails does not stop the
 // others; the error covers them all.
 func (s Suite) Run(ctx context.Context, target scenario.Target, onResult func(Result) error) error {
-	var trialErrors error
+	var probeErrors error
 	err := scenario.RunSession(ctx, target, func(ctx context.Context, session *scenario.Session) error {
 		generator := session.Generator
 		var clients []*clientv3.Client
@@ -181,14 +181,14 @@ func (s Suite) Run(ctx context.Context, target scenario.Target, onResult func(Re
 		}
 		for _, operation := range s.Operations {
 			for _, size := range slices.Compact([]int{operation.smallSize, max(load.ScaleCount(operation.largeSize, s.Scale), operation.smallSize)}) {
-				t := &trial{generator: generator, clients: clients, agentCommand: s.AgentCommand, target: target, suiteContext: ctx, size: size, prefix: target.Load.Prefix + "scratch/"}
+				t := &probe{generator: generator, clients: clients, agentCommand: s.AgentCommand, target: target, suiteContext: ctx, size: size, prefix: target.Load.Prefix + "scratch/"}
 				result := Result{Server: target.Label, Operation: operation.Name, Unit: operation.Unit}
-				if err := runTrial(ctx, operation, t, &result); errors.Is(err, errNeedsLocalCluster) {
+				if err := runProbe(ctx, operation, t, &result); errors.Is(err, errNeedsLocalCluster) {
 					generator.Logf("%s is skipped: %v", operation.Name, err)
 					continue
 				} else if err != nil {
 					result.Time, result.Error = latency.Failed, err.Error()
-					trialErrors = errors.Join(trialErrors, fmt.Errorf("%s with %d %s: %w", operation.Name, t.size, operation.Unit, err))
+					probeErrors = errors.Join(probeErrors, fmt.Errorf("%s with %d %s: %w", operation.Name, t.size, operation.Unit, err))
 				}
 				result.Size = t.size
 				generator.Logf("%s with %d %s: %s ms %s", operation.Name, t.size, operation.Unit, result.Time, result.Error)
@@ -199,10 +199,10 @@ func (s Suite) Run(ctx context.Context, target scenario.Target, onResult func(Re
 		}
 		return nil
 	})
-	return errors.Join(err, trialErrors)
+	return errors.Join(err, probeErrors)
 }
 
-func runTrial(ctx context.Context, operation Operation, t *trial, result *Result) (err error) {
+func runProbe(ctx context.Context, operation Operation, t *probe, result *Result) (err error) {
 	t.addFinalizer(func(ctx context.Context) error {
 		_, err := load.Retry(ctx, func(ctx context.Context) (*clientv3.DeleteResponse, error) {
 			return t.getClient(0).Delete(ctx, t.prefix, clientv3.WithPrefix())
@@ -210,9 +210,9 @@ func runTrial(ctx context.Context, operation Operation, t *trial, result *Result
 		return err
 	})
 	defer func() { err = errors.Join(err, t.runFinalizers(ctx)) }()
-	trialContext, cancel := context.WithTimeout(ctx, operationTimeout)
+	probeContext, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	run, err := operation.prepare(trialContext, t)
+	run, err := operation.prepare(probeContext, t)
 	if err != nil {
 		return fmt.Errorf("prepare: %w", err)
 	}
@@ -220,7 +220,7 @@ func runTrial(ctx context.Context, operation Operation, t *trial, result *Result
 	phase := load.Phase{Name: result.Server + " " + operation.Name, Warmup: time.Second}
 	phase.OnStart = func(context.Context) error {
 		var duration time.Duration
-		duration, runErr = run(trialContext)
+		duration, runErr = run(probeContext)
 		result.Time = latency.FromDuration(duration)
 		return nil
 	}
@@ -253,8 +253,8 @@ func retryRejected[Response any](ctx context.Context, request func() (Response, 
 	return response, errors.Join(waitErr, err)
 }
 
-func newWrongAnswer(format string, values ...any) error {
-	return fmt.Errorf("%w: %s", load.ErrWrongAnswer, fmt.Sprintf(format, values...))
+func newWrongResponse(format string, values ...any) error {
+	return fmt.Errorf("%w: %s", load.ErrWrongResponse, fmt.Sprintf(format, values...))
 }
 
 // FormatTable puts the servers of each operation and size on adjacent rows.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxRepeatedSize is the largest size of a trial that repeatIfSmall repeats.
+	// maxRepeatedSize is the largest size of a probe that repeatIfSmall repeats.
 	maxRepeatedSize = 100
 	// Repetition ends at maxRepetitionCount, or after maxRepetitionDuration if there
 	// were minRepetitionCount.
@@ -18,10 +18,10 @@ const (
 	maxRepetitionDuration = 2 * time.Second
 )
 
-// repeatIfSmall makes the figure of a small trial the median of several
+// repeatIfSmall makes the figure of a small probe the median of several
 // repetitions, because a single time of a few milliseconds varies by a factor of 3.
 func repeatIfSmall(prepare prepareFunction) prepareFunction {
-	return func(ctx context.Context, t *trial) (timedFunction, error) {
+	return func(ctx context.Context, t *probe) (timedFunction, error) {
 		if t.size > maxRepeatedSize {
 			return prepare(ctx, t)
 		}
@@ -42,7 +42,7 @@ func repeatIfSmall(prepare prepareFunction) prepareFunction {
 
 // runRepetition prepares and times a copy of t with a prefix of its own. Its
 // finalizers run with those of t, so that no cleanup delays the next repetition.
-func (t *trial) runRepetition(ctx context.Context, prepare prepareFunction, index int) (time.Duration, error) {
+func (t *probe) runRepetition(ctx context.Context, prepare prepareFunction, index int) (time.Duration, error) {
 	repetition := *t
 	repetition.prefix, repetition.finalizers = fmt.Sprintf("%s%d/", t.prefix, index), nil
 	t.addFinalizer(repetition.runFinalizers)

@@ -20,7 +20,7 @@ func TestRepeatIfSmall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				finalizedPrefixes, runCount := map[string]bool{}, 0
-				prepare := repeatIfSmall(func(_ context.Context, repetition *trial) (timedFunction, error) {
+				prepare := repeatIfSmall(func(_ context.Context, repetition *probe) (timedFunction, error) {
 					repetition.addFinalizer(func(context.Context) error {
 						finalizedPrefixes[repetition.prefix] = true
 						return nil
@@ -31,7 +31,7 @@ func TestRepeatIfSmall(t *testing.T) {
 						return time.Duration(runCount), nil
 					}, nil
 				})
-				parent := &trial{size: test.size}
+				parent := &probe{size: test.size}
 				run, err := prepare(t.Context(), parent)
 				if err != nil {
 					t.Fatal(err)

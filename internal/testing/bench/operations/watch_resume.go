@@ -18,7 +18,7 @@ const (
 	narrowWatchesPerStream = 7
 )
 
-func (t *trial) writeResumedKeys(ctx context.Context) error {
+func (t *probe) writeResumedKeys(ctx context.Context) error {
 	keys := *t
 	keys.size = resumedKeyCount
 	return keys.writeScratchKeys(ctx)
@@ -26,7 +26,7 @@ func (t *trial) writeResumedKeys(ctx context.Context) error {
 
 // resumeWatches creates watches on a new stream, one after another as clientv3 does.
 // It returns once all are confirmed and the event of keyIndex, the only one, has arrived.
-func (t *trial) resumeWatches(ctx context.Context, streamIndex, keyIndex int, requests ...*pb.WatchCreateRequest) error {
+func (t *probe) resumeWatches(ctx context.Context, streamIndex, keyIndex int, requests ...*pb.WatchCreateRequest) error {
 	stream, err := pb.NewWatchClient(t.getClient(streamIndex).ActiveConnection()).Watch(ctx, load.GetStreamOptions()...)
 	if err != nil {
 		return err
@@ -43,11 +43,11 @@ func (t *trial) resumeWatches(ctx context.Context, streamIndex, keyIndex int, re
 			}
 			isCreated = isCreated || response.Created
 			if response.Canceled {
-				return newWrongAnswer("the server canceled a resumed watch: %v", response)
+				return newWrongResponse("the server canceled a resumed watch: %v", response)
 			}
 			for _, event := range response.Events {
 				if _, err := t.generator.GetValues().VerifyValue(keyIndex, event.Kv.Value); err != nil || hasEvent {
-					return newWrongAnswer("unexpected or repeated event for key %q at revision=%d", event.Kv.Key, event.Kv.ModRevision)
+					return newWrongResponse("unexpected or repeated event for key %q at revision=%d", event.Kv.Key, event.Kv.ModRevision)
 				}
 				hasEvent = true
 			}
@@ -57,7 +57,7 @@ func (t *trial) resumeWatches(ctx context.Context, streamIndex, keyIndex int, re
 }
 
 // prepareWideResumption gives all streams the same range, whose last change is the only event.
-func prepareWideResumption(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareWideResumption(ctx context.Context, t *probe) (timedFunction, error) {
 	if err := t.writeResumedKeys(ctx); err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func prepareWideResumption(ctx context.Context, t *trial) (timedFunction, error)
 }
 
 // prepareNarrowResumption gives each stream watches of single keys, of which the last has an event.
-func prepareNarrowResumption(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareNarrowResumption(ctx context.Context, t *probe) (timedFunction, error) {
 	revision, err := t.getRevision(ctx)
 	if err == nil {
 		err = wait.Sleep(ctx, resumeLag)

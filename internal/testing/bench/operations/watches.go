@@ -41,7 +41,7 @@ func createWatches(ctx context.Context, client *clientv3.Client, count int, buil
 			return err
 		}
 		if response.Canceled {
-			return newWrongAnswer("the server canceled a new watch: %q", response.CancelReason)
+			return newWrongResponse("the server canceled a new watch: %q", response.CancelReason)
 		}
 		if response.Created {
 			createdCount++
@@ -53,7 +53,7 @@ func createWatches(ctx context.Context, client *clientv3.Client, count int, buil
 // getShare returns how many of total items fall to part index of partCount.
 func getShare(total, index, partCount int) int { return (total + partCount - 1 - index) / partCount }
 
-func prepareWatchCreation(streamContext context.Context, t *trial) (timedFunction, error) {
+func prepareWatchCreation(streamContext context.Context, t *probe) (timedFunction, error) {
 	return measureParallel(clientCount, clientCount, func(_ context.Context, stream int) error {
 		return createWatches(streamContext, t.getClient(stream), getShare(t.size, stream, clientCount), func(i int) *pb.WatchCreateRequest {
 			return &pb.WatchCreateRequest{Key: []byte(t.formatKey(i*clientCount + stream))}
@@ -62,7 +62,7 @@ func prepareWatchCreation(streamContext context.Context, t *trial) (timedFunctio
 }
 
 // prepareStuckWatches has no time of its own: its figure is the background latency.
-func prepareStuckWatches(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareStuckWatches(ctx context.Context, t *probe) (timedFunction, error) {
 	firstKey, endKey := t.generator.GetKeyRange(t.generator.GetConfig().KeyCount)
 	return measureElapsed(func(ctx context.Context) error { return wait.Sleep(ctx, stuckDuration) }),
 		createWatches(ctx, t.getClient(0), t.size, func(int) *pb.WatchCreateRequest {
@@ -70,7 +70,7 @@ func prepareStuckWatches(ctx context.Context, t *trial) (timedFunction, error) {
 		})
 }
 
-func (t *trial) getRevision(ctx context.Context) (int64, error) {
+func (t *probe) getRevision(ctx context.Context) (int64, error) {
 	response, err := t.getClient(0).Get(ctx, t.prefix)
 	if err != nil {
 		return 0, err
@@ -80,7 +80,7 @@ func (t *trial) getRevision(ctx context.Context) (int64, error) {
 
 // receiveEvents watches the scratch keys after revision until each of the t.size
 // keys has had exactly one event of type eventType.
-func (t *trial) receiveEvents(ctx context.Context, revision int64, eventType mvccpb.Event_EventType, handle func(keyIndex int, event *mvccpb.Event) error) error {
+func (t *probe) receiveEvents(ctx context.Context, revision int64, eventType mvccpb.Event_EventType, handle func(keyIndex int, event *mvccpb.Event) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	isReceived, remainingCount := make([]bool, t.size), t.size
@@ -91,7 +91,7 @@ func (t *trial) receiveEvents(ctx context.Context, revision int64, eventType mvc
 		for _, event := range response.Events {
 			index, err := strconv.Atoi(strings.TrimPrefix(string(event.Kv.Key), t.prefix))
 			if err != nil || index < 0 || index >= t.size || isReceived[index] || event.Type != eventType || event.Kv.ModRevision < revision {
-				return newWrongAnswer("unexpected, repeated or reordered %s event for key %q at revision=%d", event.Type, event.Kv.Key, event.Kv.ModRevision)
+				return newWrongResponse("unexpected, repeated or reordered %s event for key %q at revision=%d", event.Type, event.Kv.Key, event.Kv.ModRevision)
 			}
 			isReceived[index], remainingCount, revision = true, remainingCount-1, event.Kv.ModRevision
 			if err := handle(index, event); err != nil {
@@ -105,7 +105,7 @@ func (t *trial) receiveEvents(ctx context.Context, revision int64, eventType mvc
 	return errors.Join(fmt.Errorf("the watch ended with %d events missing", remainingCount), context.Cause(ctx))
 }
 
-func prepareWatchReplay(ctx context.Context, t *trial) (timedFunction, error) {
+func prepareWatchReplay(ctx context.Context, t *probe) (timedFunction, error) {
 	revision, err := t.getRevision(ctx)
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ func prepareWatchReplay(ctx context.Context, t *trial) (timedFunction, error) {
 	return measureElapsed(func(ctx context.Context) error {
 		return t.receiveEvents(ctx, revision, mvccpb.Event_PUT, func(keyIndex int, event *mvccpb.Event) error {
 			if _, err := t.generator.GetValues().VerifyValue(keyIndex, event.Kv.Value); err != nil {
-				return newWrongAnswer("replayed key %q: %v", event.Kv.Key, err)
+				return newWrongResponse("replayed key %q: %v", event.Kv.Key, err)
 			}
 			return nil
 		})

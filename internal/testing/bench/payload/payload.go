@@ -1,5 +1,5 @@
 // Package payload derives benchmark values from a key index and a change
-// sequence number, so that any answer can be verified without storing values.
+// sequence number, so that any response can be verified without storing values.
 //
 // A value is a header followed by a body. Integers are little-endian.
 //

@@ -33,7 +33,7 @@ var allPeers = []uint64{0}
 type Scenario struct {
 	Name        string
 	Description string
-	// IsClusterWide means that there is no single victim, and so no role.
+	// IsClusterWide means that there is no single fault target, and so no role.
 	IsClusterWide bool
 	// IsTrigger means that the scenario ends by itself.
 	IsTrigger bool
@@ -42,7 +42,7 @@ type Scenario struct {
 	// Role is set if the selection of the scenario names one.
 	Role Role
 
-	// fault is set on the victims for the whole measurement, after adjust has
+	// fault is set on the fault targets for the whole measurement, after adjust has
 	// filled in what depends on the cluster.
 	fault  testbed.Fault
 	adjust func(*injection, *transport.LinkFault)
@@ -62,8 +62,8 @@ type Scenario struct {
 // injection is one use of a Scenario.
 type injection struct {
 	*Session
-	victims []int
-	// killedMembers are killed at the onset, and are not among the victims.
+	faultTargets []int
+	// killedMembers are killed at the onset, and are not among the fault targets.
 	killedMembers []int
 	leader        int
 	fault         testbed.Fault
@@ -96,7 +96,7 @@ func ListScenarios() []Scenario {
 		newLinkScenario("loss-burst", "30% loss each way on the peer link, in bursts of 10 packets",
 			transport.LinkFault{LossIn: severeLoss, LossOut: severeLoss, BurstLength: 10}),
 		{Name: "bandwidth", Description: "the peer link carries half of the compressed write traffic", adjust: limitBandwidth},
-		{Name: "kill", Description: "SIGKILL", mechanism: "signal", needsTestbed: true, run: killVictim},
+		{Name: "kill", Description: "SIGKILL", mechanism: "signal", needsTestbed: true, run: killFaultTarget},
 		newLinkScenario("isolate", "the peer link drops everything", isolation),
 		newLinkScenario("partition-in", "the peer link drops everything inbound", transport.LinkFault{BlockedIn: allPeers}),
 		newLinkScenario("partition-out", "the peer link drops everything outbound", transport.LinkFault{BlockedOut: allPeers}),
@@ -127,7 +127,7 @@ func NewCommandScenario(start, stop string) Scenario {
 	runCommand := func(script string) func(context.Context, *injection) error {
 		return func(ctx context.Context, i *injection) error {
 			command := exec.CommandContext(ctx, "sh", "-c", script)
-			command.Env = append(os.Environ(), fmt.Sprintf("VICTIM_INDEX=%d", i.victims[0]), "VICTIM_ENDPOINT="+i.getEndpoints()[i.victims[0]])
+			command.Env = append(os.Environ(), fmt.Sprintf("VICTIM_INDEX=%d", i.faultTargets[0]), "VICTIM_ENDPOINT="+i.getEndpoints()[i.faultTargets[0]])
 			command.Stdout, command.Stderr = os.Stderr, os.Stderr
 			if err := command.Run(); err != nil {
 				return fmt.Errorf("run %q: %w", script, err)
@@ -139,14 +139,14 @@ func NewCommandScenario(start, stop string) Scenario {
 }
 
 func (s Scenario) newInjection(ctx context.Context, session *Session, role Role) (*injection, error) {
-	i := &injection{Session: session, victims: session.getAllMembers(), fault: s.fault}
+	i := &injection{Session: session, faultTargets: session.getAllMembers(), fault: s.fault}
 	if !s.IsClusterWide {
 		var err error
-		if i.victims, i.leader, err = session.selectVictims(ctx, role); err != nil {
+		if i.faultTargets, i.leader, err = session.selectFaultTargets(ctx, role); err != nil {
 			return nil, err
 		}
 		if role == RoleLeaderBesideDead || role == RoleFollowerBesideDead {
-			i.victims, i.killedMembers = i.victims[:1], i.victims[1:]
+			i.faultTargets, i.killedMembers = i.faultTargets[:1], i.faultTargets[1:]
 		}
 	}
 	if s.adjust != nil {
@@ -185,7 +185,7 @@ func (s Scenario) inject(ctx context.Context, i *injection) error {
 		return s.run(ctx, i)
 	}
 	if s.usesInjector() {
-		return i.setFaults(ctx, i.victims, i.fault)
+		return i.setFaults(ctx, i.faultTargets, i.fault)
 	}
 	return nil
 }
@@ -200,7 +200,7 @@ func (s Scenario) restore(ctx context.Context, i *injection) error {
 	if s.cleanUp != nil {
 		return s.cleanUp(ctx, i)
 	}
-	if err := i.restoreMembers(ctx, i.victims, s.usesInjector()); err != nil {
+	if err := i.restoreMembers(ctx, i.faultTargets, s.usesInjector()); err != nil {
 		return err
 	}
 	if s.Name == HealthyScenario {
@@ -216,7 +216,7 @@ func limitBandwidth(i *injection, link *transport.LinkFault) {
 
 func cutLeaderLink(i *injection, link *transport.LinkFault) {
 	other := i.leader
-	if other == i.victims[0] {
+	if other == i.faultTargets[0] {
 		other = (other + 1) % len(i.getEndpoints())
 	}
 	link.BlockedIn = []uint64{i.Generator.GetMonitor().GetMemberIDs()[other]}
@@ -228,8 +228,8 @@ func cutFollowerLinks(i *injection, link *transport.LinkFault) {
 	link.BlockedOut = link.BlockedIn
 }
 
-func killVictim(_ context.Context, i *injection) error {
-	for _, index := range i.victims {
+func killFaultTarget(_ context.Context, i *injection) error {
+	for _, index := range i.faultTargets {
 		i.testbed.Kill(index)
 	}
 	return nil

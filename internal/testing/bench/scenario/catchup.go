@@ -97,10 +97,10 @@ type CatchUpEvent struct {
 type catchUpRun struct {
 	CatchUp
 	*Session
-	victim    int
-	linkCap   testbed.Fault
-	result    CatchUpResult
-	startTime time.Time
+	faultTarget int
+	linkCap     testbed.Fault
+	result      CatchUpResult
+	startTime   time.Time
 	// startTraffic is taken at startTime, and eventTraffic at the latest event.
 	startTraffic, eventTraffic []testbed.LinkTraffic
 }
@@ -147,14 +147,14 @@ func (r *catchUpRun) runPhases(ctx context.Context) (err error) {
 		return err
 	}
 	downtime := r.NewPhase("downtime", Timing{r.Warmup, r.Downtime})
-	downtime.WriteRate, downtime.OnStart = r.DowntimeWriteRate, r.stopVictim
+	downtime.WriteRate, downtime.OnStart = r.DowntimeWriteRate, r.stopFaultTarget
 	if _, err := r.Generator.RunPhase(ctx, downtime); err != nil {
 		return err
 	}
 
 	catchUp := r.NewPhase("catch-up", Timing{Warmup: r.Warmup})
 	catchUp.OnStart = r.awaitVoter
-	catchUp.OnEnd = func(ctx context.Context) error { return r.setFaults(ctx, []int{r.victim}, testbed.Fault{}) }
+	catchUp.OnEnd = func(ctx context.Context) error { return r.setFaults(ctx, []int{r.faultTarget}, testbed.Fault{}) }
 	if r.result.Clients, err = r.Generator.RunPhase(ctx, catchUp); err != nil {
 		return err
 	}
@@ -168,13 +168,13 @@ func (r *catchUpRun) runPhases(ctx context.Context) (err error) {
 	return err
 }
 
-func (r *catchUpRun) stopVictim(ctx context.Context) (err error) {
-	if r.victim, _, err = r.selectVictim(ctx, RoleFollower); err != nil {
+func (r *catchUpRun) stopFaultTarget(ctx context.Context) (err error) {
+	if r.faultTarget, _, err = r.selectFaultTarget(ctx, RoleFollower); err != nil {
 		return err
 	}
-	r.testbed.Kill(r.victim)
+	r.testbed.Kill(r.faultTarget)
 	if r.UseEmptyDisk {
-		return r.testbed.Cluster.Members[r.victim].Wipe()
+		return r.testbed.Cluster.Members[r.faultTarget].Erase()
 	}
 	return nil
 }
@@ -185,8 +185,8 @@ func (r *catchUpRun) restartMember(ctx context.Context, index int, fault testbed
 }
 
 func (r *catchUpRun) isVoter(ctx context.Context) bool {
-	status := r.Generator.GetMonitor().GetStatus(r.victim)
-	return status != nil && !status.IsLearner && r.probeReadiness(ctx, r.getEndpoints()[r.victim]) == nil
+	status := r.Generator.GetMonitor().GetStatus(r.faultTarget)
+	return status != nil && !status.IsLearner && r.probeReadiness(ctx, r.getEndpoints()[r.faultTarget]) == nil
 }
 
 func (r *catchUpRun) awaitVoter(ctx context.Context) error {
@@ -194,7 +194,7 @@ func (r *catchUpRun) awaitVoter(ctx context.Context) error {
 	r.eventTraffic = r.startTraffic
 	stopSampling := load.CallPeriodically(catchUpPollInterval, r.sampleDiskRatio)
 	defer stopSampling()
-	if err := r.restartMember(ctx, r.victim, r.linkCap); err != nil {
+	if err := r.restartMember(ctx, r.faultTarget, r.linkCap); err != nil {
 		return err
 	}
 	for nextDisruption := r.startTime.Add(r.DisruptionInterval); time.Since(r.startTime) < r.Timeout; {
@@ -223,24 +223,24 @@ func (r *catchUpRun) sampleDiskRatio() {
 	for _, usage := range r.getUsage() {
 		sizes = append(sizes, usage.DirectoryBytes)
 	}
-	victimSize := sizes[r.victim]
-	sizes = slices.Delete(sizes, r.victim, r.victim+1)
+	faultTargetSize := sizes[r.faultTarget]
+	sizes = slices.Delete(sizes, r.faultTarget, r.faultTarget+1)
 	slices.Sort(sizes)
-	r.result.PeakDiskRatio = max(r.result.PeakDiskRatio, float64(victimSize)/float64(max(sizes[len(sizes)/2], 1)))
+	r.result.PeakDiskRatio = max(r.result.PeakDiskRatio, float64(faultTargetSize)/float64(max(sizes[len(sizes)/2], 1)))
 }
 
 func (r *catchUpRun) recordEvent(ctx context.Context, name string) CatchUpEvent {
 	r.eventTraffic = r.testbed.GetPeerTraffic()
 	event := CatchUpEvent{
-		Name: name, Second: time.Since(r.startTime).Seconds(), DirectoryBytes: r.getUsage()[r.victim].DirectoryBytes,
-		ReceivedBytes: r.eventTraffic[r.victim].ReceivedBytes - r.startTraffic[r.victim].ReceivedBytes,
+		Name: name, Second: time.Since(r.startTime).Seconds(), DirectoryBytes: r.getUsage()[r.faultTarget].DirectoryBytes,
+		ReceivedBytes: r.eventTraffic[r.faultTarget].ReceivedBytes - r.startTraffic[r.faultTarget].ReceivedBytes,
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var status struct {
 		CatchUp string `json:"catch_up"`
 	}
-	if body, err := r.testbed.Cluster.Members[r.victim].Request(ctx, http.MethodGet, "/steadykv/status", nil); err == nil && json.Unmarshal(body, &status) == nil {
+	if body, err := r.testbed.Cluster.Members[r.faultTarget].Request(ctx, http.MethodGet, "/steadykv/status", nil); err == nil && json.Unmarshal(body, &status) == nil {
 		event.Status = status.CatchUp
 	}
 	r.Generator.Logf("%s at %.1f s: received %s, directory %s, status %q", name, event.Second,
@@ -253,7 +253,7 @@ func (r *catchUpRun) disrupt(ctx context.Context, disruption Disruption) error {
 	earlierTraffic := r.eventTraffic
 	r.recordEvent(ctx, string(disruption))
 	if disruption == KillMember {
-		return r.restartMember(ctx, r.victim, r.linkCap)
+		return r.restartMember(ctx, r.faultTarget, r.linkCap)
 	}
 	monitor := r.Generator.GetMonitor()
 	leader, err := monitor.WaitForLeader(ctx)
@@ -261,7 +261,7 @@ func (r *catchUpRun) disrupt(ctx context.Context, disruption Disruption) error {
 		return err
 	}
 	// The follower that has sent the most is the source; the leader always sends more.
-	followers := slices.DeleteFunc(r.getAllMembers(), func(i int) bool { return i == leader || i == r.victim })
+	followers := slices.DeleteFunc(r.getAllMembers(), func(i int) bool { return i == leader || i == r.faultTarget })
 	getSentBytes := func(i int) int64 { return r.eventTraffic[i].SentBytes - earlierTraffic[i].SentBytes }
 	source := slices.MaxFunc(followers, func(a, b int) int { return cmp.Compare(getSentBytes(a), getSentBytes(b)) })
 	switch disruption {
@@ -286,16 +286,16 @@ func (r *catchUpRun) compareHashes(ctx context.Context) error {
 		return hash, err
 	}
 	for {
-		expected, err := getHash((r.victim+1)%len(r.getEndpoints()), 0)
+		expected, err := getHash((r.faultTarget+1)%len(r.getEndpoints()), 0)
 		var actual *pb.HashKVResponse
 		if err == nil {
-			actual, err = getHash(r.victim, expected.HashRevision)
+			actual, err = getHash(r.faultTarget, expected.HashRevision)
 		}
 		if err == nil && actual.CompactRevision == expected.CompactRevision {
 			r.result.IsHashEqual = actual.Hash == expected.Hash
 			if !r.result.IsHashEqual {
 				return fmt.Errorf("%w: HashKV at revision=%d is %x on the member that caught up and %x on another",
-					load.ErrWrongAnswer, expected.HashRevision, actual.Hash, expected.Hash)
+					load.ErrWrongResponse, expected.HashRevision, actual.Hash, expected.Hash)
 			}
 			return nil
 		}
@@ -307,7 +307,7 @@ func (r *catchUpRun) compareHashes(ctx context.Context) error {
 
 func (r *catchUpRun) measureRestart(ctx context.Context) error {
 	startTime := time.Now()
-	if err := r.restartMember(ctx, r.victim, testbed.Fault{}); err != nil {
+	if err := r.restartMember(ctx, r.faultTarget, testbed.Fault{}); err != nil {
 		return err
 	}
 	err := wait.Until(ctx, recoveryTimeout, "the restarted member serves", func() bool { return r.isVoter(ctx) })

@@ -37,7 +37,7 @@ func repeatRequest(ctx context.Context, i *injection) error {
 	}
 	defer client.Close()
 	client.ActiveConnection().Connect()
-	if err := i.setFaults(ctx, i.victims, i.fault); err != nil {
+	if err := i.setFaults(ctx, i.faultTargets, i.fault); err != nil {
 		return err
 	}
 	var requests sync.WaitGroup
@@ -82,18 +82,18 @@ func newCatchUpScenario(byteCount float64) Scenario {
 	return Scenario{
 		needsTestbed: true, fault: testbed.Fault{Link: transport.LinkFault{BytesPerSecond: int64(byteCount / catchUpDuration.Seconds())}},
 		run: func(ctx context.Context, i *injection) error {
-			for _, victim := range i.victims {
-				if err := i.testbed.Terminate(victim); err != nil {
+			for _, faultTarget := range i.faultTargets {
+				if err := i.testbed.Terminate(faultTarget); err != nil {
 					return err
 				}
 			}
 			if err := bulkLoad.run(ctx, i); err != nil {
 				return err
 			}
-			return i.startWithFault(context.WithoutCancel(ctx), i.victims, i.fault)
+			return i.startWithFault(context.WithoutCancel(ctx), i.faultTargets, i.fault)
 		},
 		cleanUp: func(ctx context.Context, i *injection) error {
-			return errors.Join(i.restoreMembers(ctx, i.victims, true), i.waitUntilCaughtUp(ctx), bulkLoad.cleanUp(ctx, i))
+			return errors.Join(i.restoreMembers(ctx, i.faultTargets, true), i.waitUntilCaughtUp(ctx), bulkLoad.cleanUp(ctx, i))
 		},
 	}
 }

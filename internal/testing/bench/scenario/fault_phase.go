@@ -80,11 +80,11 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 			return err
 		}
 		if !scenario.IsClusterWide {
-			run.Victims = active.victims
+			run.FaultTargets = active.faultTargets
 			observer.Go(func() {
-				run.Reaction.DrainDelay = s.measureDrainDelay(faultContext, run.Victims[0], initialMetrics[run.Victims[0]])
+				run.Reaction.DrainDelay = s.measureDrainDelay(faultContext, run.FaultTargets[0], initialMetrics[run.FaultTargets[0]])
 			})
-			fmt.Fprintln(f.Markers, "VICTIM", active.victims[0], s.getEndpoints()[active.victims[0]])
+			fmt.Fprintln(f.Markers, "VICTIM", active.faultTargets[0], s.getEndpoints()[active.faultTargets[0]])
 		}
 		fmt.Fprintln(f.Markers, "READY")
 		s.takeRelayLag()
@@ -105,7 +105,7 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		return run, err
 	}
 	run.RepeatedWrites = active.repeatedWrites
-	run.Reaction.addMetrics(initialMetrics, s.readMetrics(ctx), run.Victims)
+	run.Reaction.addMetrics(initialMetrics, s.readMetrics(ctx), run.FaultTargets)
 	if changes := run.Result.LeaderChanges; len(changes) > 0 {
 		run.Reaction.HandoffDelay = latency.FromDuration(changes[0].Time.Sub(run.Result.StartTime))
 	}

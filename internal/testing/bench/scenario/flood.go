@@ -190,7 +190,7 @@ func (f Flood) measureFlood(ctx context.Context, session *Session, traffic *floo
 	return err
 }
 
-// measureExpiryDelay abandons a lease with key. The TTL counts from the answer to the grant.
+// measureExpiryDelay abandons a lease with key. The TTL counts from the response to the grant.
 func measureExpiryDelay(ctx context.Context, client *clientv3.Client, key string) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*abandonedTTL)
 	defer cancel()

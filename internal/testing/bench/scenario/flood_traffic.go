@@ -33,7 +33,7 @@ type floodTraffic struct {
 	requests []floodRequest
 	senders  []floodSender
 
-	offeredCount, servedCount, refusedCount, failedCount atomic.Int64
+	offeredCount, servedCount, rejectedCount, failedCount atomic.Int64
 }
 
 // floodSender belongs to its loop.
@@ -172,7 +172,7 @@ func (s *floodSender) HandleResult(_ []byte, err error, _ time.Time) {
 	case err == nil:
 		s.servedCount.Add(1)
 	case errors.Is(err, rpctypes.ErrTooManyRequests):
-		s.refusedCount.Add(1)
+		s.rejectedCount.Add(1)
 	default:
 		s.failedCount.Add(1)
 	}
@@ -180,21 +180,21 @@ func (s *floodSender) HandleResult(_ []byte, err error, _ time.Time) {
 
 // FloodRates are the calls of a flood per second.
 type FloodRates struct {
-	Offered float64 `json:"offered"`
-	Served  float64 `json:"served"`
-	Refused float64 `json:"refused"`
-	Failed  float64 `json:"failed"`
+	Offered  float64 `json:"offered"`
+	Served   float64 `json:"served"`
+	Rejected float64 `json:"refused"`
+	Failed   float64 `json:"failed"`
 }
 
 // startMeasurement returns a function that returns the rates until its first call.
 func (f *floodTraffic) startMeasurement() func() FloodRates {
 	startTime := time.Now()
-	for _, count := range []*atomic.Int64{&f.offeredCount, &f.servedCount, &f.refusedCount, &f.failedCount} {
+	for _, count := range []*atomic.Int64{&f.offeredCount, &f.servedCount, &f.rejectedCount, &f.failedCount} {
 		count.Store(0)
 	}
 	return sync.OnceValue(func() FloodRates {
 		getRate := func(count *atomic.Int64) float64 { return float64(count.Load()) / time.Since(startTime).Seconds() }
-		return FloodRates{getRate(&f.offeredCount), getRate(&f.servedCount), getRate(&f.refusedCount), getRate(&f.failedCount)}
+		return FloodRates{getRate(&f.offeredCount), getRate(&f.servedCount), getRate(&f.rejectedCount), getRate(&f.failedCount)}
 	})
 }
 

@@ -107,9 +107,9 @@ func newDistanceFault(peerRoundTrip, clientRoundTrip time.Duration) testbed.Faul
 }
 
 func newFarSiteScenario(roundTrip time.Duration) Scenario {
-	setFaults := func(ctx context.Context, i *injection, victimFault, otherFault testbed.Fault) error {
-		others := slices.DeleteFunc(i.getAllMembers(), func(index int) bool { return slices.Contains(i.victims, index) })
-		return errors.Join(i.setFaults(ctx, others, otherFault), i.setFaults(ctx, i.victims, victimFault))
+	setFaults := func(ctx context.Context, i *injection, faultTargetFault, otherFault testbed.Fault) error {
+		others := slices.DeleteFunc(i.getAllMembers(), func(index int) bool { return slices.Contains(i.faultTargets, index) })
+		return errors.Join(i.setFaults(ctx, others, otherFault), i.setFaults(ctx, i.faultTargets, faultTargetFault))
 	}
 	return Scenario{
 		fault: newDistanceFault(roundTrip, 0),

@@ -41,11 +41,11 @@ type Matrix struct {
 
 // Run is one measurement of a Matrix.
 type Run struct {
-	Server    string `json:"server"`
-	Fault     string `json:"fault"`
-	Role      Role   `json:"role,omitempty"`
-	Victims   []int  `json:"victims,omitempty"`
-	Mechanism string `json:"mechanism"`
+	Server       string `json:"server"`
+	Fault        string `json:"fault"`
+	Role         Role   `json:"role,omitempty"`
+	FaultTargets []int  `json:"victims,omitempty"`
+	Mechanism    string `json:"mechanism"`
 	// Result is nil if Error is set. IsSkipped marks an unsupported fault.
 	Result    *load.Result `json:"result,omitempty"`
 	Error     string       `json:"error,omitempty"`
@@ -83,7 +83,7 @@ func (m *Matrix) listCells() []matrixCell {
 }
 
 // Run executes the matrix. After a run fails, the remaining ones continue on a
-// new cluster; the error covers all failures and wrong answers.
+// new cluster; the error covers all failures and wrong responses.
 func (m *Matrix) Run(ctx context.Context) ([]Run, error) {
 	var runs []Run
 	var err error

@@ -47,8 +47,8 @@ func (r RateSearch) runOverload(ctx context.Context, session *Session, steps []*
 	duration := time.Duration(secondCount) * time.Second
 	phase := session.NewPhase("overload", Timing{r.Warmup, duration + r.StepDuration})
 	phase.WriteRate = math.Round(recoveryFactor * steps[len(steps)-1].OfferedWriteRate)
-	phase.SurplusRate, phase.SurplusDuration = max(cmp.Or(r.OverloadRate, overloadFactor*capacity)-phase.WriteRate, 0), duration
-	phase.DropLateSurplus = true
+	phase.ExcessRate, phase.ExcessDuration = max(cmp.Or(r.OverloadRate, overloadFactor*capacity)-phase.WriteRate, 0), duration
+	phase.DropLateExcess = true
 	result, err := session.Generator.RunPhase(ctx, phase)
 	if err != nil {
 		return nil, err

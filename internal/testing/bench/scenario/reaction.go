@@ -18,8 +18,8 @@ import (
 
 const (
 	drainsMetric = "steadykv_client_drains_total"
-	// The victim's metrics are read at intervals of drainPollShare times the age of the fault, which
-	// bounds both the error of Reaction.DrainDelay and the work of a victim with a CPU quota.
+	// The fault target's metrics are read at intervals of drainPollShare times the age of the fault, which
+	// bounds both the error of Reaction.DrainDelay and the work of a fault target with a CPU quota.
 	drainPollShare       = 0.1
 	minDrainPollInterval = 50 * time.Millisecond
 )
@@ -27,14 +27,14 @@ const (
 // Reaction is what the cluster did about a fault. The counts include the cooldown.
 type Reaction struct {
 	// HandoffDelay and DrainDelay last from the fault's onset until the first leader change,
-	// and until the first victim's first drain. They are 0 if there was none.
+	// and until the first fault target's first drain. They are 0 if there was none.
 	HandoffDelay latency.Milliseconds `json:"handoff_ms"`
 	DrainDelay   latency.Milliseconds `json:"drain_ms"`
 
-	VictimDrains    int64 `json:"victim_drains"`
-	HealthyDrains   int64 `json:"healthy_member_drains"`
-	RedirectedCalls int64 `json:"redirected_calls"`
-	ForwardedCalls  int64 `json:"forwarded_calls"`
+	FaultTargetDrains int64 `json:"victim_drains"`
+	HealthyDrains     int64 `json:"healthy_member_drains"`
+	RedirectedCalls   int64 `json:"redirected_calls"`
+	ForwardedCalls    int64 `json:"forwarded_calls"`
 	// InitialWatchStreams and FinalWatchStreams have each member's count before the fault and after the cooldown.
 	InitialWatchStreams []int64 `json:"initial_watch_streams"`
 	FinalWatchStreams   []int64 `json:"final_watch_streams"`
@@ -65,11 +65,11 @@ func formatSpread(counts []int64) string {
 	return fmt.Sprintf("%d-%d%%", factor*slices.Min(counts)/total, factor*slices.Max(counts)/total)
 }
 
-// formatLoadSpread is formatSpread for the request bytes of the members other than victims.
-func (r Reaction) formatLoadSpread(victims []int) string {
+// formatLoadSpread is formatSpread for the request bytes of the members other than fault targets.
+func (r Reaction) formatLoadSpread(faultTargets []int) string {
 	var healthy []int64
 	for index, byteCount := range r.RequestBytes {
-		if !slices.Contains(victims, index) {
+		if !slices.Contains(faultTargets, index) {
 			healthy = append(healthy, byteCount)
 		}
 	}
@@ -78,7 +78,7 @@ func (r Reaction) formatLoadSpread(victims []int) string {
 
 func (r Reaction) String() string {
 	return fmt.Sprintf("handoff %s ms; drain %s ms; %d drains of victims and %d of healthy members; %d calls redirected and %d forwarded; watch streams %v, then %v",
-		formatDelay(r.HandoffDelay), formatDelay(r.DrainDelay), r.VictimDrains, r.HealthyDrains, r.RedirectedCalls, r.ForwardedCalls, r.InitialWatchStreams, r.FinalWatchStreams)
+		formatDelay(r.HandoffDelay), formatDelay(r.DrainDelay), r.FaultTargetDrains, r.HealthyDrains, r.RedirectedCalls, r.ForwardedCalls, r.InitialWatchStreams, r.FinalWatchStreams)
 }
 
 // getMonitoringURLs returns, where the members have them, URLs that faults and drains do not affect.
@@ -141,11 +141,11 @@ func (s *Session) measureDrainDelay(ctx context.Context, memberIndex int, initia
 	return 0
 }
 
-func (r *Reaction) addMetrics(initial, final []string, victims []int) {
+func (r *Reaction) addMetrics(initial, final []string, faultTargets []int) {
 	const streamsMetric = "etcd_debugging_mvcc_watch_stream_total"
 	for i := range initial {
-		if drainCount := getIncrease(initial[i], final[i], drainsMetric); slices.Contains(victims, i) {
-			r.VictimDrains += drainCount
+		if drainCount := getIncrease(initial[i], final[i], drainsMetric); slices.Contains(faultTargets, i) {
+			r.FaultTargetDrains += drainCount
 		} else {
 			r.HealthyDrains += drainCount
 		}

@@ -10,7 +10,7 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/load"
 )
 
-func TestRowSeparatesDrainsOfVictimsAndHealthyMembers(t *testing.T) {
+func TestRowSeparatesDrainsOfFaultTargetsAndHealthyMembers(t *testing.T) {
 	formatMetrics := func(drainCount, streamCount int) string {
 		return fmt.Sprintf("\n%s %d\netcd_debugging_mvcc_watch_stream_total %d\n", drainsMetric, drainCount, streamCount)
 	}

@@ -143,7 +143,7 @@ func (c ReplicaCapacity) buildGeneratorFlags(workload, cluster load.Config, kind
 	return flagLists
 }
 
-// runGenerators returns the result of each element of flagLists. A wrong answer is an error.
+// runGenerators returns the result of each element of flagLists. A wrong response is an error.
 func (c ReplicaCapacity) runGenerators(ctx context.Context, flagLists [][]string, duration time.Duration) ([]*load.Result, error) {
 	directory, err := os.MkdirTemp("", "steadykv-bench-")
 	if err != nil {

@@ -19,7 +19,7 @@ func ListReplicaScenarios() []Scenario {
 }
 
 func newReplicaScenario(name, description string, inject, restore func(*localcluster.Member) error) Scenario {
-	applyToVictims := func(i *injection, apply func(*localcluster.Member) error) (err error) {
+	applyToFaultTargets := func(i *injection, apply func(*localcluster.Member) error) (err error) {
 		if len(i.testbed.Cluster.Replicas) == 0 {
 			return fmt.Errorf("%s needs --replicas", name)
 		}
@@ -30,14 +30,14 @@ func newReplicaScenario(name, description string, inject, restore func(*localclu
 	}
 	return Scenario{
 		Name: name, Description: description, IsClusterWide: true, mechanism: "signal", needsTestbed: true,
-		run: func(_ context.Context, i *injection) error { return applyToVictims(i, inject) },
+		run: func(_ context.Context, i *injection) error { return applyToFaultTargets(i, inject) },
 		cleanUp: func(ctx context.Context, i *injection) error {
-			if err := applyToVictims(i, restore); err != nil {
+			if err := applyToFaultTargets(i, restore); err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 			defer cancel()
-			return applyToVictims(i, func(replica *localcluster.Member) error { return replica.WaitReady(ctx) })
+			return applyToFaultTargets(i, func(replica *localcluster.Member) error { return replica.WaitReady(ctx) })
 		},
 	}
 }

@@ -14,10 +14,10 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
-// Role selects the victims of a fault.
+// Role selects the fault targets of a fault.
 type Role string
 
-// The roles of the victims.
+// The roles of the fault targets.
 const (
 	RoleLeader            Role = "leader"
 	RoleFollower          Role = "follower"
@@ -165,7 +165,7 @@ func (c dutyCycle) toggleFault(ctx context.Context, i *injection) error {
 			fault testbed.Fault
 			end   time.Duration
 		}{{i.fault, c.duration}, {testbed.Fault{}, c.period}} {
-			if err := i.setFaults(context.WithoutCancel(ctx), i.victims, step.fault); err != nil {
+			if err := i.setFaults(context.WithoutCancel(ctx), i.faultTargets, step.fault); err != nil {
 				return err
 			}
 			if wait.Sleep(ctx, time.Until(periodStart.Add(step.end))) != nil {

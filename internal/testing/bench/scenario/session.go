@@ -35,7 +35,7 @@ type Target struct {
 	Label   string
 	Testbed testbed.Config
 	Load    load.Config
-	// UseSingleEndpoint sends all load to member 0, which is then every fault's victim.
+	// UseSingleEndpoint sends all load to member 0, which is then every fault's fault target.
 	UseSingleEndpoint bool
 	// ProxyCount processes of Proxy carry the load to a cluster that the session starts.
 	ProxyCount int
@@ -113,7 +113,7 @@ func (s *Session) runAndVerify(ctx context.Context, run func(context.Context, *S
 		return err
 	}
 	if err := run(ctx, s); err != nil {
-		return errors.Join(err, s.Generator.GetWrongAnswers())
+		return errors.Join(err, s.Generator.GetWrongResponses())
 	}
 	if err := s.Generator.VerifyKeys(ctx); err != nil || s.testbed != nil {
 		return err
@@ -194,13 +194,13 @@ func (s *Session) restoreMembers(ctx context.Context, memberIndexes []int, hasFa
 	return s.setFaults(ctx, memberIndexes, testbed.Fault{})
 }
 
-// selectVictims is selectVictim for a role that may name a zone, or a second victim, which is a follower.
-func (s *Session) selectVictims(ctx context.Context, role Role) (victims []int, leader int, err error) {
+// selectFaultTargets is selectFaultTarget for a role that may name a zone, or a second fault target, which is a follower.
+func (s *Session) selectFaultTargets(ctx context.Context, role Role) (faultTargets []int, leader int, err error) {
 	if role == RoleLeaderZone || role == RoleFollowerZone {
-		return s.selectZoneVictims(ctx, role)
+		return s.selectZoneFaultTargets(ctx, role)
 	}
 	firstRole, _, hasSecond := strings.Cut(string(role), "+")
-	first, leader, err := s.selectVictim(ctx, Role(firstRole))
+	first, leader, err := s.selectFaultTarget(ctx, Role(firstRole))
 	if err != nil || !hasSecond {
 		return []int{first}, leader, err
 	}
@@ -211,8 +211,8 @@ func (s *Session) selectVictims(ctx context.Context, role Role) (victims []int, 
 	return []int{first, second}, leader, nil
 }
 
-// selectVictim returns a member with the given role, and the leader.
-func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader int, err error) {
+// selectFaultTarget returns a member with the given role, and the leader.
+func (s *Session) selectFaultTarget(ctx context.Context, role Role) (faultTarget, leader int, err error) {
 	leader, err = s.Generator.GetMonitor().WaitForLeader(ctx)
 	if err != nil || role == RoleLeader {
 		return leader, leader, err
@@ -228,11 +228,11 @@ func (s *Session) selectVictim(ctx context.Context, role Role) (victim, leader i
 
 // assignSingleEndpointRole moves the leadership until member 0 has role.
 func (s *Session) assignSingleEndpointRole(ctx context.Context, role Role) error {
-	victims, leader, err := s.selectVictims(ctx, role)
-	if err != nil || victims[0] == 0 {
+	faultTargets, leader, err := s.selectFaultTargets(ctx, role)
+	if err != nil || faultTargets[0] == 0 {
 		return err
 	}
-	if victims[0] == leader {
+	if faultTargets[0] == leader {
 		return s.moveLeader(ctx, leader, 0)
 	}
 	return s.moveLeader(ctx, leader, 1)

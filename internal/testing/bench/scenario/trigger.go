@@ -36,11 +36,11 @@ func NewIdleScenario(name, description string, duration time.Duration) Scenario 
 }
 
 func restartEachMember(ctx context.Context, i *injection) error {
-	for _, victim := range i.victims {
-		if err := i.testbed.Terminate(victim); err != nil {
+	for _, faultTarget := range i.faultTargets {
+		if err := i.testbed.Terminate(faultTarget); err != nil {
 			return err
 		}
-		if err := i.restoreMembers(ctx, []int{victim}, false); err != nil {
+		if err := i.restoreMembers(ctx, []int{faultTarget}, false); err != nil {
 			return err
 		}
 		if err := i.waitUntilReady(ctx); err != nil {
@@ -57,12 +57,12 @@ func moveLeaderToNextMember(ctx context.Context, i *injection) error {
 // newSpike returns a Scenario.run that sets the fault for duration.
 func newSpike(duration time.Duration) func(context.Context, *injection) error {
 	return func(ctx context.Context, i *injection) error {
-		if err := i.setFaults(ctx, i.victims, i.fault); err != nil {
+		if err := i.setFaults(ctx, i.faultTargets, i.fault); err != nil {
 			return err
 		}
 		if err := wait.Sleep(ctx, duration); err != nil {
 			return err
 		}
-		return i.setFaults(ctx, i.victims, testbed.Fault{})
+		return i.setFaults(ctx, i.faultTargets, testbed.Fault{})
 	}
 }

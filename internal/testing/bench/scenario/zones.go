@@ -11,13 +11,13 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/testbed"
 )
 
-// movingDelay is the outbound peer delay of the scenarios whose victim changes.
+// movingDelay is the outbound peer delay of the scenarios whose fault target changes.
 const movingDelay = 200 * time.Millisecond
 
 var errNeedsZones = fmt.Errorf("the role needs at least two --zones: %w", errors.ErrUnsupported)
 
-// selectZoneVictims returns the leader's zone with the leader first, or for RoleFollowerZone the largest other zone.
-func (s *Session) selectZoneVictims(ctx context.Context, role Role) (victims []int, leader int, err error) {
+// selectZoneFaultTargets returns the leader's zone with the leader first, or for RoleFollowerZone the largest other zone.
+func (s *Session) selectZoneFaultTargets(ctx context.Context, role Role) (faultTargets []int, leader int, err error) {
 	indexesByZone := s.target.Testbed.Zones.ListMembers()
 	if len(indexesByZone) < 2 {
 		return nil, 0, errNeedsZones
@@ -26,42 +26,42 @@ func (s *Session) selectZoneVictims(ctx context.Context, role Role) (victims []i
 		return nil, 0, err
 	}
 	for _, indexes := range indexesByZone {
-		if slices.Contains(indexes, leader) == (role == RoleLeaderZone) && len(indexes) > len(victims) {
-			victims = indexes
+		if slices.Contains(indexes, leader) == (role == RoleLeaderZone) && len(indexes) > len(faultTargets) {
+			faultTargets = indexes
 		}
 	}
-	if position := slices.Index(victims, leader); position > 0 {
-		victims[0], victims[position] = leader, victims[0]
+	if position := slices.Index(faultTargets, leader); position > 0 {
+		faultTargets[0], faultTargets[position] = leader, faultTargets[0]
 	}
-	return victims, leader, nil
+	return faultTargets, leader, nil
 }
 
 // moveLeaderToLargestZone makes RoleLeaderZone select as many members in each run.
 func (s *Session) moveLeaderToLargestZone(ctx context.Context) error {
-	victims, leader, err := s.selectZoneVictims(ctx, RoleLeaderZone)
+	faultTargets, leader, err := s.selectZoneFaultTargets(ctx, RoleLeaderZone)
 	if err != nil {
 		return err
 	}
 	largest := slices.MaxFunc(s.target.Testbed.Zones.ListMembers(), func(a, b []int) int { return len(a) - len(b) })
-	if len(victims) == len(largest) {
+	if len(faultTargets) == len(largest) {
 		return nil
 	}
 	return s.moveLeader(ctx, leader, largest[0])
 }
 
-// newMovingDelayScenario returns a delay that leaves its victim after each period, for the member that selectNext returns.
-func newMovingDelayScenario(period time.Duration, selectNext func(ctx context.Context, i *injection, victim int) (int, error)) Scenario {
+// newMovingDelayScenario returns a delay that leaves its fault target after each period, for the member that selectNext returns.
+func newMovingDelayScenario(period time.Duration, selectNext func(ctx context.Context, i *injection, faultTarget int) (int, error)) Scenario {
 	s := newPeerDelayScenario(movingDelay)
 	s.run = func(ctx context.Context, i *injection) error {
 		injectionContext := context.WithoutCancel(ctx)
-		for victim := i.victims[0]; ; {
-			if err := i.setFaults(injectionContext, []int{victim}, i.fault); err != nil {
+		for faultTarget := i.faultTargets[0]; ; {
+			if err := i.setFaults(injectionContext, []int{faultTarget}, i.fault); err != nil {
 				return err
 			}
 			hasEnded := wait.Sleep(ctx, period) != nil
-			err := i.setFaults(injectionContext, []int{victim}, testbed.Fault{})
+			err := i.setFaults(injectionContext, []int{faultTarget}, testbed.Fault{})
 			if err == nil && !hasEnded {
-				victim, err = selectNext(injectionContext, i, victim)
+				faultTarget, err = selectNext(injectionContext, i, faultTarget)
 			}
 			if err != nil || hasEnded {
 				return err
@@ -72,8 +72,8 @@ func newMovingDelayScenario(period time.Duration, selectNext func(ctx context.Co
 }
 
 func newRotatingDelayScenario(period time.Duration) Scenario {
-	return newMovingDelayScenario(period, func(_ context.Context, i *injection, victim int) (int, error) {
-		return (victim + 1) % len(i.getEndpoints()), nil
+	return newMovingDelayScenario(period, func(_ context.Context, i *injection, faultTarget int) (int, error) {
+		return (faultTarget + 1) % len(i.getEndpoints()), nil
 	})
 }
 

@@ -102,7 +102,7 @@ func TestSyncDelayerContinuesAfterPollErrorUntilHangup(t *testing.T) {
 	}
 }
 
-func TestCreateNetworkRefusesTheMachinesNamespace(t *testing.T) {
+func TestCreateNetworkRejectsTheMachinesNamespace(t *testing.T) {
 	if n, err := createNetwork(nil); n != nil || err == nil {
 		t.Errorf("network=%v, err=%v, expected a refusal", n, err)
 	}

@@ -1,0 +1,333 @@
+package lease
+
+import (
+	"container/heap"
+	"math/bits"
+	"time"
+)
+
+const (
+	// maxDueLeases bounds the leases that are ordered by size for their expiry, and
+	// maxClassifiedLeases those that one TakeExpired adds. The others wait in order of deadline.
+	maxDueLeases        = 1 << 16
+	maxClassifiedLeases = 1 << 13
+	// maxOverdueCount bounds the result of CountOverdue, and so its cost.
+	maxOverdueCount = 10_000
+)
+
+// Status is what an ExpiryTracker knows about a lease ID.
+type Status uint8
+
+const (
+	// StatusUnknown means that the lease was never added, or was removed.
+	StatusUnknown Status = iota
+	// StatusLive means that the lease can be renewed.
+	StatusLive
+	// StatusExpiring means that TakeExpired returned the lease and its
+	// revocation or checkpoint is not applied yet. That can still be lost with the
+	// term, so the caller must report neither a renewal nor "not found".
+	StatusExpiring
+)
+
+// ExpiryTracker holds the deadlines of leases on the leader. It is deterministic and
+// not safe for concurrent use. The now arguments must never decrease. The zero
+// value is empty.
+//
+// Leases with the same TTL, checkpoint and carrier expire in the order of their last renewal, so
+// they share a queue, and a heap orders only the queues. A renewal takes constant
+// time for a fixed number of distinct TTLs.
+type ExpiryTracker struct {
+	timers   map[int64]*timer    // by lease ID
+	queues   map[queueKey]*queue // only queues that are not empty
+	carriers map[uint64]*carrier // by member ID
+	heap     queueHeap
+	// expiring lists the timers that TakeExpired returned, and retries those
+	// that it must return again.
+	expiring, retries queue
+	// due has live timers whose deadline has passed, by the bit length of their key count.
+	due [bits.UintSize]queue
+	// restartTime is the earliest time from which any TTL counts.
+	restartTime     time.Duration
+	usesCheckpoints bool
+}
+
+type timer struct {
+	lease Lease
+	// renewTime is the time of the last renewal, plus elapsedSeconds.
+	renewTime time.Duration
+	// elapsedSeconds is the applied checkpoint, and pendingSeconds the one that an expiring timer waits for, or pendingExpiry.
+	elapsedSeconds, pendingSeconds int64
+	// carrier is nil before the first renewal. unhealthyTimeAtRenewal is its total at renewTime.
+	carrier                *carrier
+	unhealthyTimeAtRenewal time.Duration
+	queue                  *queue
+	previous, next         *timer
+}
+
+// Restart replaces all leases and starts each TTL in full at now. It forgets
+// which leases were expiring, so it is only for the start of a term, after an
+// entry of that term was applied. Within a term, use Extend.
+func (k *ExpiryTracker) Restart(now time.Duration, leases []Lease) {
+	*k = ExpiryTracker{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, restartTime: now, usesCheckpoints: k.usesCheckpoints}
+	timers := make([]timer, len(leases))
+	for index, lease := range leases {
+		timers[index].lease = lease
+		k.timers[lease.ID] = &timers[index]
+		k.start(now, &timers[index])
+	}
+}
+
+// Load is Restart with the leases and the checkpoints of table.
+func (k *ExpiryTracker) Load(now time.Duration, table *Table) {
+	table = table.Clone()
+	k.Restart(now, table.List())
+	k.Apply(now, table.ListCheckpoints())
+}
+
+// StartTerm is Restart for an ExpiryTracker that received every Change while its member
+// was a follower. Its cost does not depend on the number of leases that are not due.
+func (k *ExpiryTracker) StartTerm(now time.Duration) {
+	k.startAll(now, &k.expiring)
+	k.startAll(now, &k.retries)
+	k.Extend(now)
+}
+
+func (k *ExpiryTracker) startAll(now time.Duration, list *queue) {
+	for started := list.head; started != nil; started = list.head {
+		k.unlink(started)
+		k.start(now, started)
+	}
+}
+
+// Extend starts the TTL of every live lease again at now, after the leader was
+// paused or without a quorum. Expiring leases stay expiring, because their
+// expiry can still commit.
+func (k *ExpiryTracker) Extend(now time.Duration) {
+	k.restartTime = now
+	for _, c := range k.carriers {
+		c.unhealthyTimeAtRestart = c.getUnhealthyTime(now)
+	}
+	for class := range k.due {
+		k.startAll(now, &k.due[class])
+	}
+	k.updateAllDeadlines()
+}
+
+func (k *ExpiryTracker) updateAllDeadlines() {
+	for _, queue := range k.heap {
+		queue.deadline = k.getDeadline(queue.head)
+	}
+	heap.Init(&k.heap)
+}
+
+// Apply applies changes in order.
+func (k *ExpiryTracker) Apply(now time.Duration, changes []Change) {
+	for _, change := range changes {
+		switch {
+		case change.IsRevoked:
+			k.Remove(change.ID)
+		case change.IsCheckpoint:
+			k.applyCheckpoint(now, change)
+		default:
+			k.Add(now, change.Lease)
+		}
+	}
+}
+
+// Add starts the TTL of lease at now. Adding the same grant again does nothing.
+func (k *ExpiryTracker) Add(now time.Duration, lease Lease) {
+	if existing := k.timers[lease.ID]; existing != nil && existing.lease == lease {
+		return
+	}
+	if k.timers == nil {
+		k.Restart(k.restartTime, nil)
+	}
+	k.Remove(lease.ID)
+	added := &timer{lease: lease}
+	k.timers[lease.ID] = added
+	k.start(now, added)
+}
+
+// Remove forgets the lease with id, if it is known.
+func (k *ExpiryTracker) Remove(id int64) {
+	if removed := k.timers[id]; removed != nil {
+		k.unlink(removed)
+		delete(k.timers, id)
+	}
+}
+
+// Renew starts the TTL of a live lease again at now, and returns it in seconds.
+// carrierID is the member that received the renewal from the client. A lease
+// with a checkpoint is expiring until that is cleared, so the caller repeats the renewal.
+func (k *ExpiryTracker) Renew(now time.Duration, id int64, carrierID uint64) (ttl int64, status Status) {
+	renewed := k.timers[id]
+	status = k.getStatus(renewed)
+	if status != StatusLive {
+		return 0, status
+	}
+	if renewed.elapsedSeconds > 0 {
+		k.unlink(renewed)
+		renewed.pendingSeconds = 0
+		k.retries.push(renewed)
+		return 0, StatusExpiring
+	}
+	if queue := renewed.queue; queue.ttl == 0 || renewed.carrier == nil || renewed.carrier.id != carrierID {
+		k.unlink(renewed)
+		renewed.carrier = k.findOrAddCarrier(carrierID)
+		k.start(now, renewed)
+	} else {
+		queue.remove(renewed)
+		renewed.markRenewed(now)
+		queue.push(renewed)
+		k.updateDeadline(queue)
+	}
+	return renewed.lease.TTL, StatusLive
+}
+
+// GetRemaining returns the time until the deadline of the lease with id, which
+// is 0 unless it is live, and its granted TTL in seconds.
+func (k *ExpiryTracker) GetRemaining(now time.Duration, id int64) (remaining time.Duration, ttl int64, status Status) {
+	found := k.timers[id]
+	switch status = k.getStatus(found); status {
+	case StatusLive:
+		seconds := k.getRemainingSeconds(found)
+		return max(0, min(k.getPeriodEnd(found, seconds), k.getDeadlineAt(now, found, seconds))-now), found.lease.TTL, status
+	case StatusExpiring:
+		return 0, found.lease.TTL, status
+	default:
+		return 0, 0, status
+	}
+}
+
+// HasDue reports whether TakeExpired at now would return a lease.
+func (k *ExpiryTracker) HasDue(now time.Duration) bool {
+	return k.retries.head != nil || k.hasUnclassified(now) || k.countClassified() > 0
+}
+
+func (k *ExpiryTracker) hasUnclassified(now time.Duration) bool {
+	return len(k.heap) > 0 && k.heap[0].deadline <= now
+}
+
+func (k *ExpiryTracker) countClassified() (count int) {
+	for class := range k.due {
+		count += k.due[class].length
+	}
+	return count
+}
+
+// TakeExpired marks leases whose deadline or next checkpoint is at or before roundStart as expiring, and
+// returns them. It takes small leases first, until their number plus that of their keys
+// reaches maxCost. The others stay live. roundStart is when a quorum round that has since
+// confirmed this leader began, and must never decrease.
+func (k *ExpiryTracker) TakeExpired(roundStart time.Duration, maxCost int, countKeys func(id int64) int) []Lease {
+	countDeletions := func(due *timer) int {
+		if due.pendingSeconds != pendingExpiry {
+			return 0
+		}
+		return countKeys(due.lease.ID)
+	}
+	for count := min(maxClassifiedLeases, maxDueLeases-k.countClassified()); count > 0 && k.hasUnclassified(roundStart); count-- {
+		due := k.heap[0].head
+		k.unlink(due)
+		due.pendingSeconds = pendingExpiry
+		if seconds, isLast := k.getPeriod(due); !isLast {
+			due.pendingSeconds = due.elapsedSeconds + seconds
+		}
+		k.due[bits.Len(uint(countDeletions(due)))].push(due)
+	}
+	var expired []Lease
+	cost := 0
+	takeFrom := func(list *queue) {
+		for due := list.head; due != nil && cost < maxCost; due = list.head {
+			k.unlink(due)
+			k.expiring.push(due)
+			expired, cost = append(expired, due.lease), cost+1+countDeletions(due)
+		}
+	}
+	takeFrom(&k.retries)
+	for class := range k.due {
+		takeFrom(&k.due[class])
+	}
+	return expired
+}
+
+// RetryExpiry makes TakeExpired return leases again, after the proposal of
+// their expiry failed. They stay expiring.
+func (k *ExpiryTracker) RetryExpiry(leases []Lease) {
+	for _, lease := range leases {
+		if found := k.timers[lease.ID]; found != nil && found.lease == lease && found.queue == &k.expiring {
+			k.unlink(found)
+			k.retries.push(found)
+		}
+	}
+}
+
+// Len returns the number of live and expiring leases.
+func (k *ExpiryTracker) Len() int { return len(k.timers) }
+
+// CountOverdue returns the number of live leases whose last renewal known to
+// this ExpiryTracker is more than one TTL before now. They are live because StartTerm
+// or Extend moved their deadline, or they have grace. It counts up to maxOverdueCount.
+func (k *ExpiryTracker) CountOverdue(now time.Duration) int {
+	count := 0
+	for _, queue := range k.heap {
+		for current := queue.head; current != nil && count < maxOverdueCount && current.renewTime+time.Duration(k.getRemainingSeconds(current))*time.Second < now; current = current.next {
+			count++
+		}
+	}
+	return count
+}
+
+func (k *ExpiryTracker) getStatus(found *timer) Status {
+	switch {
+	case found == nil:
+		return StatusUnknown
+	case found.queue == &k.expiring, found.queue == &k.retries:
+		return StatusExpiring
+	default:
+		return StatusLive
+	}
+}
+
+func (t *timer) markRenewed(now time.Duration) {
+	t.renewTime, t.unhealthyTimeAtRenewal = now, t.carrier.getUnhealthyTime(now)
+}
+
+func (k *ExpiryTracker) start(now time.Duration, started *timer) {
+	started.markRenewed(now)
+	k.enqueue(started)
+}
+
+// enqueue puts an unlinked timer at the end of the queue for its queueKey.
+func (k *ExpiryTracker) enqueue(started *timer) {
+	key := queueKey{started.lease.TTL, started.elapsedSeconds, started.carrier}
+	if existing := k.queues[key]; existing != nil {
+		existing.push(started)
+		return
+	}
+	created := &queue{queueKey: key}
+	created.push(started)
+	created.deadline = k.getDeadline(started)
+	k.queues[key] = created
+	heap.Push(&k.heap, created)
+}
+
+func (k *ExpiryTracker) unlink(linked *timer) {
+	queue := linked.queue
+	queue.remove(linked)
+	switch {
+	case queue.ttl == 0:
+	case queue.head == nil:
+		heap.Remove(&k.heap, queue.heapIndex)
+		delete(k.queues, queue.queueKey)
+	default:
+		k.updateDeadline(queue)
+	}
+}
+
+func (k *ExpiryTracker) updateDeadline(changed *queue) {
+	if deadline := k.getDeadline(changed.head); deadline != changed.deadline {
+		changed.deadline = deadline
+		heap.Fix(&k.heap, changed.heapIndex)
+	}
+}
