@@ -102,3 +102,24 @@ Beside members with their defaults it uses 0.063-0.065 ms (goal 0.06), and for 1
 
 The first two rows precede the change to 85%. The first runs with `GOMAXPROCS=6` had 3% CPU steal. What is left at the reference load is mostly a cost per message and
 wake-up, which only longer batches lowered.
+
+## Five members under faults
+
+These are the joint effect of this work and of [the applier's](applier-stalls.md). [The manual](../docs/performance.md) has the commands. Each commit had three 30 s runs on an idle 32-vCPU machine, alternating with ce72930.
+At the target, ce72930 had `GOMAXPROCS=6`, and 6604519e its defaults. 6604519e precedes the fix of bug 985, so no standby took over in its runs. No run lost a lease or gave a wrong response.
+
+| Load and fault | Commit | Write p99, ms | Worst second, ms | Watch p99, ms | CPU per write, ms | Failed calls | Steal, % |
+|---|---|---|---|---|---|---|---|
+| Target, stalling leader | ce72930 | 117, 115, 56 | failed, 170, 92 | 5,374, 3,899, 4,588 | 0.23, 0.25, 0.25 | 2,157, 0, 0 | 10, 1, 0 |
+| | 6604519e | 16.6, 14.5, 14.7 | 38, 24, 70 | 18, 16, 16 | 0.20, 0.18, 0.19 | 0 | 3, 0, 0 |
+| Target, lossy leader and follower | ce72930 | failed | failed | 3,539, 5,308, 5,308 | 0.32, 0.27, 0.31 | 426,674, 101,113, 399,628 | 1, 0, 1 |
+| | 6604519e | 16.9, 18.9, 18.7 | 31, 79, 127 | 18, 20, 21 | 0.22, 0.21, 0.21 | 0 | 1, 0, 0 |
+| Reference, stalling leader | ce72930 | 24.8, 12.0, 11.9 | 72, 24, 26 | 28, 13, 13 | 0.61, 0.51, 0.51 | 0 | 6, 0, 0 |
+| | 65797608 | 12.5, 12.7, 12.7 | 23, 21, 29 | 13, 13, 13 | 0.48, 0.46, 0.47 | 0 | 0 |
+| Reference, lossy leader | ce72930 | 15.7, 12.3, 12.5 | 42, 63, 79 | 17, 13, 13 | 0.69, 0.64, 0.62 | 0 | 0 |
+| | 65797608 | 14.0, 13.7, 12.9 | 61, 50, 55 | 15, 14, 14 | 0.56, 0.55, 0.52 | 0 | 0 |
+
+At the target the generator's lag had a p99 of 2.2-2.5 ms with 6604519e, and 3.6-4.7 ms with ce72930, in the lossy runs. Without steal, the reference load's p99 is 0.4-1.4 ms higher than that of ce72930.
+
+Before this work, c6a6da51 had two 20 s runs at the target with `GOMAXPROCS=6`. Write p99 was 20.2 and 20.5 ms with a lossy leader, 28 and 25 ms with a stalling leader and follower,
+30 and 25 ms with both lossy, and 28 and 84 ms with a lossy leader and a dead follower. After that last fault, ce72930's restarted follower had not caught up when its runs were ended.
