@@ -265,7 +265,7 @@ func (g *Gate) waitForAdmission(ctx context.Context, waiting *waiter) error {
 	return <-waiting.result
 }
 
-// finishWait follows the removal of finished from the queue.
+// finishWait follows the removal of finished from the queue. Its caller may then reuse finished.call at once.
 func (g *Gate) finishWait(finished *waiter, err error) {
 	g.arrivals.Remove(finished.arrivalElement)
 	g.countWaiting(finished.call.Source, -1)
@@ -379,8 +379,8 @@ func (g *Gate) finishAll(now time.Time, err error) {
 func (g *Gate) rejectOldest(now time.Time) {
 	oldest := g.arrivals.Front().Value.(*waiter)
 	g.queue.remove(oldest)
-	g.finishWait(oldest, rpctypes.ErrGRPCRequestTooManyRequests)
 	g.recordRejection(oldest.call.Source, now)
+	g.finishWait(oldest, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
 // GetFlow returns the Flow of class with its history.
