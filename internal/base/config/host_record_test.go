@@ -3,7 +3,7 @@ package config
 import "testing"
 
 func TestDefaultHostRecordDirectory(t *testing.T) {
-	remote := []string{"http://127.0.0.1:2380", "https://node1:2380"}
+	remote := []string{"http://127.0.0.1:2380", "https://peer.example:2380"}
 	for name, c := range map[string]struct {
 		peerURLs    []string
 		userID      int
