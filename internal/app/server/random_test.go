@@ -144,7 +144,7 @@ func TestRandomRequestsDoNotStopAMember(t *testing.T) {
 		assertError(t, "result of Run", m.stop(), nil)
 	}
 	for _, m := range startMembers(members) {
-		require.Value(newClient(m).Put(ctx, "a", "1"))
+		require.Value(newClient(m).Put(newContext(t), "a", "1"))
 		if timestamp := m.getCounter("steadykv_last_repair_timestamp_seconds"); timestamp != 0 {
 			t.Errorf("%s discarded its data at %v", m.name, timestamp)
 		}
