@@ -8,6 +8,7 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // The workload checks that no redirected write is applied.
@@ -33,4 +34,37 @@ func TestWritesOfARemovedMemberSucceedOrAreRedirected(t *testing.T) {
 			}
 		})
 	}
+}
+
+// removeBusyFollower submits puts to a follower from the request for its removal until its exit.
+// It returns the outcome of a write that the follower received with the first of them.
+func (s *simulation) removeBusyFollower() (getOutcome func() (bool, error)) {
+	removed := s.findFollower()
+	s.findLeader().replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: removed.describeMember()}, func(replica.Response, error) {})
+	for deadline := s.now + progressTimeout; removed.process != nil && s.now < deadline; s.runFor(time.Millisecond) {
+		removed.process.submitPut()
+		if getLatest := removed.proposeHashCheck(); getOutcome == nil {
+			getOutcome = getLatest
+		}
+	}
+	if removed.process != nil {
+		s.fail("scenario", "member %d still runs", removed.id)
+	}
+	return getOutcome
+}
+
+// The oracle fails this test if the leader appends a batch after its proposer's removal.
+func TestRedirectedPutOfARemovedMemberIsNotApplied(t *testing.T) {
+	for seed := range uint64(8) {
+		runSeeded(t, seed+1, 3, func(*parameters) {}, func(s *simulation) { s.removeBusyFollower() })
+	}
+}
+
+func TestWriteOfABusyRemovedFollowerHasAKnownOutcome(t *testing.T) {
+	knownbug.ExpectFailure(t, 1030, "server stopped")
+	runScripted(t, 3, func(s *simulation) {
+		if isDone, err := s.removeBusyFollower()(); !isDone || err != nil && !errors.Is(err, apierror.ErrRedirect) {
+			s.fail("scenario", "isDone=%t err=%v, expected a success or ErrRedirect", isDone, err)
+		}
+	})
 }
