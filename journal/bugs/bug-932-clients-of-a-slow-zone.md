@@ -5,3 +5,24 @@
 - **Cause.** Not found. Both connections of a client are in its zone, so no comparison shows the fault, and a quiet client of a large fleet makes no urgent dial.
 - **Perhaps related.** Thousands of clients on a machine with 60% steal kept it starved with their dials.
 - **Test.** None reproduces it on one machine yet.
+
+## Attempts on one machine
+
+A model ran five voters (2+2+1), two replicas in each zone with 2,000 idle watch streams each, and 40 clients of the Go package that prefer the leader's zone.
+Each client paused 2 s between writes, with a timeout of 5 s, and watched the writes of all 40. For 20 s the zone's members delayed their peer traffic by 200 ms (`LinkFault.Delay`),
+and the clients' dialer delayed their responses as much. Every watch was compared, event by event, with the stored keys, and those with the acknowledged writes. Each row is one run.
+
+| Other load | Cap on the zone's peer links | Failed writes | Slowest write | Clients leave the zone |
+|---|---|---|---|---|
+| None | None | 0 of 420 | 0.81 s | Unclear: only 21 had reached it. Its share of the writes fell from 49% to 6%. |
+| 10,000 writes/s of 600 B | None | 0 of 350 | 0.82 s | None |
+| 10,000 writes/s of 2,400 B | None | 0 of 350 | 0.83 s | None |
+| The same | 8 MiB/s | 0 of 357 | 1.00 s | About a tenth of the writes, after 14 s |
+| The same, with random values | 2 MiB/s | 0 of 398 | 2.43 s | All, within 2 s |
+
+No event was lost, repeated or out of order, and every watch was complete within 0.15 s of the final read, with the fault still active.
+
+- **Reproduced.** Under delay alone, quiet clients stay in the zone, and their writes take up to 0.8 s, which is four times the delay.
+- **Not reproduced.** The failed writes and the unfinished check. So these runs do not exclude lost events in the original run.
+- **Not covered.** TLS, leases, compaction, thousands of clients on a replica, and a delay below TCP, which also slows handshakes and limits a connection to one window per round trip.
+  `steadykv-bench fleet --replicas 6 --windows delay-out=200ms:leader-zone` ran on loopback, and refused that fault because it needs network namespaces.
