@@ -123,3 +123,15 @@ At the target the generator's lag had a p99 of 2.2-2.5 ms with 6604519e, and 3.6
 
 Before this work, c6a6da51 had two 20 s runs at the target with `GOMAXPROCS=6`. Write p99 was 20.2 and 20.5 ms with a lossy leader, 28 and 25 ms with a stalling leader and follower,
 30 and 25 ms with both lossy, and 28 and 84 ms with a lossy leader and a dead follower. After that last fault, ce72930's restarted follower had not caught up when its runs were ended.
+
+### A slow zone
+
+fb592dd5 and ce72930 alternated at the target load for 60 s, with zones 2 ms apart and the disks of the leader's zone stalling.
+
+| Pair | Time that the vCPUs waited for the host, s | fb592dd5 | ce72930 |
+|---|---|---|---|
+| 1 | 1,117 and 1,840 | 54,000-63,000 writes/s; ended at its time limit | 23,000-40,000 writes/s; ended at its time limit |
+| 2 | 708 (15% steal in the measurement) and 1,494 | 1,245,222 of 4.5 million writes rejected; no lost lease or wrong response | 39,000-71,000 writes/s; ended at its time limit |
+| 3 | 5 and 2 | p99 23.8 ms, worst second 94 ms, watch p99 25 ms, no failure | 28.7 ms, 49 ms, 4,260 ms, no failure |
+
+In pair 2 the members used 12.4 cores, against 14.2 in pair 3, and rejected 28% of the writes at 15% steal. That is more than the steal explains. Whether admission or the adaptive processor count overreacts is not known.
