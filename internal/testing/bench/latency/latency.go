@@ -20,6 +20,9 @@ const (
 
 	// maxSeriesSeconds bounds a Series. Later samples join its last second.
 	maxSeriesSeconds = 24 * 60 * 60
+
+	// slowDuration is the promised write p99 under a fault.
+	slowDuration = 100 * time.Millisecond
 )
 
 // Milliseconds is a latency. It is +Inf for a failed request.
@@ -99,6 +102,8 @@ type Summary struct {
 	P99         Milliseconds `json:"p99_ms"`
 	P999        Milliseconds `json:"p999_ms"`
 	Max         Milliseconds `json:"max_ms"`
+	// SlowCount is the number of requests that failed or took over slowDuration. Unlike a quantile, it is comparable between windows of different lengths.
+	SlowCount int64 `json:"slow"`
 }
 
 // Summarize returns the quantiles of the union of histograms.
@@ -114,6 +119,10 @@ func Summarize(histograms ...*Histogram) Summary {
 		summary.FailedCount += histogram.failedCount.Load()
 	}
 	summary.Count += summary.FailedCount
+	summary.SlowCount = summary.FailedCount
+	for _, count := range counts[getBucketIndex(slowDuration)+1:] {
+		summary.SlowCount += count
+	}
 	if summary.Count == 0 {
 		return summary
 	}

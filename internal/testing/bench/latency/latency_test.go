@@ -49,3 +49,13 @@ func TestFailedRequestsAreInfinitelySlow(t *testing.T) {
 		t.Errorf("encoded=%s, err=%v, expected a failed maximum", encoded, err)
 	}
 }
+
+func TestSlowCountIncludesFailedRequests(t *testing.T) {
+	var histogram Histogram
+	histogram.Record(99*time.Millisecond, nil)
+	histogram.Record(102*time.Millisecond, nil)
+	histogram.Record(0, io.EOF)
+	if summary := Summarize(&histogram); summary.SlowCount != 2 {
+		t.Errorf("SlowCount=%d, expected 2", summary.SlowCount)
+	}
+}

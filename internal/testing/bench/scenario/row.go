@@ -29,6 +29,9 @@ func FormatRow(run Run) string {
 	row := fmt.Sprintf("%s %s %s %d %d %d/%d %d+%d %s %s %d/%d %s %.0f%%", name, r.Writes.P99, r.WorstSecondP99, r.CountFailedCalls(), r.LostLeases,
 		r.HungWatchStreams, r.WatchStreamRestarts+r.KeepAliveStreamRestarts, len(r.LeaderChanges), r.RecoveryLeaderChanges,
 		formatDelay(reaction.HandoffDelay), formatDelay(reaction.DrainDelay), reaction.FaultTargetDrains, reaction.HealthyDrains, reaction.formatSpread(), 100*r.StealShare)
+	if r.Writes.SlowCount > 0 {
+		row += fmt.Sprintf(" slow=%d", r.Writes.SlowCount)
+	}
 	if r.Proxies.Calls > 0 {
 		row += fmt.Sprintf(" watch=%s gap=%s copies=%.1f%% load=%s", r.WatchDelivery.Max, formatDelay(r.LongestCommitGap), r.Proxies.GetCopyPercentage(), reaction.formatLoadSpread(run.FaultTargets))
 	}
