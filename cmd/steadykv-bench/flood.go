@@ -40,6 +40,8 @@ func newFloodCommand() *cobra.Command {
 	flags.Float64Var(&flood.Factor, "factor", 5, "multiple of the capacity that the flood offers")
 	flags.Float64Var(&flood.Capacity, "capacity", 0, "calls of the flood per second that the cluster can serve (default: what a closed loop gets beside the load)")
 	flags.Int64Var(&flood.PeerBytesPerSecond, "peer-bytes-per-second", 0, "limit on what each member sends to its peers")
+	flags.StringSliceVar(&o.testbed.ProxyCPUs, "proxy-cpus", nil, "the CPUs of each proxy, in the form of --member-cpus")
+	flags.BoolVar(&o.workload.AgentsWrite, "agents-write", false, "give each agent one connection, which also carries its share of the writes and reads; needs --lean-client")
 	o.register(flags)
 	return command
 }

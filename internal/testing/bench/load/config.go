@@ -79,6 +79,8 @@ type Config struct {
 	// generator's CPU time. It is off because the promises are made to stock clients. Turn it on for loads
 	// at which the generator would compete with the members. See journal/lean-generator.md.
 	UsesLeanClient bool `json:"lean_client,omitempty"`
+	// AgentsWrite gives each lean client a single connection, and makes the agents send the writes and point reads.
+	AgentsWrite bool `json:"agents_write,omitempty"`
 	// UsesPackage replaces clientv3.New by the constructor of package failover, for all clients that carry load.
 	UsesPackage bool `json:"package,omitempty"`
 	// Zone is the one that those clients prefer, if any.
@@ -178,5 +180,6 @@ func (c *Config) Validate() error {
 		"renew interval=%s, lease TTL=%s, expected a positive interval below a TTL of whole seconds", c.RenewInterval, c.LeaseTTL)
 	require(c.RequestTimeout > 0 && c.MaxInFlight > 0, "request timeout=%s, max in flight=%d, expected positive values", c.RequestTimeout, c.MaxInFlight)
 	require(!c.UsesPackage || !c.UsesLeanClient && c.SingleEndpoint == "" && len(c.ProxyEndpoints) == 0, "the Go package excludes the lean client, a single endpoint and proxies")
+	require(!c.AgentsWrite || c.UsesLeanClient, "agents that write need the lean client")
 	return err
 }

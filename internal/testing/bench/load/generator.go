@@ -150,9 +150,13 @@ func (g *Generator) addLoadClients(endpointLists [][]string) error {
 	if g.config.UsesLeanClient {
 		callClientCount, streamClientCount, leanClientCount = min(callClientCount, maxStockClientsBesideLean), 0, callClientCount+streamClientCount
 	}
+	leanEndpointLists := endpointLists
+	if g.config.AgentsWrite {
+		leanEndpointLists = slices.Collect(slices.Chunk(g.GetLoadEndpoints(), 1))
+	}
 	// A client of the Go package connects to few of its endpoints.
 	if !g.config.UsesPackage {
-		if err := CheckDescriptorLimit((callClientCount + streamClientCount + leanClientCount) * len(endpointLists[0])); err != nil {
+		if err := CheckDescriptorLimit((callClientCount+streamClientCount)*len(endpointLists[0]) + leanClientCount*len(leanEndpointLists[0])); err != nil {
 			return err
 		}
 	}
@@ -162,7 +166,7 @@ func (g *Generator) addLoadClients(endpointLists [][]string) error {
 	}
 	g.clients, g.streamClients = clients[:callClientCount], clients[callClientCount:]
 	if g.config.UsesLeanClient {
-		return g.startLeanClients(endpointLists)
+		return g.startLeanClients(leanEndpointLists)
 	}
 	return nil
 }

@@ -40,6 +40,9 @@ func (g *Generator) startLeanClients(endpointLists [][]string) error {
 		}
 	}
 	lean.clients, lean.streamClients = clients[:g.config.ClientCount], clients[g.config.ClientCount:]
+	if g.config.AgentsWrite {
+		lean.clients = lean.streamClients[:g.config.AgentCount]
+	}
 	return nil
 }
 

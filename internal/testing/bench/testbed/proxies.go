@@ -15,6 +15,7 @@ func (t *Testbed) StartProxies(ctx context.Context, server Server, count int) (e
 			return nil, err
 		}
 		proxy.Binary, proxy.Environment = server.Binary, server.Environment
+		proxy.CommandPrefix = BuildAffinityPrefix(t.config.ProxyCPUs, proxy.Index)
 		if t.config.LogDirectory != "" {
 			proxy.LogPath = filepath.Join(t.config.LogDirectory, t.config.Server.Label+"-"+proxy.Name+".log")
 		}

@@ -51,8 +51,8 @@ type Config struct {
 	DataRoot string
 	// LogDirectory, if set, retains the members' logs.
 	LogDirectory string
-	// MemberCPUs, if set, has the CPU lists of taskset that the members use in rotation, and ReplicaCPUs those of the replicas.
-	MemberCPUs, ReplicaCPUs []string
+	// MemberCPUs, if set, has the CPU lists of taskset that the members use in rotation, and ReplicaCPUs and ProxyCPUs those of the other processes.
+	MemberCPUs, ReplicaCPUs, ProxyCPUs []string
 	// UsePeerTLS encrypts the peer links, with self-signed certificates.
 	UsePeerTLS bool
 	MachineConfig
