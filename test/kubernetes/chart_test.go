@@ -273,13 +273,24 @@ func (r *release) deleteClaim(ordinal int) {
 }
 
 func TestChartFoundsNoClusterBesideOlderClaims(t *testing.T) {
+	testLossOfFirstVolume(t, func(r *release) { r.deleteClaim(0) })
+}
+
+func TestChartFoundsNoClusterOnEmptiedVolume(t *testing.T) {
+	testLossOfFirstVolume(t, func(r *release) {
+		harness.RequireNoError(r.t, os.RemoveAll(r.getClaimDirectory("data-"+releaseName+"-0")))
+		r.runKubectl("patched", "patch", "pvc", "data-"+releaseName+"-1", "data-"+releaseName+"-2", "--type=merge", `--patch={"metadata":{"labels":null}}`)
+	})
+}
+
+func testLossOfFirstVolume(t *testing.T, loseVolume func(*release)) {
 	runWithControlPlane(t, func(r *release) {
 		r.upgradeChart("--set=replicas=3")
 		r.requireCluster(3)
 		r.changeUnderLoad("an idle period", 3, func() { time.Sleep(time.Second) })
 		r.scaleWithKubectl(0)
 		r.waitForPods(0)
-		r.deleteClaim(0)
+		loseVolume(r)
 		r.scaleWithKubectl(1)
 		time.Sleep(5 * time.Second) // A new cluster would be ready.
 		if addresses := r.listReadyAddresses(); len(addresses) > 0 {

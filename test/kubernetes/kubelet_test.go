@@ -252,12 +252,22 @@ func (k *processKubelet) getClaimDirectory(claimName string) string {
 	return filepath.Join(k.stateDirectory, claimName)
 }
 
+// bindClaim stands in for the volume controller, with a storage class that binds at the first use.
+func (k *processKubelet) bindClaim(name string) {
+	path := namespacePath + "/persistentvolumeclaims/" + name
+	var claim corev1.PersistentVolumeClaim
+	k.reportError(k.exchangeJSON(http.MethodGet, path, nil, &claim))
+	claim.ResourceVersion, claim.Status.Phase = "", corev1.ClaimBound
+	k.reportError(k.exchangeJSON(http.MethodPut, path+"/status", claim, nil))
+}
+
 // prepareVolume returns the directory of volume, with the permissions that a kubelet gives an emptyDir.
 func (k *processKubelet) prepareVolume(pod corev1.Pod, volume corev1.Volume) string {
 	directory := filepath.Join(k.stateDirectory, string(pod.UID), volume.Name)
 	var files map[string][]byte
 	switch {
 	case volume.PersistentVolumeClaim != nil:
+		k.bindClaim(volume.PersistentVolumeClaim.ClaimName)
 		directory = k.getClaimDirectory(volume.PersistentVolumeClaim.ClaimName)
 	case volume.Secret != nil:
 		files = k.readSecret(volume.Secret.SecretName)

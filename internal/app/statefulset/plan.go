@@ -3,16 +3,13 @@ package statefulset
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strconv"
-	"strings"
 )
 
 // startPlan has what Kubernetes contributes to the flags of an empty pod.
 type startPlan struct {
 	replicaCount int
-	// olderClaim, unless empty, may have the data of an earlier cluster, and no pod answers for it.
-	olderClaim string
+	// excessClaim, unless empty, may have the data of an earlier cluster, and no pod answers for it.
+	excessClaim string
 }
 
 // readStartPlan asks only the first pod to look for claims, because no cluster forms without it.
@@ -22,33 +19,24 @@ func (p *pod) readStartPlan(ctx context.Context) (plan startPlan, err error) {
 		return plan, err
 	}
 	claims, err := p.scale.listClaims(ctx)
-	plan.olderClaim = findOlderClaim(claims, plan.replicaCount)
+	plan.excessClaim = findExcessClaim(claims, plan.replicaCount)
 	return plan, err
 }
 
-// findOlderClaim returns the name of a claim beyond replicaCount that predates the first pod's, or "".
-// An installation creates the first pod's claim first, so that one has been replaced.
-func findOlderClaim(claims []claim, replicaCount int) string {
-	firstIndex := slices.IndexFunc(claims, func(c claim) bool { return c.parseOrdinal() == 0 })
+// findExcessClaim returns the name of a claim beyond replicaCount that has had a volume, or "".
+// A pending claim has no data, so it does not block an installation that is scaled down because its last pods found no node.
+func findExcessClaim(claims []claim, replicaCount int) string {
 	for _, c := range claims {
-		if firstIndex >= 0 && c.parseOrdinal() >= replicaCount && c.Metadata.CreationTimestamp.Before(claims[firstIndex].Metadata.CreationTimestamp) {
+		if c.ordinal >= replicaCount && c.Status.Phase != claimPhasePending {
 			return c.Metadata.Name
 		}
 	}
 	return ""
 }
 
-func (c claim) parseOrdinal() int {
-	ordinal, err := strconv.Atoi(c.Metadata.Name[strings.LastIndex(c.Metadata.Name, "-")+1:])
-	if err != nil {
-		return -1
-	}
-	return ordinal
-}
-
-// describeOlderClaim says why the pod founds no cluster.
-func (s startPlan) describeOlderClaim() error {
-	return fmt.Errorf("this pod is empty, and the older claim %s may have data; scale up to include it, or delete it to allow a new cluster", s.olderClaim)
+// describeExcessClaim says why the pod founds no cluster.
+func (s startPlan) describeExcessClaim() error {
+	return fmt.Errorf("this pod is empty, and the claim %s beyond the replica count may have data; scale up to include it, or delete it to allow a new cluster", s.excessClaim)
 }
 
 // checkEmptyStart fails if the empty pod with ordinal can neither found nor join a cluster.
@@ -56,8 +44,8 @@ func (s startPlan) checkEmptyStart(ordinal int) error {
 	switch {
 	case ordinal >= s.replicaCount:
 		return fmt.Errorf("this pod is empty, and its ordinal %d is beyond the replica count %d", ordinal, s.replicaCount)
-	case s.olderClaim != "" && s.replicaCount == 1:
-		return s.describeOlderClaim()
+	case s.excessClaim != "" && s.replicaCount == 1:
+		return s.describeExcessClaim()
 	}
 	return nil
 }

@@ -2,7 +2,7 @@
 // The invariants are:
 //
 //   - An empty pod lists every pod as an initial member, so it forms no cluster while another has data or does not answer.
-//     Nor does it while a claim beyond the replica count is older than the first pod's.
+//     Nor does it while a claim beyond the replica count has a volume.
 //   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
 //   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it.
 //   - A pod with data starts without the Kubernetes API.
@@ -129,8 +129,8 @@ func (p *pod) runMember(ctx context.Context) error {
 	}
 	settings := *p.Settings
 	settings.InitialCluster, settings.HasOutdatedInitialCluster, settings.FormationError = p.listPeers(plan.replicaCount), false, nil
-	if plan.olderClaim != "" {
-		p.Logger.Warn("this pod only joins a running cluster", "reason", plan.describeOlderClaim())
+	if plan.excessClaim != "" {
+		p.Logger.Warn("this pod only joins a running cluster", "reason", plan.describeExcessClaim())
 		settings.JoinsExistingCluster = true
 	}
 

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -29,12 +30,15 @@ import (
 
 const ownClusterID = 7
 
-// createClaims returns one claim per ordinal, with these creation times in Unix seconds.
-func createClaims(creationTimes ...int64) []claim {
-	claims := make([]claim, len(creationTimes))
-	for ordinal, seconds := range creationTimes {
-		claims[ordinal].Metadata.Name = fmt.Sprint("data-kv-", ordinal)
-		claims[ordinal].Metadata.CreationTimestamp = time.Unix(seconds, 0)
+func createClaim(name, phase string) (created claim) {
+	created.Metadata.Name, created.Status.Phase = name, phase
+	return created
+}
+
+// createClaims returns one claim per ordinal, with these phases.
+func createClaims(phases ...string) (claims []claim) {
+	for ordinal, phase := range phases {
+		claims = append(claims, createClaim(fmt.Sprint("data-kv-", ordinal), phase))
 	}
 	return claims
 }
@@ -53,7 +57,13 @@ func startKubernetesMock(t *testing.T, replicaCount int, claims []claim) (ctx co
 				cancel()
 			}
 		}
-		_ = json.NewEncoder(writer).Encode(map[string]any{"spec": map[string]int{"replicas": replicaCount}, "items": claims})
+		response := map[string]any{"spec": map[string]any{"replicas": replicaCount, "volumeClaimTemplates": []claim{createClaim("data", "")}}}
+		// Each page has one claim. The first request has no token.
+		index, _ := strconv.Atoi(request.URL.Query().Get("continue"))
+		if index < len(claims) {
+			response["items"], response["metadata"] = claims[index:index+1], map[string]string{"continue": strconv.Itoa(index + 1)}
+		}
+		_ = json.NewEncoder(writer).Encode(response)
 	}))
 	t.Cleanup(server.Close)
 	host, port, err := net.SplitHostPort(server.Listener.Addr().String())
@@ -111,28 +121,32 @@ func createPod(options Options, accountDirectory string) *pod {
 	return &pod{Options: options, names: podNames, scale: require.Value(newScaleReader(podNames.setName, accountDirectory))}
 }
 
-func TestFindOlderClaim(t *testing.T) {
+func TestStartPlanNamesExcessClaimWithVolume(t *testing.T) {
+	otherClaims := []claim{createClaim("data-other-kv-1", "Bound"), createClaim("data-kv-2-1", "Bound"), createClaim("7", "Bound")}
 	for name, test := range map[string]struct {
 		claims       []claim
 		replicaCount int
 		expected     string
 	}{
-		"replaced first claim":         {createClaims(9, 1, 1), 1, "data-kv-1"},
-		"only claims beyond the count": {createClaims(9, 1, 1), 2, "data-kv-2"},
-		"every claim has a pod":        {createClaims(9, 1, 1), 3, ""},
-		"scaled-down installation":     {createClaims(1, 1, 2), 1, ""},
+		"bound claims":                 {createClaims("Bound", "Bound", "Bound"), 1, "data-kv-1"},
+		"only claims beyond the count": {createClaims("Bound", "Bound", "Lost"), 2, "data-kv-2"},
+		"every claim has a pod":        {createClaims("Bound", "Bound", "Bound"), 3, ""},
+		"scaled-down installation":     {createClaims("Bound", "Pending", "Pending"), 1, ""},
+		"claims of other sets":         {otherClaims, 1, ""},
 		"no claims":                    {nil, 1, ""},
 	} {
-		if actual := findOlderClaim(test.claims, test.replicaCount); actual != test.expected {
-			t.Errorf("%s: findOlderClaim returned %q, expected %q", name, actual, test.expected)
+		ctx, accountDirectory := startKubernetesMock(t, test.replicaCount, test.claims)
+		plan, err := createPod(createOptions(t, "kv-0", &clusterMock{}), accountDirectory).readStartPlan(ctx)
+		if err != nil || plan.excessClaim != test.expected {
+			t.Errorf("%s: excessClaim is %q with error %v, expected %q", name, plan.excessClaim, err, test.expected)
 		}
 	}
 }
 
 func TestEmptyPodStartsNoServer(t *testing.T) {
-	for name, podName := range map[string]string{"beyond the replica count": "kv-1", "beside an older claim": "kv-0"} {
+	for name, podName := range map[string]string{"beyond the replica count": "kv-1", "beside an excess claim": "kv-0"} {
 		t.Run(name, func(t *testing.T) {
-			ctx, accountDirectory := startKubernetesMock(t, 1, createClaims(9, 1))
+			ctx, accountDirectory := startKubernetesMock(t, 1, createClaims("Bound", "Bound"))
 			options := createOptions(t, podName, &clusterMock{})
 			require.NoError(t, runPod(ctx, options, accountDirectory))
 			if files := require.Value(os.ReadDir(options.Settings.DataDirectory)); len(files) > 0 {

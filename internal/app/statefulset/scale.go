@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -22,13 +23,15 @@ const (
 	serviceAccountDirectory = "/var/run/secrets/kubernetes.io/serviceaccount"
 	scaleTimeout            = 3 * time.Second
 	maxResponseBytes        = 1 << 20
+	claimsPerPage           = 100
+	claimPhasePending       = "Pending"
 )
 
 // scaleReader reads one StatefulSet's scale subresource and claims with the pod's service account.
 type scaleReader struct {
-	client              *http.Client
-	scaleURL, claimsURL string
-	tokenPath           string
+	client                     *http.Client
+	setName, setURL, claimsURL string
+	tokenPath                  string
 }
 
 func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
@@ -41,39 +44,59 @@ func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
 	namespacePath := "namespaces/" + strings.TrimSpace(string(namespace))
 	return &scaleReader{
 		client:    &http.Client{Timeout: scaleTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
-		scaleURL:  fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s/scale", host, namespacePath, setName),
+		setName:   setName,
+		setURL:    fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s", host, namespacePath, setName),
 		claimsURL: fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
 		tokenPath: filepath.Join(accountDirectory, "token"),
 	}, nil
 }
 
-type scale struct {
-	Spec   struct{ Replicas int }
-	Status struct{ Selector string }
-}
-
 type claim struct {
-	Metadata struct {
-		Name              string
-		CreationTimestamp time.Time
-	}
+	Metadata struct{ Name string }
+	Status   struct{ Phase string }
+	ordinal  int
 }
 
 func (r *scaleReader) readReplicaCount(ctx context.Context) (int, error) {
-	var current scale
-	err := r.getJSON(ctx, r.scaleURL, &current)
-	return current.Spec.Replicas, err
+	var scale struct{ Spec struct{ Replicas int } }
+	err := r.getJSON(ctx, r.setURL+"/scale", &scale)
+	return scale.Spec.Replicas, err
 }
 
-// listClaims returns the PersistentVolumeClaims of the StatefulSet, which have the labels of its selector.
+// listClaims returns the PersistentVolumeClaims of the StatefulSet. Like its controller, it selects them by name,
+// because a claim that was created by hand or from a backup can lack the labels.
 func (r *scaleReader) listClaims(ctx context.Context) ([]claim, error) {
-	var current scale
-	if err := r.getJSON(ctx, r.scaleURL, &current); err != nil {
+	var set struct {
+		Spec struct{ VolumeClaimTemplates []claim }
+	}
+	if err := r.getJSON(ctx, r.setURL, &set); err != nil {
 		return nil, err
 	}
-	var list struct{ Items []claim }
-	err := r.getJSON(ctx, r.claimsURL+"?labelSelector="+url.QueryEscape(current.Status.Selector), &list)
-	return list.Items, err
+	var claims []claim
+	query := url.Values{"limit": {strconv.Itoa(claimsPerPage)}}
+	for {
+		var page struct {
+			Metadata struct{ Continue string }
+			Items    []claim
+		}
+		if err := r.getJSON(ctx, r.claimsURL+"?"+query.Encode(), &page); err != nil {
+			return nil, err
+		}
+		for _, item := range page.Items {
+			for _, template := range set.Spec.VolumeClaimTemplates {
+				suffix, hasPrefix := strings.CutPrefix(item.Metadata.Name, template.Metadata.Name+"-"+r.setName+"-")
+				ordinal, err := strconv.Atoi(suffix)
+				if hasPrefix && err == nil {
+					item.ordinal = ordinal
+					claims = append(claims, item)
+				}
+			}
+		}
+		if page.Metadata.Continue == "" {
+			return claims, nil
+		}
+		query.Set("continue", page.Metadata.Continue)
+	}
 }
 
 func (r *scaleReader) getJSON(ctx context.Context, address string, result any) error {

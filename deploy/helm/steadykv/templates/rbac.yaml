@@ -10,10 +10,10 @@ metadata:
   {{- include "steadykv.metadata" . | nindent 2 }}
 rules:
   - apiGroups: [apps]
-    resources: [statefulsets/scale]
+    resources: [statefulsets, statefulsets/scale]
     resourceNames: [{{ include "steadykv.name" . }}]
     verbs: [get]
-  # An empty first pod founds no cluster beside an older claim.
+  # An empty first pod founds no cluster beside a claim beyond the replica count.
   - apiGroups: [""]
     resources: [persistentvolumeclaims]
     verbs: [list]
