@@ -23,6 +23,18 @@ const (
 
 var errResponseCount = status.Error(codes.Internal, "the server did not send exactly one response to a unary call")
 
+// BrokenConnectionError is the result of a call that was in flight when its connection to Address broke.
+type BrokenConnectionError struct {
+	Address string
+	// Cause has the code Unavailable.
+	Cause error
+}
+
+func (e BrokenConnectionError) Error() string { return e.Cause.Error() }
+
+// GRPCStatus returns the status of Cause.
+func (e BrokenConnectionError) GRPCStatus() *status.Status { return status.Convert(e.Cause) }
+
 // Request describes a unary call.
 type Request struct {
 	Method string
@@ -125,7 +137,9 @@ func (c *call) handleError(err error, now time.Time) {
 		c.startAttempt()
 		return
 	}
-	err = convertError(err)
+	if errors.Is(err, grpcclient.ErrLost) {
+		err = BrokenConnectionError{c.connection.endpoint.address, convertError(err)}
+	}
 	c.attemptCount++
 	isRepeatable := errors.Is(err, apierror.ErrRedirect) || c.IsRead && status.Code(err) == codes.Unavailable
 	if !isRepeatable || c.attemptCount == maxAttempts {

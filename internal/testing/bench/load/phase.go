@@ -48,9 +48,10 @@ type measurement struct {
 	endOffset     atomic.Int64
 	inFlightCount atomic.Int64
 
-	requests                [requestKindCount]latency.Series
-	scheduleLag             latency.Series
-	watchDelivery, renewals latency.Histogram
+	requests                   [requestKindCount]latency.Series
+	scheduleLag, watchDelivery latency.Series
+	renewals                   latency.Histogram
+	outage                     outageRecorder
 
 	commitCount, lastCommitOffset, longestCommitGap, hungStreamCount atomic.Int64
 }

@@ -28,7 +28,10 @@ type Result struct {
 	Lists            latency.Summary      `json:"lists"`
 	// WatchDelivery ends when a watch receives the event of a put.
 	WatchDelivery latency.Summary `json:"watch_delivery"`
-	Renewals      latency.Summary `json:"renewals"`
+	// WorstSecondWatchP99 groups the events by the second in which their puts were scheduled.
+	WorstSecondWatchP99 latency.Milliseconds `json:"worst_second_watch_p99_ms"`
+	Renewals            latency.Summary      `json:"renewals"`
+	Outage              Outage               `json:"outage,omitzero"`
 
 	// The next five counts include the recovery after the measurement. HungWatchStreams counts
 	// the streams that delivered an event over Config.RequestTimeout after its commit.
@@ -110,15 +113,23 @@ func (r *Result) addLatencies(m *measurement) {
 	r.StartTime, r.Seconds = m.startTime, time.Duration(m.endOffset.Load()).Seconds()
 	r.CommitRate = float64(m.commitCount.Load()) / r.Seconds
 	r.Writes, r.WriteSeconds = m.requests[requestWrite].Summarize()
-	for _, second := range r.WriteSeconds {
-		r.WorstSecondP99 = max(r.WorstSecondP99, second.P99)
-	}
+	r.WorstSecondP99 = findWorstP99(r.WriteSeconds)
 	r.LongestCommitGap = latency.FromDuration(time.Duration(m.longestCommitGap.Load()))
 	r.HungWatchStreams = m.hungStreamCount.Load()
 	r.Reads, _ = m.requests[requestRead].Summarize()
 	r.Lists, _ = m.requests[requestList].Summarize()
 	r.ScheduleLag, _ = m.scheduleLag.Summarize()
-	r.WatchDelivery, r.Renewals = latency.Summarize(&m.watchDelivery), latency.Summarize(&m.renewals)
+	r.Renewals, r.Outage = latency.Summarize(&m.renewals), m.outage.summarize()
+	var watchSeconds []latency.Summary
+	r.WatchDelivery, watchSeconds = m.watchDelivery.Summarize()
+	r.WorstSecondWatchP99 = findWorstP99(watchSeconds)
+}
+
+func findWorstP99(seconds []latency.Summary) (worst latency.Milliseconds) {
+	for _, second := range seconds {
+		worst = max(worst, second.P99)
+	}
+	return worst
 }
 
 // Histograms holds the distributions behind a Result, so that those of several
@@ -133,7 +144,7 @@ func (g *Generator) GetHistograms() Histograms {
 	m := g.measurement.Load()
 	return Histograms{
 		Writes: m.requests[requestWrite].GetCounts(), Reads: m.requests[requestRead].GetCounts(), Lists: m.requests[requestList].GetCounts(),
-		ScheduleLag: m.scheduleLag.GetCounts(), WatchDelivery: m.watchDelivery.GetCounts(), Renewals: m.renewals.GetCounts(),
+		ScheduleLag: m.scheduleLag.GetCounts(), WatchDelivery: latency.MergeCounts(m.watchDelivery.GetCounts()...).GetCounts(), Renewals: m.renewals.GetCounts(),
 	}
 }
 
@@ -205,8 +216,15 @@ func (r *Result) Print(output io.Writer) {
 	p.PrintLatency("reads", r.Reads)
 	p.PrintLatency("lists", r.Lists)
 	p.PrintLatency("watch delivery", r.WatchDelivery)
+	p.PrintLine("", "worst one-second p99 %s ms", r.WorstSecondWatchP99)
 	p.PrintLatency("lease renewals", r.Renewals)
 	p.PrintLine("streams", "%d watch stream restarts; %d watches resynchronized; %d leases lost", r.WatchStreamRestarts, r.WatchResyncs, r.LostLeases)
+	if o := r.Outage; o.Resumptions.Count > 0 {
+		p.PrintLine("", "the first ended after %s ms; resumption p50 %s  max %s ms", o.FirstStreamEnd, o.Resumptions.P50, o.Resumptions.Max)
+	}
+	for _, address := range slices.Sorted(maps.Keys(r.Outage.BrokenCalls)) {
+		p.PrintLine("broken calls", "%d were in flight to %s", r.Outage.BrokenCalls[address], address)
+	}
 	p.PrintLine("leadership", "%d leader changes; %d term changes; %d leader changes in recovery", len(r.LeaderChanges), r.TermChanges, r.RecoveryLeaderChanges)
 	p.PrintLine("server CPU", "%.3f ms per write; %.2f cores, by member %.2f", float64(r.CPUPerWrite), r.ServerCores, r.MemberCores)
 	if r.Proxies.Calls > 0 {

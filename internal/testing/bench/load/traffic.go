@@ -198,6 +198,7 @@ func (t *traffic) recordResult(finished request, err error, now time.Time) {
 	}
 	if current := finished.measurement; current != nil {
 		current.requests[finished.kind].Record(finished.scheduledAt.Sub(current.startTime), duration, err)
+		current.outage.recordFailedCall(err)
 		current.inFlightCount.Add(-1)
 	}
 }

@@ -39,6 +39,10 @@ type watchStream struct {
 	baseRevision int64
 	// hungMeasurement is the latest one that has counted this stream as hung.
 	hungMeasurement *measurement
+	// createdCount counts the watches with isCreated.
+	createdCount int
+	// endTime is the end of the last gRPC stream that had all watches, until another has them all.
+	endTime time.Time
 }
 
 type streamWatch struct {
@@ -99,10 +103,11 @@ func (g *Generator) newNarrowWatches(agentIndex, agentCount, watchCount int) (wa
 func (s *watchStream) run(ctx context.Context) {
 	for {
 		err := s.serveStream(ctx)
-		if wait.Sleep(ctx, watchReopenDelay) != nil {
+		if ctx.Err() != nil {
 			return
 		}
 		s.recordRestart(err)
+		_ = wait.Sleep(ctx, watchReopenDelay) // serveStream checks ctx.
 	}
 }
 
@@ -111,6 +116,9 @@ func (s *watchStream) recordRestart(cause error) {
 	s.generator.requestErrors.add(fmt.Errorf("watch stream: %w", cause))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.endTime.IsZero() {
+		s.endTime = time.Now()
+	}
 	for i := range s.watches {
 		s.setCreated(&s.watches[i], false)
 	}
@@ -119,10 +127,18 @@ func (s *watchStream) recordRestart(cause error) {
 func (s *watchStream) setCreated(watch *streamWatch, isCreated bool) {
 	if isCreated && !watch.isCreated {
 		s.generator.counters.createdWatches.Add(1)
+		s.createdCount++
 	} else if !isCreated && watch.isCreated {
 		s.generator.counters.createdWatches.Add(-1)
+		s.createdCount--
 	}
 	watch.isCreated = isCreated
+	if s.createdCount == len(s.watches) && !s.endTime.IsZero() {
+		if current := s.generator.getMeasurement(s.endTime); current != nil {
+			current.outage.recordResumption(s.endTime.Sub(current.startTime), time.Since(s.endTime))
+		}
+		s.endTime = time.Time{}
+	}
 }
 
 // serveStream returns when the gRPC stream fails.
@@ -272,7 +288,7 @@ func (s *watchStream) handleEvents(watch *streamWatch, response *pb.WatchRespons
 		g.wrongResponses.add(err)
 		if scheduledAt := time.Unix(0, scheduledUnixNanos); scheduledUnixNanos != 0 {
 			if current := g.getMeasurement(scheduledAt); current != nil {
-				current.watchDelivery.Record(receivedAt.Sub(scheduledAt), nil)
+				current.watchDelivery.Record(scheduledAt.Sub(current.startTime), receivedAt.Sub(scheduledAt), nil)
 				s.countIfHung(current, event.Kv.GetModRevision())
 			}
 		}

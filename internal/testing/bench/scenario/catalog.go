@@ -52,6 +52,8 @@ type Scenario struct {
 	// mechanism is set for a scenario that does not use the session's injector.
 	mechanism    string
 	needsTestbed bool
+	// killsTargets means that run kills the fault targets.
+	killsTargets bool
 	// cleanUp, if set, runs when the fault ends.
 	cleanUp func(context.Context, *injection) error
 	// withSeverity and sweep are set if the scenario takes a severity.
@@ -96,7 +98,7 @@ func ListScenarios() []Scenario {
 		newLinkScenario("loss-burst", "30% loss each way on the peer link, in bursts of 10 packets",
 			transport.LinkFault{LossIn: severeLoss, LossOut: severeLoss, BurstLength: 10}),
 		{Name: "bandwidth", Description: "the peer link carries half of the compressed write traffic", adjust: limitBandwidth},
-		{Name: "kill", Description: "SIGKILL", mechanism: "signal", needsTestbed: true, run: killFaultTarget},
+		{Name: "kill", Description: "SIGKILL", mechanism: "signal", needsTestbed: true, killsTargets: true, run: killFaultTarget},
 		newLinkScenario("isolate", "the peer link drops everything", isolation),
 		newLinkScenario("partition-in", "the peer link drops everything inbound", transport.LinkFault{BlockedIn: allPeers}),
 		newLinkScenario("partition-out", "the peer link drops everything outbound", transport.LinkFault{BlockedOut: allPeers}),

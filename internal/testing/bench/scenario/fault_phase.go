@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -105,6 +107,14 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		return run, err
 	}
 	run.RepeatedWrites = active.repeatedWrites
+	killedMembers := active.killedMembers
+	if scenario.killsTargets {
+		killedMembers = slices.Concat(killedMembers, active.faultTargets)
+	}
+	for _, index := range killedMembers {
+		_, address, _ := strings.Cut(s.getEndpoints()[index], "://")
+		run.KilledCalls += run.Result.Outage.BrokenCalls[address]
+	}
 	run.Reaction.addMetrics(initialMetrics, s.readMetrics(ctx), run.FaultTargets)
 	if changes := run.Result.LeaderChanges; len(changes) > 0 {
 		run.Reaction.HandoffDelay = latency.FromDuration(changes[0].Time.Sub(run.Result.StartTime))

@@ -51,6 +51,8 @@ type Run struct {
 	Error     string       `json:"error,omitempty"`
 	IsSkipped bool         `json:"skipped,omitempty"`
 	Reaction  Reaction     `json:"reaction"`
+	// KilledCalls counts the failed calls that were in flight on a member that the fault killed.
+	KilledCalls int64 `json:"killed_calls,omitempty"`
 	// RelayLag is described in testbed.Testbed.TakeRelayLag.
 	RelayLag latency.Milliseconds `json:"relay_lag_p99_ms,omitempty"`
 	// RepeatedWrites is set by the scenario repeated-request.

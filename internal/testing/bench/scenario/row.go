@@ -15,6 +15,7 @@ const RowPrefix = "ROW "
 const maxRelayLag = 5
 
 // FormatRow returns the main figures of a run in about 70 characters. Times are in ms.
+// events has the p99 of watch delivery and its worst second, and resume the first end of a watch stream and the longest resumption.
 func FormatRow(run Run) string {
 	name := run.Fault
 	if run.Role != "" {
@@ -31,6 +32,15 @@ func FormatRow(run Run) string {
 		formatDelay(reaction.HandoffDelay), formatDelay(reaction.DrainDelay), reaction.FaultTargetDrains, reaction.HealthyDrains, reaction.formatSpread(), 100*r.StealShare)
 	if r.Writes.SlowCount > 0 {
 		row += fmt.Sprintf(" slow=%d", r.Writes.SlowCount)
+	}
+	if run.KilledCalls > 0 {
+		row += fmt.Sprintf(" failed-on-survivors=%d", r.CountFailedCalls()-run.KilledCalls)
+	}
+	if r.WatchDelivery.Count > 0 {
+		row += fmt.Sprintf(" events=%s/%s", r.WatchDelivery.P99, r.WorstSecondWatchP99)
+	}
+	if o := r.Outage; o.Resumptions.Count > 0 {
+		row += fmt.Sprintf(" resume=%s+%s", o.FirstStreamEnd, o.Resumptions.Max)
 	}
 	if r.Proxies.Calls > 0 {
 		row += fmt.Sprintf(" watch=%s gap=%s copies=%.1f%% load=%s", r.WatchDelivery.Max, formatDelay(r.LongestCommitGap), r.Proxies.GetCopyPercentage(), reaction.formatLoadSpread(run.FaultTargets))
