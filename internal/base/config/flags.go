@@ -85,6 +85,8 @@ func (p *parser) defineClientFlags() {
 	f.DurationVar(&p.KeepaliveMinTime, "grpc-keepalive-min-time", 5*time.Second, "Minimum interval between a client's pings.")
 	f.DurationVar(&p.KeepaliveInterval, "grpc-keepalive-interval", 2*time.Hour, "Idle time after which the server pings a client. 0 disables pings.")
 	f.DurationVar(&p.KeepaliveTimeout, "grpc-keepalive-timeout", 20*time.Second, "Time after an unanswered ping at which the connection is closed. 0 disables pings.")
+	// Port reuse lets a wildcard listener overlap with a specific one. It is off by default, as in etcd, because a second process
+	// could then bind the same port unnoticed. Turn it on only where the listen URLs overlap. See journal/etcd-habits.md.
 	f.BoolVar(&p.ReusesPorts, "socket-reuse-port", false, "Set SO_REUSEPORT on the TCP listeners, so that their addresses may overlap with others.")
 	f.BoolVar(&p.EnableGateway, "enable-grpc-gateway", true, "Serve the JSON gateway under /v3/.")
 }
@@ -130,6 +132,8 @@ func (p *parser) defineDiagnosticFlags() {
 	f.StringVar(&p.logLevel, "log-level", "info", "debug, info, warn, error, panic or fatal.")
 	f.StringVar(&p.LogFormat, "log-format", "json", "json or console.")
 	f.Var((*listValue)(&p.LogOutputs), "log-outputs", "stderr, stdout or file paths (default stderr).")
+	// Rotation bounds the size of a log file. It is off by default, as in etcd, because logs go to stderr and it would conflict
+	// with logrotate. Turn it on if --log-outputs names a file that nothing else rotates. See journal/etcd-habits.md.
 	f.BoolVar(&p.rotatesLog, "enable-log-rotation", false, "Rotate the one file in --log-outputs.")
 	f.StringVar(&p.logRotationJSON, "log-rotation-config-json", `{"maxsize": 100, "maxage": 0, "maxbackups": 0, "localtime": false, "compress": false}`, "Megabytes of a file, days and count of old files, and their form. 0 keeps all.")
 	f.BoolVar(&p.logsDebug, "debug", false, "")
