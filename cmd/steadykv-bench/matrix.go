@@ -94,6 +94,7 @@ func (o *matrixOptions) registerMatrix(command *cobra.Command) {
 	flags.StringSliceVar(&o.faultNames, "faults", o.faultNames, `faults to inject, one per measurement, or "all"`)
 	flags.StringSliceVar(&o.roleNames, "roles", o.roleNames, fmt.Sprint("roles of the victim, from ", scenario.Roles))
 	flags.DurationVar(&o.matrix.Cooldown, "cooldown", 5*time.Second, "unmeasured load after the recovery from a fault, at whose end the spread of the watch streams is read")
+	flags.BoolVar(&o.matrix.HasBreakdown, "breakdown", false, "print where the time of a write goes, for up to about 100 s; needs steadykv members on this machine")
 	if flags.Lookup("server") != nil {
 		flags.BoolVar(&o.matrix.UseFreshClusters, "fresh-clusters", o.matrix.UseFreshClusters,
 			"start and preload a cluster for each measurement, alternating the servers, instead of one per server")
@@ -154,6 +155,9 @@ func (o *matrixOptions) runMatrix(command *cobra.Command, targets []scenario.Tar
 	for _, run := range runs {
 		if run.Result != nil && (command.Name() == "run" || command.Name() == "load") {
 			run.Result.Print(&text)
+		}
+		if run.Breakdown != "" {
+			fmt.Fprintf(&text, "\nBreakdown of %s, victims %v: %s\n", run.Result.Name, run.FaultTargets, run.Breakdown)
 		}
 	}
 	if len(runs) > 1 || text.Len() == 0 || runs[0].Fault != scenario.HealthyScenario {

@@ -8,6 +8,7 @@ import (
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/timeline"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/member"
 )
@@ -20,11 +21,12 @@ type backend struct {
 	leases   Leases
 	admin    Admin
 	clients  *admission.Clients
+	timeline *timeline.Recorder
 }
 
 // newMemberBackend returns a backend that source serves alone. Its clients field is not set yet.
 func newMemberBackend(settings *config.Config, source *member.Member) backend {
-	return backend{config: settings, reader: source, proposer: source, leases: source, admin: source}
+	return backend{config: settings, reader: source, proposer: source, leases: source, admin: source, timeline: source.GetTimeline()}
 }
 
 // waitForMachine returns the state machine once it has every write that was acknowledged before the call.

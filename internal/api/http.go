@@ -60,6 +60,9 @@ func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 	mux.HandleFunc("POST "+LimitsPath, s.handleChangeLimit)
 	mux.HandleFunc("GET "+UsagePath, s.handleUsage)
 	mux.HandleFunc("GET "+TopPath, s.handleTop)
+	if s.config.EnablePprof {
+		s.registerTimeline(mux)
+	}
 	if options.FaultyDisk != nil {
 		mux.HandleFunc("PUT "+FaultsPath, func(writer http.ResponseWriter, request *http.Request) {
 			s.handleFaults(writer, request, options.FaultyDisk)

@@ -243,6 +243,7 @@ func (s kvService) write(ctx context.Context, command state.Command, cost mvcc.C
 		return nil, err
 	}
 	memory := getCallMemory(ctx)
+	proposedAt := s.timeline.ReadClock()
 	result, err := s.proposeReserved(ctx, memory, command, cost)
 	if err != nil {
 		return nil, err
@@ -259,6 +260,7 @@ func (s kvService) write(ctx context.Context, command state.Command, cost mvcc.C
 		return nil, err
 	}
 	s.fillHeader(response.Header)
+	s.recordWrite(ctx, response, proposedAt)
 	return response, nil
 }
 

@@ -63,6 +63,14 @@ func TestRunComparesServersAndRemovesItsData(t *testing.T) {
 	}
 }
 
+func TestRunTracesWritesThroughAllMembers(t *testing.T) {
+	t.Parallel()
+	_, output := runBench[matrixRun](t, "run --members=3 --breakdown", "--server="+harness.BuildSteadykv(t))
+	if !strings.Contains(output, "| Write and sync |") {
+		t.Errorf("no write was traced:\n%s", output)
+	}
+}
+
 func TestLoadReusesItsKeysAndDetectsAChangedValue(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})

@@ -12,6 +12,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/base/timeline"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -64,7 +65,11 @@ type resources struct {
 	lineage     lineageState
 	hostRecords *hostRecords
 	querier     peerQuerier
+	timeline    timeline.Recorder
 }
+
+// GetTimeline returns the recorder of the stages of writes.
+func (m *Member) GetTimeline() *timeline.Recorder { return &m.timeline }
 
 // Start binds the peer URLs and returns. The member then loads its data and forms
 // or joins its cluster in routing.ModeUnavailable, and reports a failure through Done.

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/processors"
+	"steadykv.example/steadykv/internal/base/timeline"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
@@ -100,7 +101,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints,
-		TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep,
+		TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep, Timeline: &m.timeline,
 	}, restored, 0)
 	n.steps = worker.Steps{ID: identity.ID, Storage: store, Replica: n.replica}
 	n.stepper = stepper{getTime: n.getTime, step: n.replica.Step, mayRunInline: n.mayStepInline, wakeLoop: n.replica.RequestStep}
@@ -179,6 +180,9 @@ func (n *node) runApplier(ctx context.Context) error {
 			dispatchedAt = time.Now()
 			continue
 		}
+		n.timeline.Record(timeline.Event{
+			Kind: timeline.Applied, Index: entry.Index, Revision: store.Revision(), ID: outcome.Sequence, Start: timeline.GetTimestamp(startedAt),
+		})
 		n.quota.countAppliedEntry(entry)
 		// Entries that commit together are dispatched together.
 		if !applier.HasBacklog() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
@@ -204,11 +208,13 @@ func (n *node) runDispatcher(ctx context.Context) error {
 	for ctx.Err() == nil {
 		n.requestGate.WaitUntilOpen(ctx.Done())
 		n.priorityGate.WaitUntilOpen(ctx.Done())
-		startTime := n.getTime()
+		startTime, recordedStart := n.getTime(), n.timeline.ReadClock()
 		step := n.hub.DispatchStep()
 		n.backPressure.recordStep(step, n.getTime()-startTime)
 		if !step.HasAdvanced {
 			wait.ForSignal(ctx, n.dispatchNeeded)
+		} else if recordedStart != 0 {
+			n.timeline.Record(timeline.Event{Kind: timeline.Dispatched, Revision: n.hub.Stats().Revision, Start: recordedStart})
 		}
 	}
 	return nil
@@ -223,6 +229,7 @@ func (n *node) runReplay(ctx context.Context) error {
 func (n *node) runLogWriter(ctx context.Context) error {
 	for ctx.Err() == nil {
 		n.priorityGate.WaitUntilOpen(ctx.Done())
+		startedAt := n.timeline.ReadClock()
 		hasBatch, err := n.steps.WriteBatch()
 		if err != nil && !vfs.IsTransient(err) {
 			return err
@@ -239,6 +246,7 @@ func (n *node) runLogWriter(ctx context.Context) error {
 			if err != nil || n.disk.ctx.Err() != nil {
 				return err
 			}
+			n.timeline.Record(timeline.Event{Kind: timeline.Synced, ID: writeID, Start: startedAt})
 			n.replica.ReportSynced(writeID)
 			n.takeStep()
 			n.observations.syncSeconds.Observe(n.storage.GetActivity().LastBatchDuration.Seconds())

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/timeline"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -205,6 +206,7 @@ func (p *proposals) send(isImporting bool) {
 		pending.header = p.newBatchHeader()
 		p.nextSequence++
 		p.sent = append(p.sent, pending)
+		p.config.Timeline.Record(timeline.Event{Kind: timeline.BatchSent, ID: pending.header.Sequence})
 		p.sendBatch(pending)
 		p.sentBytes += pending.frameBytes
 	}

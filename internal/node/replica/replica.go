@@ -18,6 +18,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/timeline"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
@@ -98,6 +99,8 @@ type Config struct {
 	TakeRunningTime func() time.Duration
 	// GetTime reads the clock of Step. It may be nil if that clock does not advance during a Step.
 	GetTime func() time.Duration
+	// Timeline may be nil.
+	Timeline *timeline.Recorder
 
 	Log     Log
 	Machine *state.Machine
@@ -391,6 +394,12 @@ func (r *Replica) executeOutput() {
 	output := r.core.TakeOutput()
 	r.refreshStatus()
 	r.verifyRetainedEntries(&output)
+	if count := len(output.Entries); count > 0 {
+		r.config.Timeline.Record(timeline.Event{Kind: timeline.Appended, Index: output.Entries[count-1].Index, ID: output.WriteID})
+	}
+	if count := len(output.Committed); count > 0 {
+		r.config.Timeline.Record(timeline.Event{Kind: timeline.Committed, Index: output.Committed[count-1].Index})
+	}
 	r.planner.delegateEntries(&output)
 	for i := range output.Messages {
 		r.outbox.sendRaftMessage(&output.Messages[i])

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/timeline"
 )
 
 // callTransport carries one call.
@@ -45,14 +46,18 @@ type Call struct {
 func (c *Call) initialize(values context.Context, headers *requestHeaders, transport callTransport) {
 	c.server, c.method, c.compressor, c.transport = headers.server, headers.method, headers.compressor, transport
 	c.ctx.values, c.ctx.metadata = values, headers.metadata
+	now := time.Now()
+	c.ctx.readAt = timeline.GetTimestamp(now)
 	if headers.hasTimeout {
-		c.ctx.deadline = time.Now().Add(headers.timeout)
+		c.ctx.deadline = now.Add(headers.timeout)
 	}
 }
 
 // run runs the handler. The call must be counted in Server.tasks.
 func (c *Call) run() {
-	if c.HasExpired() {
+	now := time.Now()
+	c.ctx.startedAt = timeline.GetTimestamp(now)
+	if !c.ctx.deadline.IsZero() && !now.Before(c.ctx.deadline) {
 		c.Interrupt(context.DeadlineExceeded)
 	}
 	if result := c.method.handle(c); c.session.Load() == nil {

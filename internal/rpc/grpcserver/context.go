@@ -14,6 +14,8 @@ type callContext struct {
 	values   context.Context
 	metadata Metadata
 	deadline time.Time
+	// readAt and startedAt are the results of GetCallTimes.
+	readAt, startedAt int64
 
 	mutex sync.Mutex
 	// done is nil until the first Done.
@@ -92,6 +94,15 @@ func CallOnEnd(ctx context.Context, onEnd func()) {
 		defer c.mutex.Unlock()
 		c.onEnd = onEnd
 	}
+}
+
+// GetCallTimes returns when the headers of the call of ctx were read and when its handler started, in Unix nanoseconds.
+// Both are 0 without a call.
+func GetCallTimes(ctx context.Context) (readAt, startedAt int64) {
+	if c, isCall := ctx.Value(callContextKey{}).(*callContext); isCall {
+		return c.readAt, c.startedAt
+	}
+	return 0, 0
 }
 
 // WithCallOnEnd returns a child of parent that CallOnEnd accepts. end cancels it, and then runs that function's onEnd once.

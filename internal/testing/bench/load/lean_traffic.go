@@ -84,7 +84,7 @@ func (s *leanScheduler) startRequest(next request, now time.Time) (err error) {
 		return errTooManyInFlight
 	}
 	next.recordScheduleLag(now)
-	pending := &leanCall{scheduler: s, request: next}
+	pending := &leanCall{scheduler: s, request: next, sentAt: now}
 	if next.kind == requestRead {
 		pending.attempt = g.model.beginRead(s.worker.drawKeyIndex())
 		call.Method, call.IsRead = pb.KV_Range_FullMethodName, true
@@ -108,6 +108,7 @@ type leanCall struct {
 	scheduler *leanScheduler
 	request   request
 	attempt   keyAttempt
+	sentAt    time.Time
 }
 
 func (c *leanCall) HandleResult(response []byte, err error, now time.Time) {
@@ -140,6 +141,7 @@ func (c *leanCall) checkWrite(g *Generator, encoded []byte, now time.Time) error
 	}
 	if response.Succeeded {
 		g.recordCommit(now)
+		g.sampleWrite(response.Header.GetRevision(), c.request.scheduledAt, c.sentAt, now)
 	}
 	return g.model.finishWrite(c.attempt, (*clientv3.TxnResponse)(response))
 }

@@ -40,6 +40,8 @@ type Phase struct {
 	OnEnd func(context.Context) error
 	// Cooldown is the load that follows OnEnd, to observe the recovery.
 	Cooldown time.Duration
+	// IsSampled enables GetSamples.
+	IsSampled bool
 }
 
 // measurement collects what is scheduled between startTime and endOffset.
@@ -52,6 +54,8 @@ type measurement struct {
 	scheduleLag, watchDelivery latency.Series
 	renewals                   latency.Histogram
 	outage                     outageRecorder
+	// sampler is nil without Phase.IsSampled.
+	sampler *sampler
 
 	commitCount, lastCommitOffset, longestCommitGap, hungStreamCount atomic.Int64
 }
@@ -149,6 +153,9 @@ func (g *Generator) offerLoad(ctx context.Context, phase Phase, result *Result) 
 	current := &measurement{startTime: time.Now().Add(phase.Warmup)}
 	if !phase.StartTime.IsZero() {
 		current.startTime = time.Now().Add(time.Until(phase.StartTime)) // This adds a monotonic reading.
+	}
+	if phase.IsSampled {
+		current.sampler = new(sampler)
 	}
 	current.endOffset.Store(math.MaxInt64)
 	g.measurement.Store(current)

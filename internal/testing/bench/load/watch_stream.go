@@ -289,6 +289,7 @@ func (s *watchStream) handleEvents(watch *streamWatch, response *pb.WatchRespons
 		if scheduledAt := time.Unix(0, scheduledUnixNanos); scheduledUnixNanos != 0 {
 			if current := g.getMeasurement(scheduledAt); current != nil {
 				current.watchDelivery.Record(scheduledAt.Sub(current.startTime), receivedAt.Sub(scheduledAt), nil)
+				current.sampler.addWatchEvent(event.Kv.GetModRevision(), receivedAt)
 				s.countIfHung(current, event.Kv.GetModRevision())
 			}
 		}

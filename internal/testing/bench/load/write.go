@@ -183,10 +183,14 @@ func (g *Generator) sendWrite(ctx context.Context, client clientv3.KV, attempt k
 	// This equals clientv3.Compare with "=", without its deep copy by reflection.
 	isUnchanged := clientv3.ModRevision(key)
 	isUnchanged.GetCompare().TargetUnion = &pb.Compare_ModRevision{ModRevision: attempt.getExpectedRevision()}
+	sentAt := time.Now()
 	response, err := client.Txn(ctx).If(isUnchanged).Then(operation).Else(clientv3.OpGet(key)).Commit()
 	if err != nil {
 		g.model.abandonWrite(attempt)
 		return false, err
+	}
+	if response.Succeeded {
+		g.sampleWrite(response.Header.GetRevision(), scheduledAt, sentAt, time.Now())
 	}
 	g.wrongResponses.add(g.model.finishWrite(attempt, response))
 	return response.Succeeded, nil

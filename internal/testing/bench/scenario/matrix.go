@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
@@ -32,6 +33,8 @@ type Matrix struct {
 	RunInterval time.Duration
 	// Clients, if it has Kinds, describes further clients for each measurement.
 	Clients clients.Config
+	// HasBreakdown sets Run.Breakdown.
+	HasBreakdown bool
 	// Markers receives the lines VICTIM and READY when a measurement starts, and
 	// MARK when it has ended.
 	Markers io.Writer
@@ -59,6 +62,8 @@ type Run struct {
 	RepeatedWrites *latency.Summary `json:"repeated_writes,omitempty"`
 	// Clients includes the warm-up and the cooldown.
 	Clients []clients.Result `json:"clients,omitempty"`
+	// Breakdown is the result of breakdown.Format.
+	Breakdown string `json:"breakdown,omitempty"`
 }
 
 type matrixCell struct {
@@ -98,6 +103,9 @@ func (m *Matrix) Run(ctx context.Context) ([]Run, error) {
 		for _, target := range m.Targets {
 			for _, scenario := range m.Scenarios {
 				scenario.ConfigureTestbed(&target.Testbed)
+			}
+			if m.HasBreakdown {
+				target.Testbed.Server.Arguments = append(slices.Clip(target.Testbed.Server.Arguments), "--enable-pprof")
 			}
 			for remaining := cells[:batchSize]; len(remaining) > 0; {
 				earlierCount := len(runs)
@@ -157,8 +165,12 @@ func (m *Matrix) runCell(ctx context.Context, session *Session, cell matrixCell)
 	if cell.scenario.IsTrigger {
 		f.OnInject = func(_ context.Context, waitForInjection func() error) error { return waitForInjection() }
 	}
+	runPhase := session.RunFaultPhase
+	if m.HasBreakdown {
+		runPhase = session.runWithBreakdown
+	}
 	if len(m.Clients.Kinds) == 0 {
-		return session.RunFaultPhase(ctx, f)
+		return runPhase(ctx, f)
 	}
 	// The clients count failures until the fault ends, so it must not last longer where requests time out.
 	f.MinFaultDuration = m.Duration + session.Generator.GetConfig().RequestTimeout
@@ -168,7 +180,7 @@ func (m *Matrix) runCell(ctx context.Context, session *Session, cell matrixCell)
 	if err != nil {
 		return Run{Server: session.target.Label, Fault: cell.scenario.Name, Role: cell.role}, err
 	}
-	run, err := session.RunFaultPhase(ctx, f)
+	run, err := runPhase(ctx, f)
 	if err != nil {
 		return run, errors.Join(err, set.Close())
 	}
