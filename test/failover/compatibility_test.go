@@ -95,6 +95,8 @@ func TestCallsOnAFrozenClusterEndWithTheErrorOfTheirContext(t *testing.T) {
 	client := newClient(t, cluster, clientv3.Config{})
 	require.Value(client.Put(harness.NewContext(t), "key", ""))
 	harness.RequireNoError(t, cluster.Members[0].Pause())
+	// SIGSTOP takes effect only when one thread has had a processor.
+	harness.WaitUntil(t, "the member is frozen", func() bool { return discardValue(cluster.GetStatus(cluster.Members[0])) != nil })
 	for name, call := range map[string]func(context.Context) error{
 		"Put":           func(ctx context.Context) error { return discardValue(client.Put(ctx, "key", "")) },
 		"Get":           func(ctx context.Context) error { return discardValue(client.Get(ctx, "key")) },
@@ -171,7 +173,7 @@ func TestReadsAndWatchesOutlastAFrozenEtcdMember(t *testing.T) {
 	ctx, client := harness.NewContext(t), newClient(t, cluster, clientv3.Config{})
 	responses, created := startWatch(ctx, client, "key")
 	faultTarget := findMember(t, cluster, created)
-	selectRole(t, cluster, faultTarget, false)
+	selectRole(cluster, faultTarget, false)
 	harness.RequireNoError(t, faultTarget.Pause())
 	require.Value(client.Get(ctx, "key"))
 	last := require.Value(cluster.NewClient(cluster.ListOthers(faultTarget)...).Put(ctx, "key", ""))

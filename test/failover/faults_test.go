@@ -78,7 +78,7 @@ func TestFaultOfTheUsedMemberCostsNoCallEventOrLock(t *testing.T) {
 			harness.RequireNoError(t, lock.Lock(ctx))
 			responses, created := startWatch(ctx, client, "data/")
 			faultTarget := findMember(t, cluster, created)
-			selectRole(t, cluster, faultTarget, test.isLeader)
+			selectRole(cluster, faultTarget, test.isLeader)
 
 			var writers errgroup.Group
 			var writeCount int64
@@ -103,19 +103,19 @@ func TestFaultOfTheUsedMemberCostsNoCallEventOrLock(t *testing.T) {
 }
 
 // selectRole makes member the leader or a follower.
-func selectRole(t *testing.T, cluster *harness.Cluster, member *harness.Member, isLeader bool) {
-	leader, successor := cluster.WaitForLeader(), member
+func selectRole(cluster *harness.Cluster, member *harness.Member, isLeader bool) {
+	successor := member
 	if !isLeader {
 		successor = cluster.ListOthers(member)[0]
 	}
-	require.Value(cluster.NewClient(leader).MoveLeader(harness.NewContext(t), cluster.GetMemberID(successor)))
+	cluster.MoveLeader(successor)
 }
 
 func TestPeerCutFailsNoWrite(t *testing.T) {
 	cluster := startCluster(t, harness.NewFaultOptions(3))
 	ctx, client := harness.NewContext(t), newClient(t, cluster, clientv3.Config{})
 	faultTarget := findMember(t, cluster, require.Value(client.Put(ctx, "key", "")).Header)
-	selectRole(t, cluster, faultTarget, false)
+	selectRole(cluster, faultTarget, false)
 	cluster.SetFault(faultTarget, harness.Fault{Link: transport.LinkFault{BlockedOut: []uint64{0}}})
 	var writers errgroup.Group
 	for range 40 {

@@ -51,15 +51,6 @@ func removeMember(t *testing.T, cluster *harness.Cluster, client *clientv3.Clien
 	harness.WaitUntil(t, member.Name+" exits", func() bool { return !member.IsRunning() })
 }
 
-func moveLeader(t *testing.T, cluster *harness.Cluster, successor *harness.Member) {
-	t.Helper()
-	id := cluster.GetMemberID(successor)
-	harness.WaitUntil(t, successor.Name+" leads", func() bool {
-		_, _ = cluster.NewClient(cluster.WaitForLeader()).MoveLeader(harness.NewContext(t), id) // A failure is repeated.
-		return cluster.ReadStatus(successor).Leader == id
-	})
-}
-
 func isQuorumRejection(err error) bool {
 	return err != nil && strings.Contains(err.Error(), "would lose the active quorum")
 }
@@ -144,7 +135,7 @@ func TestMemberReturnsToLeaderThatJoinedInItsAbsence(t *testing.T) {
 	absent := cluster.Members[0]
 	absent.Kill()
 	joined := joinAsKubeadm(t, cluster, cluster.Members)
-	moveLeader(t, cluster, joined)
+	cluster.MoveLeader(joined)
 	cluster.StartMembers(absent)
 	load.Finish()
 }
@@ -219,7 +210,7 @@ func TestMemberAcceptsRelayedFramesOfUnknownLeader(t *testing.T) {
 	absentID := cluster.GetMemberID(absent)
 	absent.Kill()
 	joined := joinAsKubeadm(t, cluster, cluster.Members)
-	moveLeader(t, cluster, joined)
+	cluster.MoveLeader(joined)
 	blocked := []uint64{absentID}
 	cluster.SetFault(joined, harness.Fault{Link: transport.LinkFault{BlockedIn: blocked, BlockedOut: blocked}})
 	startWithoutWaiting(t, absent)

@@ -268,7 +268,7 @@ func (r *overlapRun) restartMembers(cluster *harness.Cluster) {
 		time.Sleep(rand.N(300 * time.Millisecond))
 		member.Kill()
 		cluster.StartMembers(member)
-		moveLeader(r.t, cluster, member)
+		cluster.MoveLeader(member)
 	}
 	if cluster.CountInLog(cluster.Members[1], importMessage) == 0 {
 		r.t.Error("no import has finished")

@@ -36,7 +36,7 @@ func TestCopyOfSingleVoterWaitsForLaterMemberAtURLOfRemovedInitialMember(t *test
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 2})
 	initialMember, removed := cluster.Members[0], cluster.Members[1]
-	moveLeader(t, cluster, initialMember)
+	cluster.MoveLeader(initialMember)
 	removeMember(t, cluster, cluster.NewClient(initialMember), removed)
 	initialMember.Kill()
 	initialMember.InitialCluster = localcluster.FormatInitialCluster(cluster.Members[:1])
@@ -55,7 +55,7 @@ func TestLastMemberRebootsWithUpdatedURLOfRemovedInitialMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	last, moved := cluster.Members[0], cluster.Members[1]
-	moveLeader(t, cluster, last)
+	cluster.MoveLeader(last)
 	client := cluster.NewClient(last)
 	spare, err := cluster.NewMember()
 	harness.RequireNoError(t, err)

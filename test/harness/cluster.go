@@ -258,6 +258,17 @@ func (c *Cluster) WaitForLeader(members ...*Member) (leader *Member) {
 	return leader
 }
 
+// MoveLeader waits until successor leads. A transfer can fail or meet another leader on a starved machine, and is then repeated.
+func (c *Cluster) MoveLeader(successor *Member) {
+	c.t.Helper()
+	id := c.GetMemberID(successor)
+	WaitUntil(c.t, successor.Name+" leads", func() bool {
+		_, _ = c.NewClient(c.WaitForLeader()).MoveLeader(NewContext(c.t), id)
+		status, _ := c.GetStatus(successor)
+		return status.GetLeader() == id
+	})
+}
+
 // SetFault replaces the fault of a running member or replica. It skips the test if the machine
 // cannot limit a process. etcd takes only the faults that are injected from outside.
 func (c *Cluster) SetFault(member *Member, fault Fault) {
