@@ -88,6 +88,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [A proxy's choice of members and copies](hedging.md)
 - [Streams and tokens behind the proxy](proxy-streams.md)
 - [The Go package, replicas and probes](go-package.md)
+- [The clients of a slow zone](slow-zone-clients.md)
 
 ## Calls and watches
 

@@ -43,8 +43,8 @@ The members' limit on probes is shared, so idle CPU falls as a fleet grows.
 The first idea, always to prefer learners, would send a whole fleet to a voter's successor while that catches up. Clients spare the voters only
 once replicas are as many, so capacity never falls. etcd's learners refuse calls; steadykv's are known by the zone field of the member list.
 
-Both connections are in the client's zone, so a frozen zone costs the stall timeout of 1 s and a dial. A standby in another zone would
-hide that, but needs one order for calls and another for connections. It was not built. Two existing rules had to change (`replicas_test.go`):
+At first both connections were in the client's zone, so a frozen zone cost the stall timeout of 1 s and a dial.
+[The standby is now in another zone](slow-zone-clients.md). Two existing rules had to change (`replicas_test.go`):
 
 - One unreachable learned endpoint confined a client to its given ones. With two of six replicas frozen, a third of the clients stayed on voters.
 - Four dials of frozen members blocked all others for 20 s.

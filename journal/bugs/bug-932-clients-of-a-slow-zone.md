@@ -1,12 +1,14 @@
-# Bug 932: a large fleet's clients fail calls in a delayed zone (open)
+# Bug 932: a large fleet's clients fail calls in a delayed zone (fixed)
 
 - **Found by** a model, in one run of 50,000 agents [on separate machines](../replica-fleet.md). The voters and replicas of one zone delayed all that they sent by 200 ms.
 - **Effect.** The clients that prefer that zone failed up to a third of their writes, and some still did after 20 s. The others failed none. The run ended before its check of watches and leases did.
-- **Cause.** Not found. Both connections of a client are in its zone, so no comparison shows the fault, and a quiet client of a large fleet makes no urgent dial.
+- **Cause.** Both connections of a client were in its zone, so no comparison showed the fault, and a quiet client of a large fleet makes no urgent dial.
+  Why those writes failed, instead of only being slow, was not found.
+- **Fix.** [The second connection is in another zone](../slow-zone-clients.md), and a faulty zone has one backoff.
 - **Perhaps related.** Thousands of clients on a machine with 60% steal kept it starved with their dials.
-- **Test.** None reproduces it on one machine yet.
+- **Test.** `hedging.TestQuietClientsMaskAFaultyZoneAndReturn` and `failover.TestQuietClientLeavesADelayedZoneAndReturns` fail without the fix.
 
-## Attempts on one machine
+## Attempts on one machine, before the fix
 
 A model ran five voters (2+2+1), two replicas in each zone with 2,000 idle watch streams each, and 40 clients of the Go package that prefer the leader's zone.
 Each client paused 2 s between writes, with a timeout of 5 s, and watched the writes of all 40. For 20 s the zone's members delayed their peer traffic by 200 ms (`LinkFault.Delay`),

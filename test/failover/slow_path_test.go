@@ -3,6 +3,7 @@ package failover_test
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/failover"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -52,4 +54,69 @@ func TestWideWatchLeavesASlowPath(t *testing.T) {
 			t.Fatalf("the watch is still behind after %v, with %d of %d events", timeout, eventCount, writeCount)
 		}
 	}
+}
+
+// delayedConnection delays each read by 200 ms while isDelayed is set.
+type delayedConnection struct {
+	net.Conn
+	isDelayed *atomic.Bool
+}
+
+func (c delayedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if c.isDelayed.Load() {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return byteCount, err
+}
+
+// countedConnection decrements openCount when it is closed.
+type countedConnection struct {
+	net.Conn
+	openCount *atomic.Int32
+}
+
+func (c countedConnection) Close() error {
+	err := c.Conn.Close()
+	if err == nil {
+		c.openCount.Add(-1)
+	}
+	return err
+}
+
+// This is a test of bug 932. The members do not see the delay, so they redirect nothing.
+func TestQuietClientLeavesADelayedZoneAndReturns(t *testing.T) {
+	cluster := startCluster(t, harness.Options{Arguments: []string{"--max-learners=3"}})
+	voterURL := cluster.Members[0].ClientURL
+	var zoneIDs []uint64
+	var zoneURLs []string
+	for range 2 {
+		replica := addLearner(t, cluster, "--zone=near")
+		zoneIDs, zoneURLs = append(zoneIDs, cluster.GetMemberID(replica)), append(zoneURLs, replica.ClientURL)
+	}
+	addLearner(t, cluster, "--zone=far")
+	var isDelayed atomic.Bool
+	var voterConnectionCount atomic.Int32
+	dialOption := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		switch url := "http://" + address; {
+		case err != nil:
+		case slices.Contains(zoneURLs, url):
+			conn = delayedConnection{conn, &isDelayed}
+		case url == voterURL:
+			voterConnectionCount.Add(1)
+			conn = countedConnection{conn, &voterConnectionCount}
+		}
+		return conn, err
+	})
+	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{voterURL}, DialOptions: []grpc.DialOption{dialOption}}, failover.WithZone("near"))
+	writesInZone := func() bool {
+		time.Sleep(100 * time.Millisecond)
+		return slices.Contains(zoneIDs, require.Value(client.Put(harness.NewContext(t), "key", "")).Header.MemberId)
+	}
+	harness.WaitUntil(t, "the client writes in its zone, and has left the voter", func() bool { return writesInZone() && voterConnectionCount.Load() == 0 })
+	isDelayed.Store(true)
+	harness.WaitUntil(t, "the client writes in another zone", func() bool { return !writesInZone() })
+	isDelayed.Store(false)
+	harness.WaitUntil(t, "the client has returned to its zone", writesInZone)
 }

@@ -29,6 +29,8 @@ type Endpoint struct {
 	// zone and isReplica are those of the member that advertises the URL. rankRolesAndZones derives the other two.
 	zone                               string
 	isReplica, isSpared, isInOtherZone bool
+	// isRedundant is set if the best usable member outranks the endpoint, and has the same zone.
+	isRedundant bool
 	// isGiven is set for a URL of New, and isAdvertised for one in the membership.
 	isGiven, isAdvertised bool
 	// clusterID is that of the latest connection, or 0 after a failed dial.
@@ -41,6 +43,11 @@ type Endpoint struct {
 	// dialTime is the start of the dial in progress, or zero.
 	dialTime                  time.Time
 	isConnected, hasConnected bool
+	failureSeries
+}
+
+// failureSeries is the state of a backoff. The zero value has had no failure.
+type failureSeries struct {
 	// The current series of failures began at firstFailureTime. jitter, from 0.5 to 1, scales the backoff.
 	firstFailureTime, lastFailureTime time.Time
 	jitter                            float64
@@ -54,29 +61,34 @@ type Advertisement struct {
 	IsReplica bool
 }
 
+// compareRanks orders the endpoint that should get calls first.
 func compareRanks(a, b *Endpoint) int {
-	return cmp.Or(compareBools(a.isFallback, b.isFallback), compareBools(b.isPreferred, a.isPreferred),
-		compareBools(a.isSpared, b.isSpared), compareBools(a.isInOtherZone, b.isInOtherZone), cmp.Compare(a.weight, b.weight))
+	return cmp.Or(compareRoles(a, b), compareBools(a.isInOtherZone, b.isInOtherZone), cmp.Compare(a.weight, b.weight))
+}
+
+// compareRoles has the criteria that precede the zone.
+func compareRoles(a, b *Endpoint) int {
+	return cmp.Or(compareBools(a.isFallback, b.isFallback), compareBools(b.isPreferred, a.isPreferred), compareBools(a.isSpared, b.isSpared))
 }
 
 // backoff bounds the time between attempts to use an endpoint.
 type backoff struct{ minDelay, maxDelay time.Duration }
 
-// getRetryTime waits for about as long as e has been failing.
-func (e *Endpoint) getRetryTime(bounds backoff) time.Time {
-	delay := min(max(e.lastFailureTime.Sub(e.firstFailureTime), bounds.minDelay), bounds.maxDelay)
-	return e.lastFailureTime.Add(time.Duration(e.jitter * float64(delay)))
+// getRetryTime waits for about as long as the series has lasted.
+func (s *failureSeries) getRetryTime(bounds backoff) time.Time {
+	delay := min(max(s.lastFailureTime.Sub(s.firstFailureTime), bounds.minDelay), bounds.maxDelay)
+	return s.lastFailureTime.Add(time.Duration(s.jitter * float64(delay)))
 }
 
 func (e *Endpoint) isInUse() bool { return e.isConnected || !e.dialTime.IsZero() }
 
-func (e *Endpoint) hasFailed() bool { return e.jitter != 0 }
+func (s *failureSeries) hasFailed() bool { return s.jitter != 0 }
 
-func (p *Policy) recordFailure(e *Endpoint, isRepeated bool, now time.Time) {
-	if !isRepeated || !e.hasFailed() {
-		e.firstFailureTime = now
+func (p *Policy) recordFailure(s *failureSeries, isRepeated bool, now time.Time) {
+	if !isRepeated || !s.hasFailed() {
+		s.firstFailureTime = now
 	}
-	e.lastFailureTime, e.jitter = now, 0.5+p.random.Float64()/2
+	s.lastFailureTime, s.jitter = now, 0.5+p.random.Float64()/2
 }
 
 func (p *Policy) findEndpoint(url string) *Endpoint {
@@ -160,6 +172,7 @@ func (p *Policy) rankEndpoints(now time.Time) {
 		isAlsoLocal := func(other *Endpoint) bool { return other != e && other.isLocal && other.isFallback == e.isFallback }
 		e.isPreferred = e.isLocal && !slices.ContainsFunc(p.endpoints, isAlsoLocal)
 	}
+	p.markRedundantEndpoints()
 }
 
 // PreferLocalMember ranks the member on the proxy's machine first. If that machine's

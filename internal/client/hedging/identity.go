@@ -42,7 +42,7 @@ func (p *Policy) RecordConnection(e *Endpoint, identity Identity, roundTrip time
 // RecordDialFailure ends a dial.
 func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
 	e.dialTime, e.clusterID = time.Time{}, 0
-	p.recordFailure(e, true, now)
+	p.recordFailure(&e.failureSeries, true, now)
 	p.wakeAt(now)
 }
 
@@ -144,7 +144,7 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	case p.isMemberConnected(m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)
 		return false
-	case e.hasFailed() && p.countUsableMembers() >= targetMembers:
+	case e.hasFailed() && p.countUsableMembers() >= targetMembers, p.findZoneFault(e) != nil:
 		p.setPenalty(m, probationPenalty, now)
 	case e.hasFailed() && p.countUsableMembers() > 0, e.isReplica && p.countUsableMembers() >= targetMembers:
 		// A new replica may still be catching up.

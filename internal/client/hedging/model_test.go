@@ -36,20 +36,21 @@ type modelFault struct {
 	isDead, isRedirecting bool
 }
 
-// model is a discrete-event model of proxies and five members, whose URLs are their indexes.
+// model is a discrete-event model of proxies and members, whose URLs are their indexes.
 type model struct {
-	now     time.Time
-	events  eventQueue
-	random  *rand.Rand
-	faults  [5]modelFault
-	proxies []*modelProxy
+	now            time.Time
+	events         eventQueue
+	random         *rand.Rand
+	advertisements []Advertisement
+	faults         []modelFault
+	proxies        []*modelProxy
 	// The counts cover the latest call of runFor. latencies and dialCounts have an element for each second.
 	latencies                           [][]time.Duration
 	dialCounts                          []int
 	windowStart                         time.Time
 	callCount, copyCount, rejectedCount int
 	probeCount, pingCount               int
-	firstCopyCounts                     [5]int
+	firstCopyCounts                     []int
 }
 
 type modelProxy struct {
@@ -58,9 +59,12 @@ type modelProxy struct {
 	timerTime time.Time
 }
 
-// newModel starts proxies that each make a write every meanInterval, and lets them settle.
+// newModel starts five members without zones, and proxies that each make a write every meanInterval.
 func newModel(proxyCount int, meanInterval time.Duration, given ...string) *model {
-	w := &model{now: startTime, random: rand.New(rand.NewPCG(1, 2))}
+	w := &model{now: startTime, random: rand.New(rand.NewPCG(1, 2)), faults: make([]modelFault, 5)}
+	for index := range w.faults {
+		w.advertisements = append(w.advertisements, Advertisement{MemberID: uint64(1 + index), URLs: []string{strconv.Itoa(index)}})
+	}
 	for range proxyCount {
 		p := &modelProxy{Policy: New(given, w.random.Uint64(), w.now), model: w}
 		w.proxies = append(w.proxies, p)
@@ -78,7 +82,7 @@ func newModel(proxyCount int, meanInterval time.Duration, given ...string) *mode
 func (w *model) runFor(duration time.Duration) {
 	secondCount := int(duration/time.Second) + 1
 	w.latencies, w.dialCounts, w.windowStart = make([][]time.Duration, secondCount), make([]int, secondCount), w.now
-	w.callCount, w.copyCount, w.rejectedCount, w.probeCount, w.pingCount, w.firstCopyCounts = 0, 0, 0, 0, 0, [5]int{}
+	w.callCount, w.copyCount, w.rejectedCount, w.probeCount, w.pingCount, w.firstCopyCounts = 0, 0, 0, 0, 0, make([]int, len(w.advertisements))
 	endTime := w.now.Add(duration)
 	for w.events[0].dueTime.Before(endTime) {
 		next := w.events[0]
@@ -134,10 +138,7 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	}
 	for _, e := range plan.Dials {
 		p.dialCounts[p.now.Sub(p.windowStart)/time.Second]++
-		identity, roundTrip := Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, p.drawRoundTrip(e)
-		for index := range p.faults {
-			identity.Members = append(identity.Members, Advertisement{MemberID: uint64(1 + index), URLs: []string{strconv.Itoa(index)}})
-		}
+		identity, roundTrip := Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: p.advertisements}, p.drawRoundTrip(e)
 		if p.faults[getIndex(e)].isDead || roundTrip >= never {
 			p.schedule(min(roundTrip, 20*time.Second), func() { p.RecordDialFailure(e, p.now) })
 		} else {

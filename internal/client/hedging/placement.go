@@ -52,7 +52,8 @@ func (p *Policy) RemoveMember(m *Member, cause error, now time.Time) {
 	p.members, p.arrivals = slices.DeleteFunc(p.members, isRemoved), slices.DeleteFunc(p.arrivals, isRemoved)
 	m.isRetired, m.Err, m.Endpoint.isConnected = true, cause, false
 	if cause != nil {
-		p.recordFailure(m.Endpoint, now.Sub(m.connectTime) < stableDuration, now)
+		p.recordFailure(&m.Endpoint.failureSeries, now.Sub(m.connectTime) < stableDuration, now)
+		p.recordZoneFault(m.Endpoint)
 	}
 	p.wakeAt(now)
 }
@@ -65,7 +66,7 @@ func (p *Policy) retireExcess(now time.Time, plan *Plan) {
 			if a.hasFailed() && b.hasFailed() {
 				return compareMembers(a, b)
 			}
-			return cmp.Or(compareBools(a.hasFailed(), b.hasFailed()), compareRanks(a.Endpoint, b.Endpoint))
+			return cmp.Or(compareBools(a.hasFailed(), b.hasFailed()), compareConnectionRanks(a.Endpoint, b.Endpoint))
 		})
 		var cause error
 		if worst.hasFailed() {
@@ -111,7 +112,7 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 	case p.countUsableMembers() < targetMembers:
 		candidate = p.selectEndpoint(holdDown, nil, now)
 	default:
-		worst := slices.MaxFunc(p.members, func(a, b *Member) int { return compareRanks(a.Endpoint, b.Endpoint) })
+		worst := slices.MaxFunc(p.members, func(a, b *Member) int { return compareConnectionRanks(a.Endpoint, b.Endpoint) })
 		candidate = p.selectEndpoint(holdDown, worst.Endpoint, now)
 	}
 	d := &p.dialing
@@ -170,7 +171,7 @@ func (p *Policy) abandonExcessDials(now time.Time, plan *Plan) {
 		return
 	}
 	for _, e := range p.endpoints {
-		isOutranked := func(m *Member) bool { return compareRanks(e, m.Endpoint) < 0 }
+		isOutranked := func(m *Member) bool { return compareConnectionRanks(e, m.Endpoint) < 0 }
 		if p.isDialOverdue(e, now) && !slices.ContainsFunc(p.members, isOutranked) {
 			plan.Abandoned = append(plan.Abandoned, e)
 		}
@@ -182,6 +183,9 @@ func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
 	if e != nil {
 		e.dialTime, p.dialing.dueTime, plan.Dials = now, time.Time{}, append(plan.Dials, e)
 		p.Statistics.Dials++
+		if fault := p.findZoneFault(e); fault != nil {
+			p.recordFailure(fault, true, now)
+		}
 		p.wakeAt(now.Add(dialStagger + p.ownDelay.getMargin()))
 	}
 	return e != nil
@@ -191,15 +195,16 @@ func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
 // Those in their hold-down come last, and take turns.
 func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) (best *Endpoint) {
 	compare := func(a, b *Endpoint) int {
-		isHeldA, isHeldB := now.Before(a.getRetryTime(holdDown)), now.Before(b.getRetryTime(holdDown))
+		isHeldA, isHeldB := now.Before(p.getDialTime(a, holdDown)), now.Before(p.getDialTime(b, holdDown))
 		if isHeldA && isHeldB {
 			return a.lastFailureTime.Compare(b.lastFailureTime)
 		}
-		return cmp.Or(compareBools(isHeldA, isHeldB), compareBools(a.isFallback, b.isFallback), cmp.Compare(p.countFaultsBeside(a), p.countFaultsBeside(b)), compareRanks(a, b))
+		return cmp.Or(compareBools(isHeldA, isHeldB), compareBools(a.isFallback, b.isFallback), cmp.Compare(p.countFaultsBeside(a), p.countFaultsBeside(b)),
+			compareRoles(a, b), p.getTurnTime(a).Compare(p.getTurnTime(b)), compareConnectionRanks(a, b))
 	}
 	for _, e := range p.endpoints {
 		isUsed := e.isInUse() || e.isAdvertised && p.isMemberConnected(e.memberID)
-		if !isUsed && (rival == nil || compareRanks(e, rival) < 0) && p.isDue(e.getRetryTime(bounds), now) && (best == nil || compare(e, best) < 0) {
+		if !isUsed && (rival == nil || compareConnectionRanks(e, rival) < 0) && p.isDue(p.getDialTime(e, bounds), now) && (best == nil || compare(e, best) < 0) {
 			best = e
 		}
 	}

@@ -34,6 +34,8 @@ type Policy struct {
 	isLocal func(url string) bool
 	// zone is empty before PreferZone.
 	zone string
+	// zoneFaults has the dials into each faulty zone. It is nil before the first fault.
+	zoneFaults map[string]*failureSeries
 	// members are the connections in use, at most maxMembers. arrivals await Maintain.
 	members, arrivals []*Member
 	// clusterID is 0 until the first member is admitted.
@@ -78,8 +80,9 @@ func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	dueTime := p.wakeTime
 	p.wakeTime = time.Time{}
 	p.recordOwnDelay(dueTime, now)
-	p.admitArrivals(now, &plan)
 	p.checkPings(now)
+	p.updateZoneFaults()
+	p.admitArrivals(now, &plan)
 	p.checkStrandedStreams(now)
 	p.retireExcess(now, &plan)
 	p.abandonExcessDials(now, &plan)

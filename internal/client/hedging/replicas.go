@@ -1,12 +1,7 @@
 package hedging
 
-import "slices"
-
 // A replica is a permanent learner. While a cluster has fewer of them than voters, all members share the clients.
 // From then on clients spare the voters. So neither a first replica nor a voter's successor gets all clients.
-
-// PreferZone ranks the members in zone before the others of their role.
-func (p *Policy) PreferZone(zone string) { p.zone = zone }
 
 // rankRolesAndZones sets isSpared and isInOtherZone, and returns the number of replicas.
 func (p *Policy) rankRolesAndZones() (replicaCount int) {
@@ -28,7 +23,7 @@ func (p *Policy) rankRolesAndZones() (replicaCount int) {
 // countFaultsBeside returns the suspect members and the unanswered dials that have the zone and the role of e, and so may share its fate.
 // It returns 0 while a member is not suspect. Otherwise a client would try each replica of a failed zone before any other.
 func (p *Policy) countFaultsBeside(e *Endpoint) (count int) {
-	if len(p.members) == 0 && p.clusterID == 0 || slices.ContainsFunc(p.members, func(m *Member) bool { return !m.IsSuspect() }) {
+	if len(p.members) == 0 && p.clusterID == 0 || p.hasUnsuspectedMember() {
 		return 0
 	}
 	for _, other := range p.endpoints {

@@ -15,18 +15,22 @@ const (
 // tier is a client of five voters and some replicas, whose URLs are their indexes. Member i is in zone i%3.
 type tier struct {
 	*Policy
-	members  []Advertisement
-	isFrozen func(index int) bool
-	now      time.Time
+	advertisements []Advertisement
+	isFrozen       func(index int) bool
+	now            time.Time
+}
+
+func listTierMembers(replicaCount int) (members []Advertisement) {
+	for i := range tierVoterCount + replicaCount {
+		members = append(members, Advertisement{MemberID: uint64(1 + i), URLs: []string{strconv.Itoa(i)}, Zone: strconv.Itoa(i % tierZoneCount), IsReplica: i >= tierVoterCount})
+	}
+	return members
 }
 
 // startTier returns a client that was given the voters, after it has settled.
 func startTier(seed uint64, replicaCount int, zone string, isFrozen func(index int) bool) *tier {
-	c := &tier{Policy: New([]string{"0", "1", "2", "3", "4"}, seed, startTime), isFrozen: isFrozen, now: startTime}
+	c := &tier{Policy: New([]string{"0", "1", "2", "3", "4"}, seed, startTime), advertisements: listTierMembers(replicaCount), isFrozen: isFrozen, now: startTime}
 	c.PreferZone(zone)
-	for i := range tierVoterCount + replicaCount {
-		c.members = append(c.members, Advertisement{MemberID: uint64(1 + i), URLs: []string{strconv.Itoa(i)}, Zone: strconv.Itoa(i % tierZoneCount), IsReplica: i >= tierVoterCount})
-	}
 	for c.now.Sub(startTime) < 2*time.Minute {
 		c.step()
 	}
@@ -49,7 +53,7 @@ func (c *tier) step() {
 	}
 	for _, e := range plan.Dials {
 		if !c.isFrozen(getIndex(e)) {
-			c.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: c.members}, 0, c.now)
+			c.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: c.advertisements}, 0, c.now)
 		}
 	}
 }
