@@ -3,7 +3,7 @@ package mvcc
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"sync"
 )
 
 const (
@@ -26,18 +26,27 @@ type buildGroup struct {
 	stored   [compressTaskCount][]byte
 }
 
-// Builder fills an empty store from versions with given revisions. It compresses one group of them while it
-// writes the values of the previous one, and indexes the one before. No goroutine outlives a call.
+// Builder fills an empty store from versions with given revisions. While the caller adds to one group of them, other
+// goroutines compress the previous group, write the values of the one before, and index the one before that.
 type Builder struct {
-	store                      *Store
-	write                      ValueWriter
-	highestRevision            int64
-	added, compressed, written buildGroup
+	write                              ValueWriter
+	highestRevision                    int64
+	added, filled, compressed, written buildGroup
+	// stages has the goroutines that own index and all groups but added. stageErr is their first error.
+	stages   sync.WaitGroup
+	stageErr error
+	index    bulkIndex
 }
 
 // NewBuilder returns a builder for s, which must be empty and not shared yet.
 // It persists values through write, which may be nil if Config.Values is.
-func (s *Store) NewBuilder(write ValueWriter) *Builder { return &Builder{store: s, write: write} }
+// Unless Finish is called or Add fails, Close must precede the end of s and of write.
+func (s *Store) NewBuilder(write ValueWriter) *Builder {
+	return &Builder{write: write, index: newBulkIndex(s)}
+}
+
+// Close waits for the builder's goroutines.
+func (b *Builder) Close() { b.stages.Wait() }
 
 // Add adds version, whose slices it does not retain. An error may be that of an earlier version.
 // The versions of one key must come in revision order; keys
@@ -70,19 +79,28 @@ func (g *buildGroup) copyPlain(data []byte) []byte {
 	return g.plain[len(g.plain)-len(data):]
 }
 
-// advanceGroups moves each group through its next stage.
+// advanceGroups waits for the running stages, and starts the next stage of each group.
 func (b *Builder) advanceGroups() error {
+	b.stages.Wait()
+	if b.stageErr != nil {
+		return b.stageErr
+	}
+	b.added, b.filled, b.compressed, b.written = b.written, b.added, b.filled, b.compressed
+	b.added.versions, b.added.plain = b.added.versions[:0], b.added.plain[:0]
+	b.stages.Go(b.runStages)
+	return nil
+}
+
+func (b *Builder) runStages() {
 	var writeErr, indexErr error
 	runInParallel(compressTaskCount+1, func(index int) {
 		if index == 0 {
 			writeErr = b.writeValues(b.compressed.versions)
 		} else {
-			b.added.compressValues(index - 1)
+			b.filled.compressValues(index - 1)
 		}
-	}, func() { indexErr = b.indexVersions(b.written.versions) })
-	b.added, b.compressed, b.written = b.written, b.added, b.compressed
-	b.added.versions, b.added.plain = b.added.versions[:0], b.added.plain[:0]
-	return cmp.Or(indexErr, writeErr)
+	}, func() { indexErr = b.index.addVersions(b.written.versions) })
+	b.stageErr = cmp.Or(indexErr, writeErr)
 }
 
 func (g *buildGroup) compressValues(taskIndex int) {
@@ -92,6 +110,7 @@ func (g *buildGroup) compressValues(taskIndex int) {
 		version, start := &versions[i], len(stored)
 		stored, version.record.digest = appendStoredValue(stored, version.value)
 		version.value, version.record.length = stored[start:], uint32(len(stored)-start)
+		version.record.setValueLength(version.value)
 	}
 	g.stored[taskIndex] = stored
 }
@@ -109,58 +128,22 @@ func (b *Builder) writeValues(versions []builtVersion) (err error) {
 	return nil
 }
 
-func (b *Builder) indexVersions(versions []builtVersion) error {
-	s, keys := b.store, make([][]byte, 0, PrefetchGroupTxns)
-	for prefetched := range slices.Chunk(versions, PrefetchGroupTxns) {
-		if s.keyIndex.count > 0 {
-			keys = keys[:0]
-			for i := range prefetched {
-				keys = append(keys, prefetched[i].key)
-			}
-			s.prefetchPuts(keys, false)
-			s.prefetchNewVersions(len(keys))
-			s.prefetchChanges(len(prefetched), func(i int) changeID { return prefetched[i].record.getChangeID() })
-		}
-		for i := range prefetched {
-			if err := b.indexVersion(&prefetched[i]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (b *Builder) indexVersion(version *builtVersion) error {
-	s, change := b.store, version.record.getChangeID()
-	keyID := s.findKey(version.key)
-	switch {
-	case s.findChange(change) != nil:
-		return fmt.Errorf("mvcc: key %q repeats revision %d, sequence %d", version.key, change.revision, change.sequence)
-	case keyID != 0 && s.getLatest(keyID).getChangeID().compare(change) > 0:
-		return fmt.Errorf("mvcc: key %q has revision %d after revision %d", version.key, change.revision, s.getLatest(keyID).modRevision)
-	}
-	if s.config.Values != nil {
-		version.record.setValueLength(version.value)
-	}
-	added := s.pushVersion(keyID, version.key, &version.record)
-	if s.config.Values == nil {
-		s.setResidentValue(added, version.value)
-	}
-	return nil
-}
-
 // Finish sets the revisions and makes the store usable. revision may exceed
 // every added one; compactRevision is -1 if there was no compaction.
 func (b *Builder) Finish(revision, compactRevision int64) error {
-	for len(b.added.versions)+len(b.compressed.versions)+len(b.written.versions) > 0 {
+	for len(b.added.versions)+len(b.filled.versions)+len(b.compressed.versions)+len(b.written.versions) > 0 {
 		if err := b.advanceGroups(); err != nil {
 			return err
 		}
 	}
+	b.Close()
 	if revision < max(b.highestRevision, compactRevision, 1) || revision > maxRevision || compactRevision < noCompaction {
 		return fmt.Errorf("mvcc: revision %d is invalid with compact revision %d and highest mod revision %d",
 			revision, compactRevision, b.highestRevision)
 	}
-	b.store.finishLoading(revision, compactRevision)
+	if err := b.index.finish(); err != nil {
+		return err
+	}
+	b.index.finishLoading(revision, compactRevision)
 	return nil
 }

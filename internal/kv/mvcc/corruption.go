@@ -146,8 +146,9 @@ func (s *Store) ListUnavailableValues() (values []*ValueError) {
 
 // fetchTransferValues is fetchValues for a catch-up chunk, in which a value that
 // no peer supplies fails its checksum. See ChunkValueError.
-func (f *valueFetcher) fetchTransferValues(items []item) error {
-	err := f.fetchInParallel(items)
+func (f *valueFetcher) fetchTransferValues(items []item, buffer *byteBuffer) error {
+	f.copyResidentValues(items, buffer, buffer)
+	err := f.fetchAvailableValues(items, buffer)
 	for i := 0; i < len(items) && err == nil; i++ {
 		if it := &items[i]; it.needsFetch() {
 			it.stored = make([]byte, it.record.length)

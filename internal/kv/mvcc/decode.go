@@ -156,6 +156,9 @@ func (f *valueFetcher) copyResidentValues(items []item, compressed, raw *byteBuf
 	x, _ := f.store.beginSession(modeInspect) // a closed store has no versions
 	defer x.end()
 	for i := range items {
+		if i%PrefetchGroupKeys == 0 && i+1 < len(items) {
+			x.prefetchItemValues(items[i:min(i+PrefetchGroupKeys, len(items))])
+		}
 		it := &items[i]
 		if !it.needsFetch() || !it.record.isResident() {
 			continue

@@ -24,7 +24,10 @@ type changeID struct {
 }
 
 func (c changeID) compare(other changeID) int {
-	return cmp.Or(cmp.Compare(c.revision, other.revision), cmp.Compare(c.sequence, other.sequence))
+	if c.revision != other.revision {
+		return cmp.Compare(c.revision, other.revision)
+	}
+	return cmp.Compare(c.sequence, other.sequence)
 }
 
 // getHash maps consecutive revisions to consecutive buckets, for locality, and

@@ -22,7 +22,7 @@ func (c *longChain) takeItems(items []item) []item {
 }
 
 // visitChain visits the versions of chain in revision order, and empties it.
-func (v *View) visitChain(chain *longChain, visit func(Version) error) error {
+func (v *View) visitChain(chain *longChain, visit func([]item) error) error {
 	ids := chain.ids
 	*chain = longChain{}
 	slices.SortFunc(ids, changeID.compare)
@@ -38,7 +38,7 @@ func (v *View) visitChain(chain *longChain, visit func(Version) error) error {
 		}
 		x.end()
 		if err == nil {
-			err = v.store.fetcher.visitItems(items, visit)
+			err = visit(items)
 		}
 		if err != nil {
 			return err

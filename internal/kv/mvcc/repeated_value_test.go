@@ -17,7 +17,7 @@ func (s testStore) transferWithPlaceholders(t testing.TB, source testStore, requ
 	defer view.Close()
 	chunk, _, err := view.AppendTransferChunk(nil, &request, 1<<20)
 	require.NoError(t, err)
-	_, _, err = decodeChunk(chunk, 0)
+	_, _, err = decodeChunk(chunk, 0, &entryScratch{})
 	if rejection, isRejected := errors.AsType[*ChunkValueError](err); isRejected {
 		chunk = rejection.InsertPlaceholders(chunk)
 	}

@@ -5,11 +5,17 @@ import (
 	"slices"
 	"unsafe"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"steadykv.example/steadykv/internal/base/pool"
 )
 
 // OrderBytesPerKey is the memory of a RevisionOrder for each key that existed before its compact revision.
 const OrderBytesPerKey = int64(unsafe.Sizeof(changeID{}))
+
+const (
+	// A scan copies at most maxOrderStepItems versions, and about orderStepBytes of keys and values, at a time.
+	maxOrderStepItems = 256
+	orderStepBytes    = 256 << 10
+)
 
 // RevisionOrder scans the versions of a View by revision and then sequence. It is safe for concurrent use.
 type RevisionOrder struct {
@@ -51,8 +57,7 @@ func (v *View) OrderByRevision(compactRevision int64, pace func() error) (*Revis
 			return nil, err
 		}
 	}
-	slices.SortFunc(order.compacted, changeID.compare)
-	return order, nil
+	return order, sortChanges(order.compacted, pace)
 }
 
 // Len returns the number of versions.
@@ -61,8 +66,8 @@ func (o *RevisionOrder) Len() int { return o.versionCount }
 // ScanLengths calls visit, with no lock held, for all versions, without their values. It reads
 // only the values whose length the index lacks. The version is valid during the call.
 func (o *RevisionOrder) ScanLengths(visit func(version *Version, valueLength int) error) error {
-	return o.scanItems(changeID{}, o.versionCount, false, func(items []item) error {
-		var version Version
+	var version Version
+	return o.scanItems(changeID{}, o.versionCount, false, func(items []item, _ *byteBuffer) error {
 		for i := range items {
 			it := &items[i]
 			if it.valueBytes == 0 && it.needsFetch() {
@@ -82,28 +87,14 @@ func (o *RevisionOrder) ScanLengths(visit func(version *Version, valueLength int
 }
 
 // Scan calls visit, with no lock held, for count versions from the one with revision and sequence on.
-// It can hold all their values at once. The version is valid during the call.
+// The version is valid during the call.
 func (o *RevisionOrder) Scan(revision int64, sequence uint32, count int, visit func(version *Version) error) error {
-	return o.scanItems(changeID{revision, sequence}, count, true, func(items []item) error {
-		if err := o.view.store.fetcher.fetchValues(items); err != nil {
-			return err
-		}
-		var version Version
-		var decoded []byte
-		for i := range items {
-			if items[i].isCompressed() {
-				decoded = slices.Grow(decoded[:0], items[i].estimateValueBytes())
-			}
-			value, err := items[i].decodeValue(&byteBuffer{unused: decoded[:cap(decoded)]})
-			if err != nil {
-				return err
-			}
-			version = items[i].makeVersion(value)
-			if err := visit(&version); err != nil {
-				return err
-			}
-		}
-		return nil
+	var visited Version
+	return o.scanItems(changeID{revision, sequence}, count, true, func(items []item, buffer *byteBuffer) error {
+		return o.view.store.fetcher.visitItems(items, buffer, func(version Version) error {
+			visited = version
+			return visit(&visited)
+		})
 	})
 }
 
@@ -116,56 +107,57 @@ func (it *item) makeVersion(value []byte) Version {
 
 // orderCursor is the next version of a scan: compacted[index] or, after those, the first one from change on.
 type orderCursor struct {
-	index  int
-	change changeID
+	index          int
+	change         changeID
+	includesValues bool
 }
 
-// scanItems passes copies of count versions from first on to visit, in batches.
-func (o *RevisionOrder) scanItems(first changeID, count int, includesValues bool, visit func([]item) error) error {
-	cursor := orderCursor{change: first}
+// scanItems passes copies of count versions from first on to visit, in batches. Their memory, and
+// that of the buffer for further values, is valid during the call.
+func (o *RevisionOrder) scanItems(first changeID, count int, includesValues bool, visit func([]item, *byteBuffer) error) error {
+	cursor := orderCursor{change: first, includesValues: includesValues}
 	cursor.index, _ = slices.BinarySearchFunc(o.compacted, first, changeID.compare)
 	if first.revision < o.compactRevision {
 		cursor.change = changeID{revision: o.compactRevision}
 	}
-	items := make([]item, 0, min(count, o.view.store.config.BatchKeys))
+	scratch := pool.Get(2 * orderStepBytes)
+	defer scratch.Release()
+	items := make([]item, 0, min(count, o.view.store.config.BatchKeys, maxOrderStepItems))
 	for ; count > 0; count -= len(items) {
+		buffer := byteBuffer{unused: scratch.Data[:cap(scratch.Data)]}
 		var err error
-		if items, err = o.copyBatch(&cursor, items[:0], min(count, cap(items)), includesValues); err == nil {
-			err = visit(items)
+		if items, err = o.copyBatch(&cursor, items[:0], min(count, cap(items)), &buffer); err == nil {
+			err = visit(items, &buffer)
 		}
 		if err != nil {
-			return o.explainError(err)
+			return o.view.explainError(err)
 		}
 	}
 	return nil
 }
 
-// explainError returns the cause of a failed scan.
-func (o *RevisionOrder) explainError(err error) error {
-	switch {
-	case o.view.isClosed.Load():
-		return ErrViewRevoked
-	case errors.Is(err, rpctypes.ErrGRPCCompacted):
-		return ErrImporting // Only an import frees the values of an open view.
-	}
-	return err
-}
-
-func (o *RevisionOrder) copyBatch(cursor *orderCursor, items []item, count int, includesValues bool) ([]item, error) {
+// copyBatch appends at most count versions to items. buffer receives their keys and resident values.
+func (o *RevisionOrder) copyBatch(cursor *orderCursor, items []item, count int, buffer *byteBuffer) ([]item, error) {
 	x, err := o.view.beginSession(modeRead)
 	defer x.end()
-	for ; err == nil && len(items) < count; err = x.yieldIfDue() {
+	x.buffer = *buffer
+	for byteCount := 0; err == nil && len(items) < count && byteCount < orderStepBytes; err = x.yieldIfDue() {
 		version, err := o.findNext(&x, cursor)
 		if err != nil {
 			return nil, err
 		}
-		it := x.copyItem(version, includesValues)
+		it := x.copyItem(version, cursor.includesValues)
 		// The length of a missing value can be that of its placeholder.
 		if !version.isMissing() && version.getValueLength() < minRoundedLength {
 			it.valueBytes = version.getValueLength()
 		}
 		items = append(items, it)
+		byteCount += len(it.key)
+		if cursor.includesValues {
+			byteCount += int(version.length)
+		}
 	}
+	*buffer = x.buffer
 	return items, err
 }
 
@@ -174,6 +166,9 @@ var errTimelineIncomplete = errors.New("mvcc: a retained version is not in the t
 // findNext returns the version at cursor, and advances it.
 func (o *RevisionOrder) findNext(x *session, cursor *orderCursor) (*versionRecord, error) {
 	if cursor.index < len(o.compacted) {
+		if next := o.compacted[cursor.index:]; cursor.index%PrefetchGroupKeys == 0 {
+			x.prefetchContents(next[:min(len(next), PrefetchGroupKeys)], true, cursor.includesValues)
+		}
 		version := x.findChange(o.compacted[cursor.index])
 		if version == nil {
 			return nil, errTimelineIncomplete
@@ -182,6 +177,7 @@ func (o *RevisionOrder) findNext(x *session, cursor *orderCursor) (*versionRecor
 		return version, nil
 	}
 	for cursor.change.revision <= o.view.revision {
+		x.prefetchSuccessors(cursor.change, cursor.includesValues)
 		if version := x.findChange(cursor.change); version != nil {
 			cursor.change.sequence++
 			return version, nil

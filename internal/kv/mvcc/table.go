@@ -110,14 +110,27 @@ func (h *hashIndex) getFirst(hash uint32) uint32 {
 // linkDeferred links the records that were inserted while isDeferred, whose IDs must count
 // from 1. It uses several goroutines, so the order within a bucket is arbitrary.
 func (h *hashIndex) linkDeferred(memory *arena) {
-	const taskRecords = 1 << 16
+	h.relink(memory, h.count)
+}
+
+// relink is linkDeferred for at least bucketCount buckets. The records may have been linked before.
+func (h *hashIndex) relink(memory *arena, bucketCount uint32) {
 	h.isDeferred = false
-	for h.buckets.length < h.count {
+	for _, page := range h.buckets.pages {
+		clear(page[:])
+	}
+	for h.buckets.length < bucketCount {
 		h.buckets.grow(memory)
 	}
-	runInParallel(int((h.count+taskRecords-1)/taskRecords), func(index int) {
+	visitIDsInParallel(h.count, h.linkConcurrently)
+}
+
+// visitIDsInParallel divides the IDs from 1 to count among several goroutines. A range ends before endID.
+func visitIDsInParallel(count uint32, visit func(firstID, endID uint32)) {
+	const taskRecords = 1 << 16
+	runInParallel(int((count+taskRecords-1)/taskRecords), func(index int) {
 		firstID := 1 + uint32(index)*taskRecords
-		h.linkConcurrently(firstID, min(firstID+taskRecords, h.count+1))
+		visit(firstID, min(firstID+taskRecords, count+1))
 	}, nil)
 }
 
@@ -167,9 +180,12 @@ func (h *hashIndex) link(id uint32) (formerNext uint32) {
 	return formerNext
 }
 
-// getFirstToSplit returns the first record of the bucket that is split after skippedCount others, or 0.
+// getFirstToSplit returns the first record of the bucket that is split after skippedCount other inserts, or 0.
 func (h *hashIndex) getFirstToSplit(skippedCount uint32) uint32 {
-	return h.getFirst(h.buckets.length + skippedCount)
+	if h.count+skippedCount < h.buckets.length {
+		return 0
+	}
+	return h.getFirst(h.count + skippedCount)
 }
 
 func (h *hashIndex) splitBucket(memory *arena) {

@@ -32,7 +32,7 @@ func (x *index) prefetchImport(entries []chunkEntry, areNew bool) {
 		x.prefetchPuts(keys, false)
 	}
 	x.prefetchNewVersions(len(keys))
-	x.prefetchChanges(len(entries), func(i int) changeID { return entries[i].record.getChangeID() })
+	x.prefetchTimelineInserts(entries)
 }
 
 // prefetchNewKeys loads what the insertion of keys into keyIndex accesses.
@@ -50,20 +50,35 @@ func (x *index) prefetchBackfill(entries []chunkEntry) {
 	if x.timeline.count == 0 {
 		return
 	}
-	x.prefetchChanges(len(entries), func(i int) changeID { return entries[i].newer })
-	x.prefetchChanges(len(entries), func(i int) changeID { return entries[i].record.getChangeID() })
+	changes := make([]changeID, 0, PrefetchGroupTxns)
+	for i := range entries {
+		changes = append(changes, entries[i].newer)
+	}
+	x.prefetchContents(changes, true, false)
+	x.prefetchTimelineInserts(entries)
 	x.prefetchNewVersions(len(entries))
 }
 
-// prefetchChanges loads the timeline's buckets of at most PrefetchGroupTxns change IDs, and the first record of each.
-func (x *index) prefetchChanges(count int, getChange func(index int) changeID) {
-	buckets, records := make([]*recordLink, 0, PrefetchGroupTxns), make([]*versionRecord, 0, PrefetchGroupTxns)
-	for i := range count {
-		buckets = append(buckets, x.timeline.getBucket(getChange(i).getHash()))
+// prefetchTimelineInserts loads the timeline's buckets of the versions of at most PrefetchGroupTxns entries.
+func (x *index) prefetchTimelineInserts(entries []chunkEntry) {
+	buckets := make([]*recordLink, 0, PrefetchGroupTxns)
+	for i := range entries {
+		buckets = append(buckets, x.timeline.getBucket(entries[i].record.getChangeID().getHash()))
 	}
 	prefetchBuckets(buckets)
-	for _, bucket := range buckets {
-		records = append(records, x.versions.get(bucket.getID()))
+}
+
+// ReserveKeys adds buckets for an import of keyCount keys, at most maxReservedBuckets in one call. A bucket
+// that is added early has no keys to move, which would take a third of the import's time.
+func (r *Receiver) ReserveKeys(keyCount int64) error {
+	const maxReservedBuckets = 1 << 18
+	x, err := r.store.beginSession(modeMaintain)
+	defer x.end()
+	for _, hashes := range [...]*hashIndex{&x.keyIndex, &x.timeline} {
+		for i := 0; err == nil && i < maxReservedBuckets && int64(hashes.buckets.length) < min(keyCount, maxRecordID); i++ {
+			hashes.splitBucket(&x.memory)
+			err = x.yieldIfDue()
+		}
 	}
-	prefetchVersions(records)
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -22,9 +23,20 @@ func (s *Store) Receiver() *Receiver { return &s.transfer }
 // value, so the state that the import built on was not the cluster's.
 var ErrImportMismatch = errors.New("mvcc: imported state differs from the source's")
 
+// entryScratch holds the entries of one chunk.
+type entryScratch struct{ entries []chunkEntry }
+
+var entryScratches = sync.Pool{New: func() any { return &entryScratch{} }}
+
+func (s *entryScratch) release() {
+	clear(s.entries)
+	s.entries = s.entries[:0]
+	entryScratches.Put(s)
+}
+
 // decodeChunk verifies a whole chunk, whose first byte is at address, so that a
-// malformed one changes nothing. The stored values alias chunk.
-func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries []chunkEntry, err error) {
+// malformed one changes nothing. The stored values alias chunk. The entries reuse the memory of scratch.
+func decodeChunk(chunk []byte, address uint64, scratch *entryScratch) (header transferHeader, entries []chunkEntry, err error) {
 	reader := wire.NewReader(chunk)
 	header = transferHeader{
 		kind: reader.Byte(), revision: reader.Varint(), compactRevision: reader.Varint(),
@@ -57,7 +69,7 @@ func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries [
 				reader.Fail("version is out of order")
 			}
 		}
-		entries = append(entries, entry)
+		scratch.entries = append(scratch.entries, entry)
 	}
 	if err := reader.Finish(); err != nil {
 		return header, nil, fmt.Errorf("mvcc: decode catch-up chunk: %w", err)
@@ -65,7 +77,7 @@ func decodeChunk(chunk []byte, address uint64) (header transferHeader, entries [
 	if len(rejection.values) > 0 {
 		return header, nil, &rejection
 	}
-	return header, entries, nil
+	return header, scratch.entries, nil
 }
 
 func (h *transferHeader) covers(key []byte) bool {
@@ -97,7 +109,9 @@ func (r *Receiver) getImportState() transferState {
 // error changes nothing. No transaction may be applied during an import.
 // separatesGaps needs a checkpoint format of cluster version 3.
 func (r *Receiver) ImportChunk(chunk []byte, address uint64, separatesGaps bool) error {
-	header, entries, err := decodeChunk(chunk, address)
+	scratch := entryScratches.Get().(*entryScratch)
+	defer scratch.release()
+	header, entries, err := decodeChunk(chunk, address, scratch)
 	if err != nil {
 		return err
 	}
@@ -237,7 +251,9 @@ func (r *Receiver) endCompleteBackfill() {
 // BackfillChunk applies a chunk of history, whose first byte is at address,
 // concurrently with transactions. An error changes nothing.
 func (r *Receiver) BackfillChunk(chunk []byte, address uint64) error {
-	header, entries, err := decodeChunk(chunk, address)
+	scratch := entryScratches.Get().(*entryScratch)
+	defer scratch.release()
+	header, entries, err := decodeChunk(chunk, address, scratch)
 	if err != nil {
 		return err
 	}

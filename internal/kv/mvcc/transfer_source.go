@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 
 	"steadykv.example/steadykv/internal/base/wire"
@@ -30,29 +29,6 @@ const (
 
 // maxScannedBatches bounds the keys that one chunk covers, in units of Config.BatchKeys.
 const maxScannedBatches = 128
-
-const (
-	// A chunk's values are read by one goroutine per fetchTaskBytes, and by at most maxFetchTasks.
-	// A read counts as fetchCostBytes besides its value.
-	fetchTaskBytes = 64 << 10
-	fetchCostBytes = 256
-	maxFetchTasks  = 4
-)
-
-// fetchInParallel is fetchAvailableValues for a chunk, whose old values lie at unrelated addresses and need one read each.
-func (f *valueFetcher) fetchInParallel(items []item) error {
-	costBytes := 0
-	for i := range items {
-		if items[i].needsFetch() {
-			costBytes += fetchCostBytes + int(items[i].record.length)
-		}
-	}
-	errs := make([]error, min(max(costBytes/fetchTaskBytes, 1), maxFetchTasks))
-	runInParallel(len(errs), func(index int) {
-		errs[index] = f.fetchAvailableValues(items[index*len(items)/len(errs):(index+1)*len(items)/len(errs)], &byteBuffer{})
-	}, nil)
-	return cmp.Or(errs...)
-}
 
 // ChunkRequest describes what a receiving store lacks, and where to continue.
 type ChunkRequest struct {
@@ -131,55 +107,78 @@ type chunkEntry struct {
 
 func (e *chunkEntry) hasVersion() bool { return e.record.modRevision != 0 }
 
+// TransferChunk is a chunk whose values are not read yet.
+type TransferChunk struct {
+	// Summary lacks ChangedBytes until AppendEncoded.
+	Summary ChunkSummary
+	store   *Store
+	transferHeader
+	// items and newer are the two parts of each entry.
+	items []item
+	newer []changeID
+}
+
 // chunkBuilder collects one chunk from a view.
 type chunkBuilder struct {
 	*session
-	transferHeader
-	request *ChunkRequest
-	// items and newer are the two parts of each entry.
-	items                         []item
-	newer                         []changeID
+	*transferHeader
+	chunk                         *TransferChunk
+	request                       *ChunkRequest
 	remainingBytes, remainingKeys int
 }
 
-// AppendTransferChunk appends the next chunk for request, of about maxBytes and
-// at least one version, and advances request past it.
+// AppendTransferChunk is CollectTransferChunk and TransferChunk.AppendEncoded.
 func (v *View) AppendTransferChunk(destination []byte, request *ChunkRequest, maxBytes int) ([]byte, ChunkSummary, error) {
+	var chunk TransferChunk
+	advanced := *request
+	err := v.CollectTransferChunk(&chunk, &advanced, maxBytes)
+	if err == nil {
+		destination, err = chunk.AppendEncoded(destination)
+	}
+	if err != nil {
+		return nil, ChunkSummary{}, err
+	}
+	*request = advanced
+	return destination, chunk.Summary, nil
+}
+
+// CollectTransferChunk makes chunk, whose memory it reuses, the next one for request, of about
+// maxBytes and at least one version. It advances request past it.
+func (v *View) CollectTransferChunk(chunk *TransferChunk, request *ChunkRequest, maxBytes int) error {
 	x, err := v.beginSession(modeRead)
 	defer x.end()
 	firstRevision := max(v.compactRevision, request.ranges.getLowestRevision()+1)
 	switch {
 	case err != nil:
-		return nil, ChunkSummary{}, err
+		return err
 	case v.revision < request.revision || v.compactRevision < request.compactRevision:
-		return nil, ChunkSummary{}, fmt.Errorf("mvcc: source at revision %d, compact revision %d is behind the receiver's %d, %d",
+		return fmt.Errorf("mvcc: source at revision %d, compact revision %d is behind the receiver's %d, %d",
 			v.revision, v.compactRevision, request.revision, request.compactRevision)
 	case request.IsHistory && !v.transfer.hasChangesBetween(firstRevision, request.revision):
-		return nil, ChunkSummary{}, ErrHistoryUnavailable
+		return ErrHistoryUnavailable
 	}
-	b := chunkBuilder{
-		session: &x, request: request, remainingBytes: max(maxBytes, 1), remainingKeys: maxScannedBatches * x.config.BatchKeys,
+	*chunk = TransferChunk{
+		store: v.store, items: chunk.items[:0], newer: chunk.newer[:0],
 		transferHeader: transferHeader{revision: v.revision, compactRevision: v.compactRevision, startCursor: request.cursor, isLast: true},
 	}
+	b := chunkBuilder{
+		session: &x, transferHeader: &chunk.transferHeader, chunk: chunk, request: request,
+		remainingBytes: max(maxBytes, 1), remainingKeys: maxScannedBatches * x.config.BatchKeys,
+	}
 	if err := b.collect(); err != nil {
-		return nil, ChunkSummary{}, err
+		return err
 	}
 	// This store's own backfill may have removed versions below a new floor since the view was opened.
 	if request.IsHistory && !v.transfer.hasChangesFrom(firstRevision) && !x.transfer.hasChangesBetween(firstRevision, request.revision) {
-		return nil, ChunkSummary{}, ErrHistoryUnavailable
+		return ErrHistoryUnavailable
 	}
 	summary := ChunkSummary{IsLast: b.isLast}
 	if !b.isLast {
 		summary.RemainingKeys = x.countLatest(makeOpenRange(b.endCursor.key))
 	}
 	summary.CoveredKeys = x.countLatest(makeOpenRange(b.startCursor.key)) - summary.RemainingKeys
-	x.unlock()
-	if err := v.store.fetcher.fetchTransferValues(b.items); err != nil {
-		return nil, ChunkSummary{}, err
-	}
-	request.cursor = b.endCursor
-	destination, summary.ChangedBytes = b.appendTo(destination)
-	return destination, summary, nil
+	chunk.Summary, request.cursor = summary, b.endCursor
+	return nil
 }
 
 func (b *chunkBuilder) collect() error {
@@ -212,7 +211,7 @@ func (b *chunkBuilder) collect() error {
 }
 
 func (b *chunkBuilder) addEntry(entry item, newer changeID) {
-	b.items, b.newer = append(b.items, entry), append(b.newer, newer)
+	b.chunk.items, b.chunk.newer = append(b.chunk.items, entry), append(b.chunk.newer, newer)
 	b.remainingBytes -= len(entry.key) + int(entry.record.length) + versionOverheadBytes
 }
 
@@ -221,7 +220,7 @@ func (b *chunkBuilder) addLatest(keyID uint32, key []byte, syncedRevision int64)
 	switch version := b.seekRevision(b.getLatest(keyID), b.revision); {
 	case version == nil || version.isTombstone() && version.modRevision < b.compactRevision:
 	case version.modRevision > syncedRevision:
-		b.addEntry(b.copyItem(version, true), changeID{})
+		b.addEntry(b.copyItem(version, false), changeID{})
 	case b.kind == chunkListedKeys:
 		b.addEntry(item{key: b.buffer.clone(key)}, changeID{})
 	}
@@ -250,19 +249,26 @@ func (b *chunkBuilder) addHistory(keyID uint32, key []byte, syncedRevision int64
 			return
 		}
 		if version.modRevision > syncedRevision {
-			b.addEntry(b.copyItem(version, true), newer.getChangeID())
+			b.addEntry(b.copyItem(version, false), newer.getChangeID())
 		}
 		newer = version
 	}
 }
 
-func (b *chunkBuilder) appendTo(destination []byte) (chunk []byte, changedBytes int64) {
-	destination = b.transferHeader.appendTo(destination)
+// AppendEncoded reads the values and appends the chunk. Call it once, on any goroutine, while the view is open.
+func (c *TransferChunk) AppendEncoded(destination []byte) ([]byte, error) {
+	scratch, buffer := c.store.getStepBuffer()
+	defer scratch.Release()
+	defer clear(c.items)
+	if err := c.store.fetcher.fetchTransferValues(c.items, &buffer); err != nil {
+		return nil, err
+	}
+	destination = c.appendTo(destination)
 	var keys keyCodec
-	for i := range b.items {
-		it, start := &b.items[i], len(destination)
-		if b.kind == chunkHistory {
-			destination = appendChangeID(destination, b.newer[i])
+	for i := range c.items {
+		it, start := &c.items[i], len(destination)
+		if c.kind == chunkHistory {
+			destination = appendChangeID(destination, c.newer[i])
 		} else {
 			destination = keys.appendKey(destination, it.key)
 		}
@@ -270,8 +276,8 @@ func (b *chunkBuilder) appendTo(destination []byte) (chunk []byte, changedBytes 
 		destination = wire.AppendBool(destination, hasVersion)
 		if hasVersion {
 			destination = append(appendVersion(destination, &it.record), it.stored...)
-			changedBytes += int64(len(destination) - start)
+			c.Summary.ChangedBytes += int64(len(destination) - start)
 		}
 	}
-	return destination, changedBytes
+	return destination, nil
 }

@@ -50,6 +50,8 @@ type keyTree struct {
 	keys        *table[keyRecord]
 	leaves      []*treeNode
 	freeLeafIDs []uint32
+	// isDeferred is set while a bulkIndex keeps its keys out of the tree.
+	isDeferred bool
 }
 
 func (n *treeNode) summarize() treeEntry {
@@ -101,6 +103,9 @@ func (t *keyTree) verifyEntries(entries []treeEntry) {
 // insert adds keyID, which must be absent. If isLargest it compares no keys and
 // leaves nodes full, which suits loading in key order.
 func (t *keyTree) insert(keyID uint32, liveCount int32, isLargest bool) {
+	if t.isDeferred {
+		return
+	}
 	if t.leaves == nil {
 		t.leaves = []*treeNode{&t.root}
 	}
@@ -235,6 +240,9 @@ func (t *keyTree) remove(keyID uint32) {
 
 // addLiveCount adds delta to the live count of keyID, which must be present.
 func (t *keyTree) addLiveCount(keyID uint32, delta int32) {
+	if t.isDeferred {
+		return
+	}
 	for node, index := t.locateKey(keyID); node != nil; node, index = node.getParent(), int(node.indexInParent) {
 		node.setEntry(index, treeEntry{node.entries[index].keyID, node.entries[index].liveCount + delta})
 	}
@@ -242,6 +250,9 @@ func (t *keyTree) addLiveCount(keyID uint32, delta int32) {
 
 // recordTombstone must follow each change that makes a tombstone at revision the latest version of keyID.
 func (t *keyTree) recordTombstone(keyID uint32, revision int64) {
+	if t.isDeferred {
+		return
+	}
 	leaf, _ := t.locateKey(keyID)
 	for node := leaf; node != nil && node.deleteRevision < revision; node = node.getParent() {
 		node.raiseDeleteRevision(revision)

@@ -3,8 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -191,100 +189,12 @@ func (v *View) FindReadableHistoryStart() (int64, error) {
 	return start, nil
 }
 
-// ScanVersionsFrom is ScanVersions for the versions that are retained at
-// compactRevision, which must be at least the view's.
-func (v *View) ScanVersionsFrom(compactRevision int64, visit func(Version) error) error {
-	if !v.transfer.hasChangesFrom(compactRevision) {
-		return ErrHistoryUnavailable
-	}
-	var cursor scanCursor
-	var items []item
-	var chain longChain
-	for isDone := false; !isDone; {
-		x, err := v.beginSession(modeRead)
-		if err == nil {
-			limit := len(items) + x.config.BatchKeys
-			isDone, err = x.scanVersions(&cursor, v.revision, compactRevision, func(_ []byte, version *versionRecord) bool {
-				items = append(items, x.copyItem(version, false))
-				return len(items) < limit
-			})
-		}
-		x.end()
-		if err != nil {
-			return err
-		}
-		// The last key's chain may continue in the next batch.
-		items = chain.takeItems(items)
-		if len(items) == 0 && !isDone {
-			continue
-		}
-		completeCount := len(items)
-		if !isDone {
-			completeCount, _ = slices.BinarySearchFunc(items, cursor.key, func(it item, key []byte) int { return bytes.Compare(it.key, key) })
-		}
-		slices.SortFunc(items[:completeCount], func(a, b item) int {
-			return cmp.Or(bytes.Compare(a.key, b.key), a.record.getChangeID().compare(b.record.getChangeID()))
-		})
-		if err = v.visitChain(&chain, visit); err == nil {
-			err = v.store.fetcher.visitItems(items[:completeCount], visit)
-		}
-		if err != nil {
-			if v.isClosed.Load() {
-				return ErrViewRevoked
-			} else if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-				return ErrImporting // Only an import frees the values of an open view.
-			}
-			return err
-		}
-		items = slices.Delete(items, 0, completeCount)
-		if len(items) >= v.store.config.BatchKeys {
-			chain.key = items[0].key
-		}
-	}
-	return nil
-}
-
 // countStepItems returns how many of items, at least one, make up one step.
 func (f *valueFetcher) countStepItems(items []item) (count int) {
 	for size := 0; count < len(items) && size < f.store.config.StepBytes; count++ {
 		size += int(items[count].record.length)
 	}
 	return count
-}
-
-func (f *valueFetcher) visitItems(items []item, visit func(Version) error) error {
-	for len(items) > 0 {
-		count := f.countStepItems(items)
-		if items[0].needsFetch() {
-			if err := f.fetchValues(items[:count]); err != nil {
-				return err
-			}
-		}
-		// Only a stored value shows its size after decompression.
-		for i, size := 0, 0; i < count; i++ {
-			size += items[i].estimateValueBytes()
-			if size >= f.store.config.StepBytes || i+1 < count && items[i+1].needsFetch() {
-				count = i + 1
-			}
-		}
-		keyValues, err := f.makeKeyValues(items[:count], true)
-		if err != nil {
-			return err
-		}
-		for i, keyValue := range keyValues {
-			items[i].stored = nil
-			err := visit(Version{
-				Key: keyValue.Key, Value: keyValue.Value, CreateRevision: keyValue.CreateRevision,
-				ModRevision: keyValue.ModRevision, Version: keyValue.Version, Lease: keyValue.Lease,
-				Sequence: items[i].record.sequence, IsTombstone: items[i].record.isTombstone(),
-			})
-			if err != nil {
-				return err
-			}
-		}
-		items = items[count:]
-	}
-	return nil
 }
 
 // HistoryHash is the result of HashKV.

@@ -29,6 +29,7 @@ func Convert(ctx context.Context, source Source, path string) (summary Summary, 
 		machine := state.NewMachine(state.Config{Store: mvcc.Config{Values: values}})
 		defer machine.Close()
 		builder := machine.Store().NewBuilder(values.writeValue)
+		defer builder.Close()
 		var capture *state.Capture
 		if capture, summary, err = opened.read(ctx, "reading", builder.Add); err != nil {
 			return err

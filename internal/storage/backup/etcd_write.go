@@ -1,13 +1,10 @@
 package backup
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"runtime"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -15,13 +12,6 @@ import (
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
-)
-
-const (
-	// taskBytes is the output of one step of an encoder, unless one leaf is larger.
-	taskBytes = 512 << 10
-	// maxEncoderCount, and a third of the processors, limit what a backup takes from the member that serves it.
-	maxEncoderCount = 4
 )
 
 // Progress lets the caller of WriteEtcd follow it.
@@ -64,8 +54,7 @@ func WriteEtcd(destination io.Writer, machine *state.Machine, progress Progress)
 	root := newSmallBucket(boltFlagBucket, names)
 	pageCount = root.assignPages(pageCount)
 
-	digest := sha256.New()
-	body := io.MultiWriter(destination, digest)
+	body := newHashingWriter(destination)
 	if _, err := body.Write(encodeBoltStart(&root.boltTree, pageCount)); err != nil {
 		return err
 	}
@@ -77,8 +66,7 @@ func WriteEtcd(destination io.Writer, machine *state.Machine, progress Progress)
 	if _, err := body.Write(encodeAppendix(capture)); err != nil {
 		return err
 	}
-	_, err = destination.Write(digest.Sum(nil))
-	return err
+	return body.writeTrailer()
 }
 
 // keyBucket is etcd's bucket of versions.
@@ -115,54 +103,35 @@ func (b *keyBucket) encodeMarker() []byte {
 	return appendEtcdRevision(nil, &mvcc.Version{ModRevision: b.markerRevision, IsTombstone: true})
 }
 
-// encodeTask is consecutive leaves. result receives one value, after which pages belongs to the receiver.
-type encodeTask struct {
-	leaves []boltNode
-	pages  []byte
-	result chan error
-}
-
 // write encodes the leaves on several goroutines, which end before it returns.
 func (b *keyBucket) write(destination io.Writer) error {
-	var encoders sync.WaitGroup
-	defer encoders.Wait()
-	tasks := make([]encodeTask, min(max(runtime.GOMAXPROCS(0)/3, 1), maxEncoderCount))
-	remaining := b.leaves
-	startTask := func(task *encodeTask) {
+	pool := newEncoderPool(destination)
+	defer pool.close()
+	for remaining := b.leaves; len(remaining) > 0; {
 		count := 0
 		for size := 0; count < len(remaining) && size < taskBytes; count++ {
 			size += remaining[count].usedBytes
 		}
-		task.leaves, task.result, remaining = remaining[:count], make(chan error, 1), remaining[count:]
-		if isLast := len(remaining) == 0; count > 0 {
-			encoders.Go(func() { task.result <- b.encodeLeaves(task, isLast) })
-		}
-	}
-	for i := range tasks {
-		startTask(&tasks[i])
-	}
-	var pages []byte
-	for i := 0; len(tasks[i].leaves) > 0; i = (i + 1) % len(tasks) {
-		if err := <-tasks[i].result; err != nil {
-			return err
-		}
-		pages, tasks[i].pages = tasks[i].pages, pages
-		startTask(&tasks[i])
-		if _, err := destination.Write(pages); err != nil {
+		leaves, isLast := remaining[:count], count == len(remaining)
+		remaining = remaining[count:]
+		if err := pool.submit(func(pages []byte, _ int) ([]byte, error) { return b.encodeLeaves(pages, leaves, isLast) }); err != nil {
 			return err
 		}
 		if b.report != nil {
 			b.report(1 - float64(len(remaining))/float64(len(b.leaves)))
 		}
 	}
+	if err := pool.flush(); err != nil {
+		return err
+	}
 	return b.writeBranches(destination)
 }
 
-func (b *keyBucket) encodeLeaves(task *encodeTask, isLast bool) (err error) {
-	encoder := leafEncoder{pages: task.pages[:0], leaves: task.leaves}
+func (b *keyBucket) encodeLeaves(pages []byte, leaves []boltNode, isLast bool) (result []byte, err error) {
+	encoder := leafEncoder{pages: pages, leaves: leaves}
 	hasMarker := isLast && b.markerRevision != 0
 	versionCount := 0
-	for _, leaf := range task.leaves {
+	for _, leaf := range leaves {
 		versionCount += leaf.elementCount
 	}
 	if hasMarker {
@@ -174,8 +143,7 @@ func (b *keyBucket) encodeLeaves(task *encodeTask, isLast bool) (err error) {
 	if err == nil && hasMarker {
 		_, err = encoder.addPair(0, b.encodeMarker(), 0)
 	}
-	task.pages = encoder.getPages()
-	return err
+	return encoder.getPages(), err
 }
 
 func (b *keyBucket) encodeVersions(encoder *leafEncoder, versionCount int) error {

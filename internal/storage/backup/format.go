@@ -3,11 +3,11 @@
 // A backup is in etcd's format (etcd.go, appendix.go), which etcd and its tools read too,
 // or in the compact format, which is:
 //
-//	magic "steadykv backup\n" | format version 4 bytes | zstd frame |
+//	magic "steadykv backup\n" | format version 4 bytes | zstd frames |
 //	zeros up to a multiple of 512 bytes | SHA-256 of everything before it
 //
 // etcd clients accept a download only with that padding and trailer. The zstd
-// frame holds records, each with a uvarint length prefix: state.AppendCapture,
+// frames hold records, each with a uvarint length prefix: state.AppendCapture,
 // one record for each version, those of a key in revision order, and an empty
 // record. Integers in a version are varints:
 //
@@ -19,12 +19,12 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -42,26 +42,11 @@ const (
 	maxRecordBytes = 1 << 30
 	// windowBytes is the zstd window, which bounds the memory of both sides.
 	windowBytes = 4 << 20
+	// A record of at most recordBufferBytes is read without a copy.
+	recordBufferBytes = 128 << 10
 	// decoderCount goroutines decompress ahead of a reader.
 	decoderCount = 4
 )
-
-// WriteCompact writes a backup of the current state of machine, with its retained
-// history, to destination. Writes and compactions continue meanwhile, but the
-// history that the backup needs is not freed until it returns. History that
-// machine has not backfilled, or that needs an unavailable value, is marked as compacted.
-func WriteCompact(destination io.Writer, machine *state.Machine) error {
-	capture, view, err := openBackupView(machine)
-	if err != nil {
-		return err
-	}
-	defer view.Close()
-
-	// One thread limits what a backup takes from the member that serves it.
-	return writeFile(destination, magic, 1, state.AppendCapture(nil, capture), func(visit func(mvcc.Version) error) error {
-		return view.ScanVersionsFrom(capture.CompactRevision, visit)
-	})
-}
 
 // VersionScanner calls visit for a series of versions, those of one key in revision order, and fails with its error.
 type VersionScanner func(visit func(mvcc.Version) error) error
@@ -80,20 +65,23 @@ func countEncoderThreads() int {
 // writeFile writes the compact format with fileMagic and firstRecord.
 func writeFile(destination io.Writer, fileMagic string, threadCount int, firstRecord []byte, scan VersionScanner) error {
 	return writeEnvelope(destination, fileMagic, func(body io.Writer) error {
-		encoder, err := zstd.NewWriter(body, zstd.WithEncoderLevel(zstd.SpeedFastest),
-			zstd.WithEncoderConcurrency(threadCount), zstd.WithConcurrentBlocks(true), zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false))
-		if err != nil {
-			return err
-		}
+		encoder := newCompressor(threadCount, windowBytes)
+		encoder.Reset(body)
 		// Close also awaits the encoder's goroutines.
 		return cmp.Or(writeRecords(encoder, firstRecord, scan), encoder.Close())
 	})
 }
 
+func newCompressor(threadCount, windowSize int) *zstd.Encoder {
+	// NewWriter fails only for invalid options.
+	compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(threadCount),
+		zstd.WithConcurrentBlocks(true), zstd.WithWindowSize(windowSize), zstd.WithEncoderCRC(false))
+	return compressor
+}
+
 // writeEnvelope puts the header, the padding and the SHA-256 around the output of writeBody.
 func writeEnvelope(destination io.Writer, fileMagic string, writeBody func(io.Writer) error) error {
-	digest := sha256.New()
-	body := &countingWriter{Writer: io.MultiWriter(destination, digest)}
+	body := newHashingWriter(destination)
 	if _, err := body.Write(binary.LittleEndian.AppendUint32([]byte(fileMagic), formatVersion)); err != nil {
 		return err
 	}
@@ -103,8 +91,7 @@ func writeEnvelope(destination io.Writer, fileMagic string, writeBody func(io.Wr
 	if _, err := body.Write(make([]byte, (alignment-body.byteCount%alignment)%alignment)); err != nil {
 		return err
 	}
-	_, err := destination.Write(digest.Sum(nil))
-	return err
+	return body.writeTrailer()
 }
 
 // openBackupView returns the state that a backup holds. Unless it fails, the caller closes the view.
@@ -123,23 +110,30 @@ func openBackupView(machine *state.Machine) (*state.Capture, *mvcc.View, error) 
 }
 
 func writeRecords(destination io.Writer, firstRecord []byte, scan VersionScanner) error {
-	var record, framed []byte
-	writeRecord := func(record []byte) error {
-		framed = wire.AppendBytes(framed[:0], record)
-		_, err := destination.Write(framed)
+	records := recordWriter{destination: destination}
+	if err := records.writeRecord(firstRecord); err != nil {
 		return err
 	}
-	if err := writeRecord(firstRecord); err != nil {
+	if err := scan(records.writeVersion); err != nil {
 		return err
 	}
-	err := scan(func(version mvcc.Version) error {
-		record = appendVersion(record[:0], version)
-		return writeRecord(record)
-	})
-	if err != nil {
-		return err
-	}
-	return writeRecord(nil)
+	return records.writeRecord(nil)
+}
+
+type recordWriter struct {
+	destination    io.Writer
+	record, framed []byte
+}
+
+func (w *recordWriter) writeRecord(record []byte) error {
+	w.framed = wire.AppendBytes(w.framed[:0], record)
+	_, err := w.destination.Write(w.framed)
+	return err
+}
+
+func (w *recordWriter) writeVersion(version mvcc.Version) error {
+	w.record = appendVersion(w.record[:0], version)
+	return w.writeRecord(w.record)
 }
 
 func appendVersion(destination []byte, version mvcc.Version) []byte {
@@ -226,7 +220,7 @@ type recordReader struct {
 }
 
 func newRecordReader(source io.Reader) *recordReader {
-	return &recordReader{source: bufio.NewReader(source)}
+	return &recordReader{source: bufio.NewReaderSize(source, recordBufferBytes)}
 }
 
 // readRecord returns the next record, which is valid until the next call.
@@ -235,9 +229,14 @@ func (r *recordReader) readRecord() ([]byte, error) {
 	if err == nil && length > maxRecordBytes {
 		err = fmt.Errorf("length %d exceeds %d", length, maxRecordBytes)
 	}
-	r.buffer.Reset()
-	if err == nil {
+	var record []byte
+	if err == nil && length <= recordBufferBytes {
+		record, err = r.source.Peek(int(length))
+		_, _ = r.source.Discard(len(record))
+	} else if err == nil {
+		r.buffer.Reset()
 		_, err = io.CopyN(&r.buffer, r.source, int64(length))
+		record = r.buffer.Bytes()
 	}
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
@@ -245,16 +244,5 @@ func (r *recordReader) readRecord() ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read record: %w", err)
 	}
-	return r.buffer.Bytes(), nil
-}
-
-type countingWriter struct {
-	io.Writer
-	byteCount int64
-}
-
-func (w *countingWriter) Write(data []byte) (int, error) {
-	length, err := w.Writer.Write(data)
-	w.byteCount += int64(length)
-	return length, err
+	return slices.Clip(record), nil
 }

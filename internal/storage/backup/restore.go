@@ -110,6 +110,7 @@ func fillDirectory(ctx context.Context, options RestoreOptions, creation *storag
 
 func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machine, writeValue mvcc.ValueWriter, options RestoreOptions, origin uint64) (Summary, error) {
 	builder := machine.Store().NewBuilder(writeValue)
+	defer builder.Close()
 	capture, summary, err := opened.read(ctx, "restoring", builder.Add)
 	if err != nil {
 		return Summary{}, err

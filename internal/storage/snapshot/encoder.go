@@ -1,6 +1,10 @@
 package snapshot
 
-import "github.com/klauspost/compress/zstd"
+import (
+	"github.com/klauspost/compress/zstd"
+
+	"steadykv.example/steadykv/internal/kv/mvcc"
+)
 
 const (
 	// minCompressedRecordBytes is the smallest record that zstd is tried on.
@@ -15,14 +19,34 @@ type responseEncoder struct {
 	zstd               *zstd.Encoder
 	skipCount          int
 	record, compressed []byte
+	// If view is set, the encoder owns it, and record still lacks chunk.
+	view  *mvcc.View
+	chunk mvcc.TransferChunk
 }
 
-// encodeResponse returns the message for next, which the caller owns.
-func (e *responseEncoder) encodeResponse(next response) []byte {
+// encodeResponse returns the message for next, which the caller owns. It is a rejection if a value cannot be read.
+func (e *responseEncoder) encodeResponse(next response) (message []byte, isLast bool) {
+	if e.view != nil {
+		err := e.appendChunk()
+		e.view.Close()
+		e.view, next.summary = nil, e.chunk.Summary
+		if err != nil {
+			next.reject(err)
+		}
+	}
 	if next.bodyKind == bodyRecord {
 		next.bodyKind, next.body = e.compressRecord()
 	}
-	return next.encode()
+	return next.encode(), next.summary.IsLast
+}
+
+func (e *responseEncoder) appendChunk() (err error) {
+	e.record, err = e.chunk.AppendEncoded(e.record)
+	return err
+}
+
+func (r *response) reject(cause error) {
+	r.bodyKind, r.body, r.summary = bodyRejection, []byte(cause.Error()), mvcc.ChunkSummary{IsLast: true}
 }
 
 // compressRecord applies zstd where it pays. Each value is compressed already,

@@ -150,6 +150,11 @@ func (r *Receiver) applyResponse(now time.Duration, decoded receivedResponse) (i
 	if err := r.applyRecord(record); err != nil {
 		return true, err
 	}
+	if r.streamPhase == PhaseState {
+		if err := r.config.Machine.Store().Receiver().ReserveKeys(decoded.summary.RemainingKeys); err != nil {
+			return true, err
+		}
+	}
 	r.meter.addResponse(now, decoded.messageBytes, &decoded.response)
 	r.roundBytes += decoded.summary.ChangedBytes
 	if decoded.summary.IsLast {

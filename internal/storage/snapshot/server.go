@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -27,8 +28,8 @@ const (
 	stateWindow = 10
 	// historyWindow keeps at most 1 MiB ahead of log entries on a shared link.
 	historyWindow = 4
-	// encoderCount responses of a stream are built or compressed at once. Compression takes twice as long as building.
-	encoderCount = 4
+	// Half of the processors, within these bounds, read the values of a stream's responses and compress them. That takes six times as long as the scan.
+	minEncoderCount, maxEncoderCount = 2, 6
 
 	// maxStreams bounds the source's memory. Further connections wait.
 	maxStreams = 8
@@ -129,15 +130,16 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots
 		return
 	}
 	defer release()
+	encoderCount := min(max(runtime.GOMAXPROCS(0)/2, minEncoderCount), maxEncoderCount)
 	unacknowledged, responses := make(chan struct{}, window), make(chan chan []byte, encoderCount)
 	workers.Go(func() {
 		defer close(responses)
 		defer stream.Close()
-		produceResponses(ctx, stream, isLearner && isBulk, unacknowledged, responses)
+		produceResponses(ctx, stream, isLearner && isBulk, responses)
 	})
 	workers.Go(func() {
 		for next := range responses {
-			if writeFrame(connection, <-next) != nil {
+			if !send(ctx, unacknowledged, struct{}{}) || writeFrame(connection, <-next) != nil {
 				cancel()
 			}
 		}
@@ -154,21 +156,22 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots
 	}
 }
 
-// produceResponses builds a response for each free element of unacknowledged. It queues a channel that receives
-// the message, so that several can be compressed at once. A paced stream uses one processor, for a part of the time.
-func produceResponses(ctx context.Context, stream *Stream, isPaced bool, unacknowledged chan<- struct{}, responses chan<- chan []byte) {
+// produceResponses builds a response for each free element of responses. It queues a channel that receives
+// the message, so that as many can be encoded at once. A paced stream uses one processor, for a part of the time.
+func produceResponses(ctx context.Context, stream *Stream, isPaced bool, responses chan<- chan []byte) {
 	var encoding sync.WaitGroup
 	defer encoding.Wait()
-	idleEncoders := make(chan *responseEncoder, encoderCount)
-	for range encoderCount {
+	idleEncoders := make(chan *responseEncoder, cap(responses))
+	for range cap(responses) {
 		idleEncoders <- &responseEncoder{}
 	}
 	var pacer learnerPacer
-	for send(ctx, unacknowledged, struct{}{}) {
+	for ctx.Err() == nil {
 		encoder, message, startTime := <-idleEncoders, make(chan []byte, 1), time.Now()
 		next := stream.buildResponse(encoder)
 		encoding.Go(func() {
-			message <- encoder.encodeResponse(next)
+			encoded, _ := encoder.encodeResponse(next)
+			message <- encoded
 			idleEncoders <- encoder
 		})
 		if isPaced {

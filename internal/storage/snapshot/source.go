@@ -71,18 +71,17 @@ func (s *Stream) Close() {
 
 // Next returns the next response, which the caller owns.
 func (s *Stream) Next() (message []byte, isLast bool) {
-	next := s.buildResponse(&s.encoder)
-	return s.encoder.encodeResponse(next), next.summary.IsLast
+	return s.encoder.encodeResponse(s.buildResponse(&s.encoder))
 }
 
-// buildResponse returns the next response, whose record it leaves in encoder.
+// buildResponse returns the next response, whose record it leaves to encoder. The caller must pass it to encodeResponse.
 func (s *Stream) buildResponse(encoder *responseEncoder) response {
 	next := response{bodyKind: bodyRecord, appliedBytes: s.source.Machine.Store().Stats().AppliedBytes}
 	if s.err == nil {
 		next.summary, s.err = s.buildRecord(encoder)
 	}
 	if s.err != nil {
-		next.bodyKind, next.body, next.summary.IsLast = bodyRejection, []byte(s.err.Error()), true
+		next.reject(s.err)
 	}
 	if next.summary.IsLast {
 		s.Close()
@@ -120,8 +119,16 @@ func (s *Stream) buildRecord(encoder *responseEncoder) (summary mvcc.ChunkSummar
 	} else {
 		encoder.record = state.AppendKeysRecordHeader(encoder.record[:0], s.capture.Position)
 	}
+	if !s.request.isFinal {
+		// The values are read beside the scan for the next chunk.
+		if err := s.view.CollectTransferChunk(&encoder.chunk, &s.request.chunks, chunkBytes); err != nil {
+			return summary, err
+		}
+		encoder.view, s.view = s.view, nil
+		return encoder.chunk.Summary, nil
+	}
 	encoder.record, summary, err = s.view.AppendTransferChunk(encoder.record, &s.request.chunks, chunkBytes)
-	if summary.IsLast && s.request.isFinal {
+	if summary.IsLast {
 		s.metadata, summary.IsLast = state.AppendCapture(nil, s.capture), false
 	}
 	return summary, err

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+)
+
+// frameWindowBytes is the zstd window of the frame of one task, which it usually covers.
+const frameWindowBytes = 2 * taskBytes
+
+// WriteCompact writes a backup of the current state of machine, with its retained
+// history, to destination. Writes and compactions continue meanwhile, but the
+// history that the backup needs is not freed until it returns. History that
+// machine has not backfilled, or that needs an unavailable value, is marked as compacted.
+func WriteCompact(destination io.Writer, machine *state.Machine) error {
+	capture, view, err := openBackupView(machine)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	return writeEnvelope(destination, magic, func(body io.Writer) error {
+		frames := &frameWriter{pool: newEncoderPool(body)}
+		defer frames.pool.close()
+		err := frames.submit(func(records *recordWriter) error { return records.writeRecord(state.AppendCapture(nil, capture)) })
+		if err != nil {
+			return err
+		}
+		err = view.ScanBatchesFrom(capture.CompactRevision, taskBytes, func(batch *mvcc.VersionBatch) error {
+			return frames.submit(func(records *recordWriter) error { return batch.Visit(records.writeVersion) })
+		})
+		if err == nil {
+			err = frames.submit(func(records *recordWriter) error { return records.writeRecord(nil) })
+		}
+		if err != nil {
+			return err
+		}
+		return frames.pool.flush()
+	})
+}
+
+// frameWriter compresses each series of records into a zstd frame of its own.
+type frameWriter struct {
+	pool        *encoderPool
+	compressors [maxEncoderCount]*zstd.Encoder
+}
+
+func (w *frameWriter) submit(writeRecords func(*recordWriter) error) error {
+	return w.pool.submit(func(destination []byte, encoderIndex int) ([]byte, error) {
+		if w.compressors[encoderIndex] == nil {
+			w.compressors[encoderIndex] = newCompressor(1, frameWindowBytes)
+		}
+		compressor, frame := w.compressors[encoderIndex], bytes.NewBuffer(destination)
+		compressor.Reset(frame)
+		err := cmp.Or(writeRecords(&recordWriter{destination: compressor}), compressor.Close())
+		return frame.Bytes(), err
+	})
+}
