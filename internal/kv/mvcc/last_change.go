@@ -15,7 +15,7 @@ const (
 )
 
 // FindLastChanges returns for each of at most PrefetchGroupKeys ranges a revision after which the range has no change
-// up to the current revision, and after which ReadChanges could read it. Most resumed watches have missed nothing.
+// up to the current revision, and after which ReadChanges with IncludesCompacted could read it. Most resumed watches have missed nothing.
 // This shows that with one hold of the lock for all of them, and with overlapping cache misses.
 func (s *Store) FindLastChanges(ranges []keyrange.Range) (revisions [PrefetchGroupKeys]int64) {
 	x, err := s.beginSession(modeRead)
@@ -36,11 +36,23 @@ func (s *Store) FindLastChanges(ranges []keyrange.Range) (revisions [PrefetchGro
 	}
 	x.prefetchKeyLookups(singleKeys)
 	x.prefetchSearches(startKeys)
+	firstRevision := x.findFirstReadable()
 	for i, keys := range ranges {
-		// A key whose tombstone is compacted may be gone.
-		revisions[i] = x.findLastChange(keys, max(x.baseCompactRevision-1, 0))
+		// A key whose tombstone is below firstRevision may be gone.
+		revisions[i] = x.findLastChange(keys, firstRevision-1)
 	}
 	return revisions
+}
+
+// findFirstReadable returns the lowest revision from which the store has all changes, compacted or not, if it has those
+// from its compact revision. The result holds until the session releases its lock, which trimming needs.
+func (x *session) findFirstReadable() int64 {
+	compactRevision := max(x.baseCompactRevision, 1)
+	keptRevision := max(x.retention.getDiscarded(), x.retention.bumpedRevision.Load(), 1)
+	if keptRevision < compactRevision && x.transfer.hasChangesFrom(keptRevision) {
+		return keptRevision
+	}
+	return compactRevision
 }
 
 // findLastChange returns the revision of the last change in keys, but at least minRevision, or UnknownRevision.

@@ -38,9 +38,9 @@ func TestFindLastChangesAgreesWithReadChanges(t *testing.T) {
 				continue
 			}
 			knownCount++
-			firstRevision := max(store.CompactRevision(), 1)
+			firstRevision := max(store.retention.getDiscarded(), 1)
 			events, _, err := store.ReadChanges(ChangeQuery{
-				FromRevision: firstRevision, MaxChanges: 1 << 20,
+				FromRevision: firstRevision, MaxChanges: 1 << 20, IncludesCompacted: true,
 				Select: func(key []byte) (isSelected, needsPrevious bool) { return ranges[i].Contains(key), false },
 			})
 			require.NoError(t, err)

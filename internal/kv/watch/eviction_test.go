@@ -18,7 +18,7 @@ func endEviction(t *testing.T, hub *Hub) {
 func TestRandomOperationsWithEvictionsMatchLinearScan(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(50) {
-		runModel(t, seed, true, counts)
+		runModel(t, seed, modelOptions{causesEvictions: true}, counts)
 		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}

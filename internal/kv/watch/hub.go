@@ -3,8 +3,8 @@
 //
 // A watcher is live or lagging. The dispatcher tails the store once for all live
 // watchers. A watcher lags if it starts in the past, if its stream's queue is
-// full, if it is too expensive, or if the store jumps over history. Replay takes lagging watchers of all streams
-// in batches. It reads the history of each narrow range through the key index, reads
+// full, if it is too expensive, or if the store jumps over history. A probe makes a new watcher live if it has missed no change.
+// Replay takes the other lagging watchers of all streams in batches. It reads the history of each narrow range through the key index, reads
 // the rest in scans that the watchers share, and makes them live again.
 //
 // Queues hold events only while memory allows. The sender of a slow client, or of a large
@@ -26,6 +26,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
@@ -52,6 +53,8 @@ const (
 	// maxLockedWatchers bounds the watchers that are added to or removed from the
 	// live index in one critical section.
 	maxLockedWatchers = 2048
+	// maxDefaultProbeWorkers keep Hub.mutex busy.
+	maxDefaultProbeWorkers = 4
 )
 
 // Source is the part of *mvcc.Store that a Hub uses.
@@ -92,6 +95,8 @@ type Config struct {
 	MaxExcessCost int
 	// ReplayWorkers is the number of goroutines of RunReplay.
 	ReplayWorkers int
+	// ProbeWorkers is the number of its goroutines for new watches with a past revision, which may use as many processors.
+	ProbeWorkers int
 }
 
 // Stats describes a Hub.
@@ -143,6 +148,8 @@ type Hub struct {
 	// checkedGapEnd is the end of the latest gap that checkNewGaps has seen.
 	checkedGapEnd int64
 	cost          dispatchCost
+	// probes are those between registerProbe and promoteUnchanged.
+	probes []*probe
 	// Scratch space of a dispatch step.
 	storage        stepStorage
 	matches        []match
@@ -157,6 +164,10 @@ type Hub struct {
 	nextStepKind        atomic.Uint32
 	replayNeeded        chan struct{}
 	hasReleasedRevision atomic.Bool
+
+	unprobedStreams replayQueue
+	// probeNeeded wakes the first goroutine of runProbes, and probeBacklog another one.
+	probeNeeded, probeBacklog chan struct{}
 
 	idleRecords *resume.Records
 	// RecordIdleWatches has work if isRecordingDue is set, or recordedCompaction is not the compact revision.
@@ -182,8 +193,9 @@ func NewHub(config Config) *Hub {
 	config.MaxStepChanges = cmp.Or(config.MaxStepChanges, DefaultMaxStepChanges)
 	config.MaxStepBytes = cmp.Or(config.MaxStepBytes, DefaultMaxStepBytes)
 	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
+	config.ProbeWorkers = cmp.Or(config.ProbeWorkers, min(max(processors.GetSizingCount()/2, 1), maxDefaultProbeWorkers))
 	config.MaxExcessCost = cmp.Or(config.MaxExcessCost, DefaultMaxExcessCost)
-	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
+	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1), probeNeeded: make(chan struct{}, 1), probeBacklog: make(chan struct{}, 1)}
 	h.idleRecords = resume.NewRecords(config.ProcessID, config.MaxWatcherBytes/recordShareDivisor/resume.RecordBytes)
 	h.live.buckets, h.chunks.reads = &h.buckets, newStepSemaphore(func() {})
 	h.advanceRevision(config.Source.Revision())
@@ -230,13 +242,16 @@ func (h *Hub) DispatchStep() DispatchResult {
 // dispatchRevisions passes the first revisions of [from, to], or demotes watchers that prevent it. The caller holds mutex.
 func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 	h.checkNewGaps()
-	if h.live.isEmpty() {
+	if h.live.isEmpty() && len(h.probes) == 0 {
 		h.advanceRevision(to)
 		return true
 	}
 	h.storage.selector.reset(&h.live)
 	query := h.buildQuery(&h.storage, h.storage.selector.selectKey, from, to)
 	query.IsTail, query.Prefetch = true, h.prefetchWatchers
+	if len(h.probes) > 0 {
+		query.Select = h.selectProbedKey
+	}
 	page, err := h.readChanges(query)
 	if err == nil {
 		h.storage.selector.truncatePage(&page)
@@ -244,6 +259,7 @@ func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 			return true
 		}
 		h.dispatchPage(&page)
+		h.advanceProbes(from, h.revision.Load())
 		if page.isNextLarge {
 			from = page.nextRevision
 			err = h.dispatchLargeRevision(from)

@@ -253,7 +253,14 @@ func newSmallHub(random *rand.Rand, source *fakeSource, fetch func(context.Conte
 	})
 }
 
-func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string]int) {
+// modelOptions adds behavior to runModel.
+type modelOptions struct {
+	causesEvictions bool
+	// interruptsProbes runs random operations, other probes included, between the stages of a probe.
+	interruptsProbes bool
+}
+
+func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string]int) {
 	random, source := rand.New(rand.NewPCG(seed, 0)), newFakeSource()
 	fetch, isPeerDown := newRemoteFetcher(source), false
 	hub := newSmallHub(random, source, func(ctx context.Context, request []byte) ([]byte, error) {
@@ -264,13 +271,13 @@ func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string
 		return fetch(ctx, request)
 	})
 	clients := []*modelClient{newModelClient(source, hub, counts), newModelClient(source, hub, counts), newModelClient(source, hub, counts)}
-	if causesEvictions {
+	if options.causesEvictions {
 		hub.config.MaxExcessCost = -1 // Every step above its budget evicts.
 		for i := range 90 {
 			clients[i%len(clients)].createRandom(random)
 		}
 	}
-	for range 600 {
+	runOperation := func() {
 		clientIndex := random.IntN(len(clients))
 		client := clients[clientIndex]
 		switch choice := random.IntN(200); {
@@ -303,8 +310,26 @@ func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string
 			clients[clientIndex] = newModelClient(source, hub, counts)
 		}
 	}
-	isPeerDown = false
-	if causesEvictions {
+	if depth := 0; options.interruptsProbes {
+		source.interruptProbe = func() {
+			depth++
+			for i := random.IntN(12); i > 0 && depth <= 2; i-- {
+				runOperation()
+			}
+			depth--
+			for _, p := range hub.probes {
+				counts["dispatched keys"] += len(p.dispatchedKeys)
+				if p.revision != hub.revision.Load() {
+					counts["overtaken probes"]++
+				}
+			}
+		}
+	}
+	for range 600 {
+		runOperation()
+	}
+	isPeerDown, source.interruptProbe = false, nil
+	if options.causesEvictions {
 		endEviction(t, hub)
 	}
 	for _, client := range clients {
@@ -321,7 +346,7 @@ func runModel(t *testing.T, seed uint64, causesEvictions bool, counts map[string
 func TestRandomOperationsMatchLinearScan(t *testing.T) {
 	counts := map[string]int{}
 	for seed := range uint64(400) {
-		runModel(t, seed, false, counts)
+		runModel(t, seed, modelOptions{}, counts)
 		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
 		}

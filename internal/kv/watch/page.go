@@ -113,13 +113,16 @@ func (c *scan) readPage(ctx context.Context, storage *stepStorage, endRevision, 
 func (c *scan) promoteReaders() {
 	remainingCount := c.readerCount - maxLockedWatchers
 	c.trimReaders(func(r *reader) bool {
-		return c.readerCount == remainingCount || r.updateWatcher(func(s *Stream, w *watcher) bool {
-			c.hub.insertLive(w, c.hub.buckets.getRange(w.bucket))
-			w.isEvicted = false
-			s.addLaggingCount(-1)
-			return false
-		})
+		return c.readerCount == remainingCount || r.updateWatcher((*Stream).promoteWatcher)
 	})
+}
+
+// promoteWatcher makes the lagging watcher w live, and returns false for reader.updateWatcher. It requires both locks.
+func (s *Stream) promoteWatcher(w *watcher) bool {
+	s.hub.insertLive(w, s.hub.buckets.getRange(w.bucket))
+	w.isEvicted = false
+	s.addLaggingCount(-1)
+	return false
 }
 
 // enqueuePage queues page for the readers and advances the cursor.

@@ -33,6 +33,15 @@ func (h *Hub) prefetchWatchers(keys [][]byte) {
 	h.prefetchBuckets(ids)
 }
 
+// prefetchInsertions loads the parts of the live index at which watchers will be inserted. The caller holds mutex.
+func (h *Hub) prefetchInsertions(watchers []probedWatcher) {
+	keys := make([][]byte, 0, mvcc.PrefetchGroupKeys)
+	for i := range watchers {
+		keys = append(keys, watchers[i].keys.Key)
+	}
+	h.prefetchWatchers(keys)
+}
+
 // appendFirst appends the first bucket with the hash of key, if there is one and ids has room.
 func (m bucketMap) appendFirst(ids []bucketID, key []byte) []bucketID {
 	if len(m) == 0 || len(ids) == cap(ids) {

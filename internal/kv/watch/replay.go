@@ -36,7 +36,7 @@ const (
 	stepKindCount
 )
 
-// replayQueue holds the streams that have waiting watchers and room for their events.
+// replayQueue holds streams that wait for a step. Those in Hub.replays have waiting watchers and room for their events.
 type replayQueue struct {
 	mutex   sync.Mutex
 	streams fifo[*Stream]
@@ -97,7 +97,7 @@ func (h *Hub) releaseIdle() {
 	h.chunks.rotate()
 }
 
-// RunReplay calls Replay from Config.ReplayWorkers goroutines until ctx ends.
+// RunReplay takes the steps of Replay on its own goroutines until ctx ends.
 func (h *Hub) RunReplay(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() {
@@ -105,12 +105,16 @@ func (h *Hub) RunReplay(ctx context.Context) {
 			h.releaseIdle()
 		}
 	})
+	workers.Go(func() { h.runProbes(ctx, h.probeNeeded) })
+	for range h.config.ProbeWorkers - 1 {
+		workers.Go(func() { h.runProbes(ctx, h.probeBacklog) })
+	}
 	steps := newStepSemaphore(h.requestReplay)
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
 			for ctx.Err() == nil {
 				didWork, err := false, error(nil)
-				steps.run(func() { didWork, err = h.Replay(ctx) })
+				steps.run(func() { didWork, err = h.runReplayStep(ctx) })
 				if err != nil && !h.replays.hasStreams() && !h.scans.hasScans() {
 					time.Sleep(replayRetryDelay)
 				} else if !didWork {
@@ -128,6 +132,15 @@ func (h *Hub) RunReplay(ctx context.Context) {
 // Replay takes one bounded step for lagging watchers, and reports whether there was one.
 // It may block on the disk or on FetchRemote. A later step repeats a read that failed.
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
+	// The probes of a burst go first, so that its changed watchers share their batches.
+	if h.runProbeStep() {
+		return true, nil
+	}
+	return h.runReplayStep(ctx)
+}
+
+// runReplayStep is Replay without the probes.
+func (h *Hub) runReplayStep(ctx context.Context) (didWork bool, err error) {
 	h.unloadQueues()
 	if h.hasReleasedRevision.Swap(false) {
 		h.ageRetainedRevisions(0)

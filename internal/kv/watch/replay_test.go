@@ -144,13 +144,13 @@ func (s *blockingSource) ReadChanges(query mvcc.ChangeQuery) ([]*mvccpb.Event, i
 func TestReplayRunsOneStepAtATimeUnlessItBlocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &blockingSource{fakeSource: newFakeSource(), unblocked: make(chan struct{})}
-		for range 4 {
-			source.write(testValue, "other")
+		for _, key := range []string{"missed", "other", "other", "other"} {
+			source.write(testValue, key)
 		}
 		hub := NewHub(Config{Source: source, MaxStepChanges: 1})
 		go hub.RunReplay(t.Context())
 		for expected := range int32(DefaultReplayWorkers) {
-			hub.NewStream(nil).Create(newRequest("idle", 2))
+			hub.NewStream(nil).Create(newRequest("missed", 2))
 			synctest.Wait()
 			if expected > 0 {
 				if source.blockedCount.Load() != expected {

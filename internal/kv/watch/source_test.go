@@ -28,6 +28,8 @@ type fakeSource struct {
 	readError                                                       error
 	// requiresScan makes every range exceed ChangeQuery.MaxRangeKeys, as an unbounded one does.
 	requiresScan bool
+	// interruptProbe, unless nil, runs before and after the read of FindLastChanges.
+	interruptProbe func()
 }
 
 func newFakeSource() *fakeSource {
@@ -85,6 +87,10 @@ func (f *fakeSource) RetainHistory(fromRevision int64) {
 }
 
 func (f *fakeSource) FindLastChanges(ranges []keyrange.Range) (revisions [mvcc.PrefetchGroupKeys]int64) {
+	if f.interruptProbe != nil {
+		f.interruptProbe()
+		defer f.interruptProbe()
+	}
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
 	for i, keys := range ranges {
@@ -94,7 +100,7 @@ func (f *fakeSource) FindLastChanges(ranges []keyrange.Range) (revisions [mvcc.P
 		}
 		isMatch := func(event *mvccpb.Event) bool { return keys.Contains(event.Kv.Key) }
 		revisions[i] = int64(len(f.revisions) - 1)
-		for revisions[i] >= max(f.compactRevision, 1) && !slices.ContainsFunc(f.revisions[revisions[i]], isMatch) {
+		for revisions[i] >= max(f.trimRevision, f.firstAvailable, 1) && !slices.ContainsFunc(f.revisions[revisions[i]], isMatch) {
 			revisions[i]--
 		}
 	}

@@ -58,6 +58,8 @@ type Stream struct {
 	dispatchedRevision int64
 	// waiting has the lagging watchers that are in no scan, and some that have ended.
 	waiting fifo[watcherReference]
+	// unprobed has the new lagging watchers, and some that have ended. The stream is in Hub.unprobedStreams unless it is empty.
+	unprobed fifo[watcherReference]
 	// isReplayScheduled is true while the stream is in the replayQueue.
 	isReplayScheduled                      bool
 	isProgressWaiter, isFinished, isClosed bool
@@ -171,7 +173,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	} else {
 		w.bucket = h.buckets.create(keys)
 		s.markLagging(w)
-		s.addWaiting(w)
+		s.addUnprobed(w)
 	}
 	if isCompacted {
 		s.endCompacted(w, compactRevision)

@@ -74,9 +74,13 @@ func (c *Client) RestorePlacement() (isRestored bool) {
 
 // maintain reconnects, reopens streams and sends their requests.
 func (c *Client) maintain(now time.Time) {
+	previousCount := len(c.ready)
 	c.ready = c.ready[:0]
 	for _, e := range c.endpoints {
 		c.maintainEndpoint(e, now)
+	}
+	if len(c.ready) != previousCount {
+		c.restartRotation()
 	}
 	if len(c.ready) == len(c.endpoints) || now.Sub(c.createdAt) > maxInitialWait {
 		for _, s := range c.streams {
@@ -134,9 +138,14 @@ func (c *Client) pickConnection() *connection {
 			return picked
 		}
 		c.ready = slices.Delete(c.ready, index, index+1)
+		c.restartRotation()
 	}
 	return nil
 }
+
+// restartRotation follows a change of the ready connections, after which grpc-go also starts at a random one.
+// Otherwise all streams of a dead member would move to the same survivor.
+func (c *Client) restartRotation() { c.pickCount = rand.IntN(max(len(c.ready), 1)) }
 
 func newHeader(method string, deadline time.Time) grpcclient.Header {
 	header := grpcclient.Header{Method: method, Deadline: deadline}
