@@ -19,6 +19,7 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/client/watchrelay"
 	"steadykv.example/steadykv/internal/consensus/routing"
@@ -33,6 +34,8 @@ const (
 	// processor. A stream pays for watchRequestGroupSize requests after it has made them.
 	maxWatchRequestRate   = 200_000
 	watchRequestGroupSize = 64
+	// maxResumptionProcessors may create watches with a start revision, whose events are late until then.
+	maxResumptionProcessors = 3
 	// watchRequestBurst is the work of a few milliseconds.
 	watchRequestBurst = 16 * watchRequestGroupSize
 )
@@ -53,13 +56,17 @@ type watchAuthorizer interface {
 type watchService struct {
 	fillHeader       func(*pb.ResponseHeader)
 	progressInterval time.Duration
-	requestLimiter   *rate.Limiter
+	// A token of requestLimiter pays for a watch with a start revision. Other requests take resumptionProcessors tokens.
+	requestLimiter       *rate.Limiter
+	resumptionProcessors int
 }
 
 func newWatchService(fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) *watchService {
+	processorCount := min(max(processors.GetSizingCount()/2, 1), maxResumptionProcessors)
 	return &watchService{
 		fillHeader: fillHeader, progressInterval: max(progressInterval, minWatchProgressInterval),
-		requestLimiter: rate.NewLimiter(maxWatchRequestRate, watchRequestBurst),
+		requestLimiter:       rate.NewLimiter(rate.Limit(processorCount*maxWatchRequestRate), processorCount*watchRequestBurst),
+		resumptionProcessors: processorCount,
 	}
 }
 
@@ -77,8 +84,9 @@ type watchSession struct {
 	// response belongs to SendResponses.
 	response borrowedMessage
 
-	requestCount  int
-	confirmations authConfirmations
+	// requestCount requests have cost unpaidTokens since the last payment.
+	requestCount, unpaidTokens int
+	confirmations              authConfirmations
 	// failedLookupDuration is the time that the stream has waited for idle records that it did not get.
 	failedLookupDuration time.Duration
 	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
@@ -276,12 +284,8 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	case request.GetProgressRequest() != nil:
 		w.stream.RequestProgress()
 	}
-	w.requestCount++
-	if w.requestCount%watchRequestGroupSize == 0 {
-		now := time.Now()
-		if delay := w.service.requestLimiter.ReserveN(now, watchRequestGroupSize).DelayFrom(now); delay > 0 && wait.Sleep(w.call.Context(), delay) != nil {
-			return w.call.GetCause()
-		}
+	if w.payForRequest(&request) != nil {
+		return w.call.GetCause()
 	}
 	w.backlogMutex.Lock()
 	defer w.backlogMutex.Unlock()
@@ -289,6 +293,26 @@ func (w *watchSession) HandleRequest(data []byte) error {
 		w.hasSent.Wait()
 	}
 	return nil
+}
+
+// payForRequest waits for the requestLimiter after each group of requests. It fails if the call ends meanwhile.
+func (w *watchSession) payForRequest(request *pb.WatchRequest) error {
+	tokenCount := w.service.resumptionProcessors
+	if request.GetCreateRequest().GetStartRevision() > 0 {
+		tokenCount = 1
+	}
+	w.requestCount++
+	w.unpaidTokens += tokenCount
+	if w.requestCount < watchRequestGroupSize {
+		return nil
+	}
+	now := time.Now()
+	delay := w.service.requestLimiter.ReserveN(now, w.unpaidTokens).DelayFrom(now)
+	w.requestCount, w.unpaidTokens = 0, 0
+	if delay == 0 {
+		return nil
+	}
+	return wait.Sleep(w.call.Context(), delay)
 }
 
 // HandleEOF lets the watches outlive the client's half of the stream, but not a forwarding member's.

@@ -141,7 +141,7 @@ func BenchmarkSelectRange(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 1))
 	formatObject := func(i int) string { return fmt.Sprintf("/registry/objects/%09d", i) }
 	for _, i := range random.Perm(rangeCount) {
-		x.insert(makeRange(formatObject(i*keysPerRange), formatObject((i+1)*keysPerRange)))
+		x.insert(makeRange(formatObject(i*keysPerRange), formatObject((i+1)*keysPerRange)), 0)
 	}
 	keys := make([][]byte, 1<<17)
 	for i := range keys {

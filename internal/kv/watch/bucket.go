@@ -87,6 +87,15 @@ func (t *bucketTable) create(keys keyrange.Range) bucketID {
 	return id
 }
 
+// obtain returns a bucket of keys with a reference for an index: spare, which is in no index, or a new one if that is 0.
+func (t *bucketTable) obtain(keys keyrange.Range, spare bucketID) bucketID {
+	if spare == 0 {
+		return t.create(keys)
+	}
+	t.get(spare).referenceCount.Add(1)
+	return spare
+}
+
 // release drops one reference.
 func (t *bucketTable) release(id bucketID) {
 	b := t.get(id)
@@ -127,12 +136,12 @@ func (m bucketMap) find(buckets *bucketTable, key []byte) bucketID {
 	return id
 }
 
-// add creates the bucket of keys, whose start key must be absent.
-func (m *bucketMap) add(buckets *bucketTable, keys keyrange.Range) bucketID {
+// add inserts the bucket of keys, whose start key must be absent.
+func (m *bucketMap) add(buckets *bucketTable, keys keyrange.Range, spare bucketID) bucketID {
 	if *m == nil {
 		*m = bucketMap{}
 	}
-	id, hash := buckets.create(keys), hashKey(keys.Key)
+	id, hash := buckets.obtain(keys, spare), hashKey(keys.Key)
 	buckets.get(id).nextCollision, (*m)[hash] = (*m)[hash], id
 	return id
 }

@@ -15,8 +15,8 @@ import (
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
-// The numbers of WatchResponse.watch_id and WatchResponse.events.
-const watchIDField, eventsField = 2, 11
+// The numbers of WatchResponse.watch_id, created and events.
+const watchIDField, createdField, eventsField = 2, 3, 11
 
 // sharedEvent is an event that is encoded once, as a field of a WatchResponse, for
 // all watchers that get it in one step.
@@ -110,8 +110,11 @@ func (r *queuedResponse) encode(isFragment bool, fillHeader func(*pb.ResponseHea
 	fillHeader(envelope.Header)
 	var storage [maxEnvelopeBytes]byte
 	encodedEnvelope := storage[:0]
-	if r.kind == kindEvents && !isFragment {
+	if r.kind == kindEvents && !isFragment || r.kind == kindCreated && !r.isIdleCreation {
 		encodedEnvelope = etcdwire.AppendInteger(etcdwire.AppendHeader(encodedEnvelope, envelope.Header), watchIDField, uint64(r.watchID))
+		if envelope.Created {
+			encodedEnvelope = etcdwire.AppendInteger(encodedEnvelope, createdField, 1)
+		}
 	} else {
 		encodedEnvelope, _ = proto.Marshal(envelope) // Only a string that is not UTF-8 causes an error.
 	}

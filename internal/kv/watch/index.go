@@ -18,18 +18,18 @@ func (x *index) isEmpty() bool {
 	return len(x.keys) == 0 && len(x.prefixes.lengths) == 0 && x.ranges.root == nil
 }
 
-// insert returns the bucket of keys, which it adds if it is absent.
-func (x *index) insert(keys keyrange.Range) bucketID {
+// insert returns the bucket of keys, which it adds if it is absent. spare is an argument of bucketTable.obtain.
+func (x *index) insert(keys keyrange.Range, spare bucketID) bucketID {
 	if keys.IsSingleKey() {
 		if id := x.keys.find(x.buckets, keys.Key); id != 0 {
 			return id
 		}
-		return x.keys.add(x.buckets, keys)
+		return x.keys.add(x.buckets, keys, spare)
 	}
-	if id := x.prefixes.insert(x.buckets, keys); id != 0 {
+	if id := x.prefixes.insert(x.buckets, keys, spare); id != 0 {
 		return id
 	}
-	return x.ranges.insert(x.buckets, keys)
+	return x.ranges.insert(x.buckets, keys, spare)
 }
 
 // remove takes a bucket out of the index, and drops the index's reference to it.
@@ -52,7 +52,11 @@ func (x *index) appendMatches(matches []bucketID, key []byte) []bucketID {
 
 // insertLive adds w to the live index as a watcher of keys. The caller holds mutex.
 func (h *Hub) insertLive(w *watcher, keys keyrange.Range) {
-	id := h.live.insert(keys)
+	spare := w.bucket
+	if spare != 0 && h.buckets.get(spare).head != 0 {
+		spare = 0 // Other watchers have kept it in the index.
+	}
+	id := h.live.insert(keys, spare)
 	b := h.buckets.get(id)
 	b.referenceCount.Add(1)
 	if w.bucket != 0 {

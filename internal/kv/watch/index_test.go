@@ -91,7 +91,7 @@ func TestRangeTreeGrowsAndShrinks(t *testing.T) {
 		if random.IntN(100) == 0 {
 			end = []string{max(end, generate()), unboundedEnd}[random.IntN(2)]
 		}
-		if b := tree.insert(&rows, makeRange(key, end)); !slices.Contains(buckets, b) {
+		if b := tree.insert(&rows, makeRange(key, end), 0); !slices.Contains(buckets, b) {
 			buckets = append(buckets, b)
 		}
 		checkMatches()

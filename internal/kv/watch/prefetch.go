@@ -109,6 +109,20 @@ func (n *rangeNode) prefetchAbbreviations() (sum uint64) {
 	return sum + uint64(n.entryCount) + uint64(n.prefix[len(n.prefix)/2])
 }
 
+// prefetchBounds loads the first range of each entry of n, which in a leaf is also the farthest.
+//
+//go:noinline
+func (n *rangeNode) prefetchBounds() (sum uint32) {
+	for i := range n.entries[:n.entryCount] {
+		sum += n.buckets.get(n.entries[i].first).keyLength
+	}
+	for i := range n.entries[:n.entryCount] {
+		bounds := n.buckets.getBounds(n.buckets.get(n.entries[i].first))
+		sum += uint32(bounds[0]) + uint32(bounds[len(bounds)-1])
+	}
+	return sum
+}
+
 // findCandidate returns the last entry that starts at or below key, if that may contain it. n may be nil.
 func (n *rangeNode) findCandidate(key []byte) *rangeEntry {
 	if n == nil {

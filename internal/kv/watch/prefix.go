@@ -32,7 +32,7 @@ func (t *prefixTable) findLength(length int) int {
 }
 
 // insert returns the bucket of keys, or 0 if the table cannot hold it.
-func (t *prefixTable) insert(buckets *bucketTable, keys keyrange.Range) bucketID {
+func (t *prefixTable) insert(buckets *bucketTable, keys keyrange.Range, spare bucketID) bucketID {
 	if !isPrefixRange(keys.Key, keys.End) {
 		return 0
 	}
@@ -46,7 +46,7 @@ func (t *prefixTable) insert(buckets *bucketTable, keys keyrange.Range) bucketID
 	} else {
 		return 0
 	}
-	return t.byPrefix.add(buckets, keys)
+	return t.byPrefix.add(buckets, keys, spare)
 }
 
 // remove deletes id and reports whether the table held it.

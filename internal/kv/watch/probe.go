@@ -163,18 +163,31 @@ func (h *Hub) promoteUnchanged(p *probe) {
 	defer h.mutex.Unlock()
 	h.probes = slices.DeleteFunc(h.probes, func(other *probe) bool { return other == p })
 	slices.SortFunc(p.dispatchedKeys, bytes.Compare)
-	liveRevision := h.revision.Load()
+	for i := range p.watchers {
+		probed := &p.watchers[i]
+		probed.isUnchanged = probed.isUnchanged && p.revision == h.revision.Load() && !p.hasDispatchedKey(probed.keys)
+	}
 	for watchers := range slices.Chunk(p.watchers, mvcc.PrefetchGroupKeys) {
 		h.prefetchInsertions(watchers)
-		for i := range watchers {
-			probed := &watchers[i]
-			probed.isUnchanged = probed.isUnchanged && p.revision == liveRevision && !p.hasDispatchedKey(probed.keys)
-			if probed.isUnchanged {
-				probed.nextRevision = liveRevision + 1
-				probed.updateWatcher((*Stream).promoteWatcher)
-			}
+		for len(watchers) > 0 {
+			watchers = watchers[0].stream.promoteProbed(watchers)
 		}
 	}
+}
+
+// promoteProbed promotes the unchanged watchers of s at the start of watchers, and returns those from the next stream on.
+// The caller holds Hub.mutex.
+func (s *Stream) promoteProbed(watchers []probedWatcher) []probedWatcher {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(watchers) > 0 && watchers[0].stream == s; watchers = watchers[1:] {
+		if w := s.resolveLagging(watchers[0].watcher); w != nil && watchers[0].isUnchanged {
+			w.nextRevision = s.hub.revision.Load() + 1
+			s.promoteWatcher(w)
+		}
+	}
+	s.respondToProgress()
+	return watchers
 }
 
 // hasDispatchedKey requires that dispatchedKeys is sorted.

@@ -52,7 +52,7 @@ func (c *scan) getRange(g *group) keyrange.Range { return c.hub.buckets.getRange
 
 // addReader adds r, whose nextRevision must not be below the cursor.
 func (c *scan) addReader(keys keyrange.Range, r reader) {
-	id := c.index.insert(keys)
+	id := c.index.insert(keys, 0)
 	b := c.hub.buckets.get(id)
 	if len(c.groups) == 0 || c.groups[b.groupIndex].bucket != id {
 		g := &group{bucket: id}

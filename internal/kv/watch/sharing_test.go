@@ -177,7 +177,7 @@ func TestKeysOfAnyLengthAndHashAreFoundAndReleased(t *testing.T) {
 	}
 	ids := make([]bucketID, watchCount)
 	for i := range ids {
-		ids[i] = hub.live.insert(keyrange.Range{Key: buildKey(i)})
+		ids[i] = hub.live.insert(keyrange.Range{Key: buildKey(i)}, 0)
 	}
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(watchCount) {
 		if matches := hub.live.appendMatches(nil, buildKey(i)); !slices.Equal(matches, ids[i:i+1]) {

@@ -134,11 +134,32 @@ func (n *rangeNode) summarize() rangeEntry {
 func (n *rangeNode) setEntries(entries []rangeEntry) {
 	n.entryCount = copy(n.entries[:], entries)
 	clear(n.entries[n.entryCount:])
+	n.selectPrefix()
+	n.abbreviateEntries()
+}
+
+// takeEntries is setEntries for the entries of source from start to end. It keeps their abbreviations unless the prefix grows.
+func (n *rangeNode) takeEntries(source *rangeNode, start, end int) {
+	sourcePrefixLength := source.prefixLength
+	copy(n.abbreviations[:], source.abbreviations[start:end])
+	n.entryCount = copy(n.entries[:], source.entries[start:end])
+	clear(n.entries[n.entryCount:])
+	n.selectPrefix()
+	if n.prefixLength != sourcePrefixLength {
+		n.abbreviateEntries()
+	}
+}
+
+func (n *rangeNode) selectPrefix() {
 	lastKey := n.getFirstKey(n.entries[n.entryCount-1])
 	maxLength := min(copy(n.prefix[:], n.getFirstKey(n.entries[0])), len(lastKey))
 	for n.prefixLength = 0; n.prefixLength < maxLength && n.prefix[n.prefixLength] == lastKey[n.prefixLength]; {
 		n.prefixLength++
 	}
+}
+
+func (n *rangeNode) abbreviateEntries() {
+	n.prefetchBounds()
 	for i, entry := range n.entries[:n.entryCount] {
 		n.abbreviations[i] = n.abbreviateEntry(entry)
 	}
@@ -175,12 +196,12 @@ func (n *rangeNode) removeEntry(index int) {
 }
 
 // insert returns the bucket of keys, and the new right sibling if n was split.
-func (n *rangeNode) insert(keys keyrange.Range) (b bucketID, sibling *rangeNode) {
+func (n *rangeNode) insert(keys keyrange.Range, spare bucketID) (b bucketID, sibling *rangeNode) {
 	index, isEqual := n.search(keys)
 	if n.entries[0].child != nil {
 		index = max(index, 0)
 		child := n.entries[index].child
-		b, sibling = child.insert(keys)
+		b, sibling = child.insert(keys, spare)
 		n.setEntry(index, child.summarize())
 		if sibling != nil {
 			n.insertEntry(index+1, sibling.summarize())
@@ -188,15 +209,15 @@ func (n *rangeNode) insert(keys keyrange.Range) (b bucketID, sibling *rangeNode)
 	} else if isEqual {
 		b = n.entries[index].first
 	} else {
-		b = n.buckets.create(keys)
+		b = n.buckets.obtain(keys, spare)
 		n.insertEntry(index+1, rangeEntry{first: b, farthest: b})
 	}
 	if n.entryCount < maxNodeEntries {
 		return b, nil
 	}
 	sibling = &rangeNode{buckets: n.buckets}
-	sibling.setEntries(n.entries[maxNodeEntries/2:])
-	n.setEntries(n.entries[:maxNodeEntries/2])
+	sibling.takeEntries(n, maxNodeEntries/2, maxNodeEntries)
+	n.takeEntries(n, 0, maxNodeEntries/2)
 	return b, sibling
 }
 
@@ -224,11 +245,11 @@ type rangeTree struct {
 }
 
 // insert returns the bucket of keys, which it adds if it is absent.
-func (t *rangeTree) insert(buckets *bucketTable, keys keyrange.Range) bucketID {
+func (t *rangeTree) insert(buckets *bucketTable, keys keyrange.Range, spare bucketID) bucketID {
 	if t.root == nil {
 		t.root = &rangeNode{buckets: buckets}
 	}
-	b, sibling := t.root.insert(keys)
+	b, sibling := t.root.insert(keys, spare)
 	if sibling != nil {
 		entries := []rangeEntry{t.root.summarize(), sibling.summarize()}
 		t.root = &rangeNode{buckets: buckets}
