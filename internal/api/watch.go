@@ -86,7 +86,10 @@ type watchSession struct {
 
 	// requestCount requests have cost unpaidTokens since the last payment.
 	requestCount, unpaidTokens int
-	confirmations              authConfirmations
+	series                     watchSeries
+	// releaseMutex guards isReleasing, which is set while releaseHeldWatches runs.
+	releaseMutex sync.Mutex
+	isReleasing  bool
 	// failedLookupDuration is the time that the stream has waited for idle records that it did not get.
 	failedLookupDuration time.Duration
 	// hasSent wakes a HandleRequest that waits for a backlog to shrink.
@@ -269,15 +272,8 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	// Like etcd, it ignores a request of an unknown type.
 	switch {
 	case request.GetCreateRequest() != nil:
-		c, isMemberCall := w.call.(*call)
-		if isMemberCall && (request.GetCreateRequest().StartRevision == 0 || c.needsCurrentAuthState() && !w.confirmations.isShared(time.Now())) {
-			if err := c.waitForCurrentRevision(); err != nil {
-				return err
-			}
-			w.confirmations.record(time.Now())
-		}
-		for !w.createWatch(request.GetCreateRequest(), isMemberCall && c.mayWaitForWatchMemory(request.GetCreateRequest())) {
-			c.waitForWatchMemory(w.stream, request.GetCreateRequest())
+		if err := w.handleCreation(request.GetCreateRequest()); err != nil {
+			return err
 		}
 	case request.GetCancelRequest() != nil:
 		w.stream.Cancel(request.GetCancelRequest().WatchId)

@@ -24,6 +24,7 @@ type modelWatch struct {
 	isCompacted  bool
 	// compactedStart is the start revision if that was the compact revision at creation.
 	compactedStart int64
+	isHeld         bool
 }
 
 func (w *modelWatch) scanHistory(source *fakeSource, to int64) []*mvccpb.Event {
@@ -99,7 +100,7 @@ func (c *modelClient) createRandom(random *rand.Rand) {
 	if random.IntN(4) == 0 {
 		request.Filters = append(request.Filters, pb.WatchCreateRequest_FilterType(random.IntN(2)))
 	}
-	w := &modelWatch{request: request, nextRevision: request.StartRevision}
+	w := &modelWatch{request: request, nextRevision: request.StartRevision, isHeld: c.stream.isHolding}
 	c.creating = append(c.creating, w)
 	c.source.compactionMutex.RLock()
 	defer c.source.compactionMutex.RUnlock()
@@ -191,6 +192,8 @@ func (c *modelClient) checkResponse(response *pb.WatchResponse) error {
 		if w.nextRevision >= response.CompactRevision || response.CompactRevision > c.source.CompactRevision() {
 			return fmt.Errorf("false compaction at nextRevision=%d", w.nextRevision)
 		}
+	case w.isHeld && len(response.Events) > 0:
+		return errors.New("events for a held watch")
 	case response.Fragment:
 		c.counts["fragment"]++
 		w.fragments = append(w.fragments, response.Events...)
@@ -258,6 +261,8 @@ type modelOptions struct {
 	causesEvictions bool
 	// interruptsProbes runs random operations, other probes included, between the stages of a probe.
 	interruptsProbes bool
+	// holdsWatches creates some watches as held, and releases them later.
+	holdsWatches bool
 }
 
 func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string]int) {
@@ -280,6 +285,9 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 	runOperation := func() {
 		clientIndex := random.IntN(len(clients))
 		client := clients[clientIndex]
+		if options.holdsWatches {
+			client.holdOrRelease(random)
+		}
 		switch choice := random.IntN(200); {
 		case choice < 40:
 			writeRandom(random, source)
@@ -333,6 +341,7 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 		endEviction(t, hub)
 	}
 	for _, client := range clients {
+		client.releaseHeld()
 		client.checkComplete(t)
 		client.stream.Close()
 	}

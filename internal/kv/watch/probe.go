@@ -182,7 +182,7 @@ func (s *Stream) promoteProbed(watchers []probedWatcher) []probedWatcher {
 	defer s.mutex.Unlock()
 	for ; len(watchers) > 0 && watchers[0].stream == s; watchers = watchers[1:] {
 		if w := s.resolveLagging(watchers[0].watcher); w != nil && watchers[0].isUnchanged {
-			w.nextRevision = s.hub.revision.Load() + 1
+			w.nextRevision = max(w.nextRevision, s.hub.revision.Load()+1)
 			s.promoteWatcher(w)
 		}
 	}

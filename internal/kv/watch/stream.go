@@ -60,6 +60,9 @@ type Stream struct {
 	waiting fifo[watcherReference]
 	// unprobed has the new lagging watchers, and some that have ended. The stream is in Hub.unprobedStreams unless it is empty.
 	unprobed fifo[watcherReference]
+	// held has the watchers that were created with isHolding since the last TakeHeld.
+	held      HeldWatchers
+	isHolding bool
 	// isReplayScheduled is true while the stream is in the replayQueue.
 	isReplayScheduled                      bool
 	isProgressWaiter, isFinished, isClosed bool
@@ -168,18 +171,28 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	w.nextRevision = cmp.Or(firstRevision, revision+1)
 	compactRevision := h.config.Source.CompactRevision()
 	w.startsAtCompaction = w.startRevision == compactRevision && !resume.IsMarked(request)
-	if w.nextRevision > h.revision.Load() {
-		h.insertLive(w, keys)
-	} else {
-		w.bucket = h.buckets.create(keys)
-		s.markLagging(w)
-		s.addUnprobed(w)
-	}
+	s.startWatcher(w, keys)
 	if isCompacted {
 		s.endCompacted(w, compactRevision)
 	}
 	s.endIfStartIsLost(w, h.config.Source.RevisionGaps())
 	return true
+}
+
+// startWatcher makes the new watcher w live, or lets it lag. It requires the locks of TryCreate.
+func (s *Stream) startWatcher(w *watcher, keys keyrange.Range) {
+	h := s.hub
+	if w.nextRevision > h.revision.Load() && !s.isHolding {
+		h.insertLive(w, keys)
+		return
+	}
+	w.bucket = h.buckets.create(keys)
+	s.markLagging(w)
+	if s.isHolding {
+		s.held = append(s.held, h.makeReference(w))
+	} else {
+		s.addUnprobed(w)
+	}
 }
 
 // Reject queues the response to a create request that fails with reason.

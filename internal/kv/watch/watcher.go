@@ -38,7 +38,7 @@ type watcherState uint8
 const (
 	stateEnded   watcherState = iota // canceled or compacted
 	stateLive                        // in Hub.live
-	stateLagging                     // in Stream.waiting or in a scan
+	stateLagging                     // held, or waiting for a probe or a batch, or in one of those or a scan
 )
 
 // watcherID is a row of Hub.watchers, not the ID that the client knows.
