@@ -132,11 +132,13 @@ func (h *Hub) RunReplay(ctx context.Context) {
 // Replay takes one bounded step for lagging watchers, and reports whether there was one.
 // It may block on the disk or on FetchRemote. A later step repeats a read that failed.
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
-	// The probes of a burst go first, so that its changed watchers share their batches.
-	if h.runProbeStep() {
-		return true, nil
+	// The probes of one batch go first, so that its changed watchers stay together.
+	probeCount := 0
+	for probeCount < maxLockedWatchers/maxProbedWatchers && h.runProbeStep() {
+		probeCount++
 	}
-	return h.runReplayStep(ctx)
+	didWork, err = h.runReplayStep(ctx)
+	return didWork || probeCount > 0, err
 }
 
 // runReplayStep is Replay without the probes.
