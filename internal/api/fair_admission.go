@@ -12,9 +12,6 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
-// responseTimeDivisor divides the timeout of a scan into the part that is kept for its response.
-const responseTimeDivisor = 5
-
 // gatedMember implements fairness.Cluster.
 type gatedMember struct{ *member.Member }
 
@@ -44,14 +41,12 @@ func (a *callAdmission) GetFlow() fairness.Flow {
 // GetRejectionTime implements admission.FlowSource.
 func (a *callAdmission) GetRejectionTime() time.Time { return a.rejectionTime }
 
-// waitOrReject calls wait, in which a scan is rejected once it has too little of its timeout left to be answered.
-// In a FIFO queue without that, every scan of an overload would use the CPU and then time out.
+// waitOrReject calls wait, in which a scan is rejected at fairness.GetRejectionTime.
 func (a *callAdmission) waitOrReject(wait func() error) error {
-	deadline, hasDeadline := a.call.ctx.Deadline()
-	if a.fairCall.Kind != fairness.KindScan || !hasDeadline {
+	if a.fairCall.Kind != fairness.KindScan {
 		return wait()
 	}
-	a.rejectionTime = deadline.Add(-deadline.Sub(a.record.arrivalTime) / responseTimeDivisor)
+	a.rejectionTime = fairness.GetRejectionTime(a.call.ctx, a.record.arrivalTime)
 	err := wait()
 	a.rejectionTime = time.Time{}
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {

@@ -22,8 +22,8 @@ const (
 	maxExplainedLatency = 200 * time.Millisecond
 	// ownDelayHoldTime is for how long the latency of calls may include a congestion of the proxy's CPU.
 	ownDelayHoldTime = 3 * time.Second
-	// Reads of single keys pass the gate while minGatedReadCount are open. Fewer do not make a member reject the proxy's connection.
-	minGatedReadCount = 512
+	// Short reads pass the gate while those that are open cost minGatedReadCost. Fewer do not make a member reject the proxy's connection.
+	minGatedReadCost = 512 * fairness.CallCost
 )
 
 // remoteCluster implements fairness.Cluster. The proxy knows only the latency of its calls.
@@ -62,7 +62,7 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 		pressure = fairness.PressureCongested
 	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
-	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCount.Load() >= minGatedReadCount
+	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCost.Load() >= minGatedReadCost
 	if class == admission.CallWorking && isGated && s.gate.ShouldReject(&account.Source, now, pressure) {
 		s.shedCount.Add(1)
 		return &grpcserver.FloodRejection{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
@@ -73,29 +73,48 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	return nil
 }
 
-// callInTurn is callWithinBudget behind the gate. The proxy cannot verify a token, so each is a user.
+// callInTurn is callWithinBudget behind the gate.
 func (c *call) callInTurn(request []byte) (*pool.Buffer, error) {
 	gated := &fairness.Call{Class: fairness.Classify(c.method.fullName, request), Source: &c.account.Source}
-	isGated := gated.Kind == fairness.KindWrite
-	if gated.Kind == fairness.KindRead {
-		isGated = c.service.readCount.Add(1) >= minGatedReadCount
-		defer c.service.readCount.Add(-1)
-	}
-	if !isGated {
+	switch gated.Kind {
+	case fairness.KindOther:
 		return c.callWithinBudget(request)
+	case fairness.KindScan:
+		return c.callScanInTurn(gated, request)
 	}
-	token := serving.GetToken(c.Context())
-	gated.Connection, gated.IsCritical = c.account.GetID(), c.service.priorities.isCritical(token, gated.Key)
-	if err := c.gate.Enter(c.Context(), gated, func() string { return token }, func() {}); err != nil {
-		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-			c.service.shedCount.Add(1)
+	return c.callBehindGate(gated, request, c.callWithinBudget)
+}
+
+// callBehindGate calls send once the gate has admitted gated, or at once for a read beside few others.
+func (c *call) callBehindGate(gated *fairness.Call, request []byte, send func(request []byte) (*pool.Buffer, error)) (*pool.Buffer, error) {
+	if gated.Kind != fairness.KindWrite {
+		defer c.service.readCost.Add(-gated.Cost)
+		if c.service.readCost.Add(gated.Cost) < minGatedReadCost {
+			return send(request)
 		}
-		return nil, err
 	}
-	response, err := c.callWithinBudget(request)
+	c.identifyCaller(gated)
+	if err := c.gate.Enter(c.Context(), gated, func() string { return gated.User }, func() {}); err != nil {
+		return nil, c.countRejection(err)
+	}
+	response, err := send(request)
 	c.gate.Leave(gated, err == nil)
 	if err == nil && gated.Kind == fairness.KindWrite && c.priority.IsCritical != gated.IsCritical {
-		c.service.priorities.recordPriority(token, gated.Key, c.priority)
+		c.service.priorities.recordPriority(gated.User, gated.Key, c.priority)
 	}
 	return response, err
+}
+
+// identifyCaller completes gated.Class. The proxy cannot verify a token, so each is a user.
+func (c *call) identifyCaller(gated *fairness.Call) {
+	gated.User, gated.Connection = serving.GetToken(c.Context()), c.account.GetID()
+	gated.IsCritical = c.service.priorities.isCritical(gated.User, gated.Key)
+}
+
+// countRejection returns err, which has ended a wait for the call's turn.
+func (c *call) countRejection(err error) error {
+	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		c.service.shedCount.Add(1)
+	}
+	return err
 }

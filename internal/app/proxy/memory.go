@@ -16,6 +16,7 @@ import (
 // so a client that does not read stops the member's stream instead of filling a queue.
 type responseMemory struct {
 	reserved admission.Reservation
+	scan     scanReservation
 }
 
 func (c *call) ReleaseResponse() {
@@ -57,16 +58,25 @@ func (c *call) ReserveResponse(byteCount int) (err error) {
 		c.reserved = total
 		return nil
 	}
-	c.reserved, err = clients.Responses.Reserve(c.Context(), c.account, memoryBytes)
+	c.reserved, err = c.waitForMemory(memoryBytes)
 	return err
+}
+
+// waitForMemory ends the call's scanReservation before a wait, which a client that does not read can prolong.
+func (c *call) waitForMemory(byteCount int64) (admission.Reservation, error) {
+	responses := c.service.clients.Responses
+	if reserved, isReserved := responses.TryReserve(c.account, byteCount); isReserved {
+		return reserved, nil
+	}
+	c.scan.release()
+	return responses.Reserve(c.Context(), c.account, byteCount)
 }
 
 // callWithinBudget is callCluster for the call's own request. A response up to upstream.UnreservedResponseBytes
 // arrives without a reservation, so the call starts only if one would fit. A Range whose response
 // does not fit after all is repeated with a reservation.
 func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
-	responses := c.service.clients.Responses
-	probe, err := responses.Reserve(c.Context(), c.account, upstream.UnreservedResponseBytes)
+	probe, err := c.waitForMemory(upstream.UnreservedResponseBytes)
 	probe.Release()
 	if err != nil {
 		return nil, err
@@ -76,7 +86,7 @@ func (c *call) callWithinBudget(request []byte) (*pool.Buffer, error) {
 		return response, err
 	}
 	byteCount, isReserved := len(response.Data), false
-	c.reserved, isReserved = responses.TryReserve(c.account, c.countMemory(byteCount))
+	c.reserved, isReserved = c.service.clients.Responses.TryReserve(c.account, c.countMemory(byteCount))
 	if isReserved {
 		return response, nil
 	}

@@ -148,7 +148,7 @@ func (s *Server) startServers(settings *config.Proxy, descriptors admission.Desc
 func (s *Server) newConnectionContext(ctx context.Context, accepted *frontend.Connection) (context.Context, *serving.Connection) {
 	conn := new(serving.Connection)
 	conn.Initialize(accepted, s.frontend, s.clients)
-	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, gate: s.gate, account: &conn.Account, address: formatTCPAddress(accepted.RemoteAddr()), hasSocket: true}), conn
+	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, gate: s.gate, scans: s.scans, account: &conn.Account, address: formatTCPAddress(accepted.RemoteAddr()), hasSocket: true}), conn
 }
 
 // formatTCPAddress returns "" for a Unix socket, whose name may be no valid header field.

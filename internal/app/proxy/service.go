@@ -35,10 +35,12 @@ type service struct {
 	monitor    *processors.Monitor
 	remote     remoteCluster
 	priorities priorities
-	// shedCount counts the calls that gate has rejected.
+	// shedCount counts the calls that gate or scans has rejected.
 	shedCount atomic.Uint64
-	// readCount is the number of open reads of single keys.
-	readCount atomic.Int64
+	// readCost is that of the open reads of single keys and short scans.
+	readCost      atomic.Int64
+	scans         *scanBudget
+	responseSizes responseSizes
 	// watchBudget pays for the state of watches.
 	watchBudget *admission.ByteBudget
 	// Sidecars have no gateway, pipe or pipeCaller.
@@ -61,8 +63,9 @@ type method struct {
 
 // caller is what the calls of one connection share.
 type caller struct {
-	// gate precedes cluster.
+	// gate and scans precede cluster.
 	gate    *fairness.Gate
+	scans   *scanBudget
 	cluster *upstream.Cluster
 	account *admission.Account
 	// address is the remote address of the connection.
@@ -82,7 +85,7 @@ func newService(settings *config.Config, limits admission.Limits, descriptors *a
 		// A proxy queues no events, so watches get that share too.
 		watchBudget: admission.NewByteBudget(limits.WatcherBytes + limits.WatchBytes),
 	}
-	s.gate = fairness.NewGate(&s.remote)
+	s.gate, s.scans = fairness.NewGate(&s.remote), newScanBudget()
 	s.stopping, s.beginStop = context.WithCancelCause(context.Background())
 	streamHandlers := map[string]func(*call) error{
 		"Watch": (*call).serveWatch, "LeaseKeepAlive": (*call).serveKeepAlive, "RangeStream": (*call).serveRangeStream, "Snapshot": (*call).serveSnapshot,
@@ -124,7 +127,7 @@ func (s *service) newGRPCServer(hasSockets bool) *grpcserver.Server {
 }
 
 func (s *service) newInternalCaller(cluster *upstream.Cluster) *caller {
-	internal := &caller{cluster: cluster, gate: s.gate, account: new(admission.Account)}
+	internal := &caller{cluster: cluster, gate: s.gate, scans: s.scans, account: new(admission.Account)}
 	internal.account.Initialize(s.clients, nil)
 	return internal
 }

@@ -32,7 +32,7 @@ func NewSidecars() *Sidecars {
 func (s *Sidecars) Connect(cluster *upstream.Cluster) net.Conn {
 	clientEnd, serverEnd := net.Pipe()
 	from := s.service.newInternalCaller(cluster)
-	from.gate = fairness.NewGate(new(remoteCluster))
+	from.gate, from.scans = fairness.NewGate(new(remoteCluster)), newScanBudget()
 	s.server.AddConnection(context.WithValue(context.Background(), callerKey{}, from), serverEnd)
 	return clientEnd
 }
