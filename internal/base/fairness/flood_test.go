@@ -2,6 +2,7 @@ package fairness
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -180,4 +181,47 @@ func TestBacklogAfterAStallIsNoFlood(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The protected load needs over half of the capacity, and a stall has put its calls into the queue.
+func TestUsualLoadRecoversFromABacklogBesideAFlood(t *testing.T) {
+	const duration = 10 * time.Second
+	runCluster(t, "backlog", func(c *testCluster) {
+		c.capacity, c.sources = 4*testCapacity, map[testConnection]*Source{}
+		protected := testLoad{prefix: "/registry/", connectionCount: 8, cost: CallCost, costRate: 0.55 * c.capacity}
+		c.offer(protected, duration)
+		c.calls.Wait()
+		c.offer(testLoad{prefix: "/flood/", connectionCount: 100, cost: CallCost, costRate: 5 * c.capacity}, duration)
+		backlog := protected
+		backlog.costRate *= 100
+		results := []*loadResult{c.offer(backlog, 4*time.Millisecond), c.offer(protected, duration/2)}
+		time.Sleep(duration / 2)
+		results = append(results, c.offer(protected, duration/2))
+		c.calls.Wait()
+		if rejectedCount := results[0].rejectedCount + results[1].rejectedCount + results[2].rejectedCount; rejectedCount > 0 || results[2].getP99() > 100*time.Millisecond {
+			c.t.Errorf("rejectedCount=%d and p99=%v, expected 0 and at most 100ms", rejectedCount, results[2].getP99())
+		}
+	})
+}
+
+// Each call passes a queue of 2,000 calls from 400 connections.
+func BenchmarkQueuedCall(b *testing.B) {
+	const connectionCount, queueLength = 400, 2000
+	gate, sources := NewGate(&testCluster{}), make([]Source, connectionCount)
+	gate.occupiedCost, gate.isSweeping = maxWindowCost, true
+	calls := make([]Call, connectionCount)
+	for index := range calls {
+		calls[index] = Call{Class: Class{Key: []byte("/flood/key"), Connection: uint64(index), Kind: KindWrite, Cost: CallCost}, Source: &sources[index]}
+		gate.history.addSample(new(NewFlow(calls[index].Class)), 1)
+	}
+	gate.history.clock += minUsualAge
+	b.ReportAllocs()
+	for b.Loop() {
+		gate.enterBehindQueue(&calls[rand.N(connectionCount)], func() string { return "" })
+		if gate.CountWaiting() > queueLength {
+			next := gate.queue.getNext()
+			gate.queue.serveNext()
+			gate.finishWait(next, nil)
+		}
+	}
 }

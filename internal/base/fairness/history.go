@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -45,8 +44,8 @@ type history struct {
 // usage is the load of one node. Rates are in cost per second.
 type usage struct {
 	rate float64
-	// createdAt and sampledAt are on history.clock.
-	createdAt, sampledAt time.Duration
+	// createdAt, sampledAt and decayedAt are on history.clock. rate is that at decayedAt.
+	createdAt, sampledAt, decayedAt time.Duration
 	// offered has all calls below the node, and shared those that have passed by the minimums of a descendant.
 	offered, shared leakyBucket
 	// backlogCost is the usual cost of the last long gap between calls, less that of the calls since.
@@ -68,8 +67,13 @@ func (b *leakyBucket) drain(now time.Time, rate float64) float64 {
 	return b.cost
 }
 
+// getRate computes nothing in an overload, when the clock stands still.
 func (u *usage) getRate(clock time.Duration) float64 {
-	return u.rate * math.Exp(float64(u.sampledAt-clock)/float64(historyPeriod))
+	if clock != u.decayedAt {
+		u.rate *= math.Exp(float64(u.decayedAt-clock) / float64(historyPeriod))
+		u.decayedAt = clock
+	}
+	return u.rate
 }
 
 func (u *usage) addSample(clock time.Duration, cost float64) {
@@ -172,6 +176,7 @@ func (h *history) setShares(flow *Flow) {
 
 // checkUsual counts a call, and reports whether some node on its path is within its usual rate and has no backlog.
 // A client with a fixed number of calls in flight never exceeds the rate at which it is served, but it has a backlog.
+// It sets flow.isUsual.
 func (h *history) checkUsual(flow *Flow, cost int64, now time.Time, waiting *queue) bool {
 	isUsual := h.total.spend(h.clock, now, float64(cost)) && waiting.getNext() == nil
 	path := [1 + levelCount]*usage{&h.total}
@@ -181,22 +186,24 @@ func (h *history) checkUsual(flow *Flow, cost int64, now time.Time, waiting *que
 			break
 		}
 		path[1+level] = entry
-		if entry.spend(h.clock, now, float64(cost)) && !isUsual && !waiting.hasBacklog(id) {
-			isUsual = !entry.isSparse(h.clock) || h.spendShared(path[:1+level], now, float64(cost))
+		isWithinRate := entry.spend(h.clock, now, float64(cost))
+		flow.isUsual[level] = isWithinRate && !entry.isSparse(h.clock)
+		if isWithinRate && !isUsual && !waiting.hasBacklog(id) {
+			isUsual = flow.isUsual[level] || h.spendShared(path[:1+level], now, float64(cost))
 		}
 	}
 	return isUsual
 }
 
-// isBacklog follows checkUsual, and reports whether a stall explains the recent calls of the longest prefix of flow that is not sparse.
+// isBacklog follows checkUsual, and reports whether its usual rate or a stall explains the recent calls of the longest prefix of flow that is not sparse.
 func (h *history) isBacklog(flow *Flow) bool {
-	for _, id := range slices.Backward(flow.ids[1 : 1+PrefixDepth]) {
-		entry := h.findEstablished(id)
+	for level := PrefixDepth; level > 0; level-- {
+		entry := h.findEstablished(flow.ids[level])
 		if entry == nil {
 			return false
 		}
 		if !entry.isSparse(h.clock) {
-			return entry.backlogCost >= 0
+			return flow.isUsual[level] || entry.backlogCost >= 0
 		}
 	}
 	return false

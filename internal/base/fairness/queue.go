@@ -12,6 +12,10 @@ const levelCount = PrefixDepth + 2
 // criticalWeight is the weight of a user's critical calls relative to all its siblings. It is finite, so that a critical flood starves no other call.
 const criticalWeight = 8
 
+// usualWeight multiplies the weight of a node within its usual rate, which waits only because a stall has left a backlog.
+// With an equal share, a load of half the capacity would never catch up. It is finite, because a closed loop is always within its rate.
+const usualWeight = 4
+
 var hashSeed = maphash.MakeSeed()
 
 // Flow is the path of a Class in the tree of users, their prefixes and the connections that use those.
@@ -20,6 +24,8 @@ type Flow struct {
 	ids [levelCount]uint64
 	// shares has the part of its parent's load that each level had before an overload, or 0.
 	shares [levelCount]float32
+	// isUsual is set for each level that is within its usual rate.
+	isUsual [levelCount]bool
 	// isCritical separates the first level from the same user's other calls.
 	isCritical bool
 }
@@ -73,6 +79,8 @@ type node struct {
 	heapIndex  int
 	share      float32
 	isCritical bool
+	// isUsual is from the Flow of the latest call.
+	isUsual bool
 	// hasOverflowed is set by Turns on a leaf.
 	hasOverflowed bool
 	// waitingCost is that of all calls below this node.
@@ -104,6 +112,7 @@ func (q *queue) add(flow *Flow, added *waiter) {
 			q.nodes[id] = child
 			heap.Push(&parent.children, child)
 		}
+		child.isUsual = flow.isUsual[level]
 		parent = child
 	}
 	added.leaf, added.element = parent, parent.waiters.PushBack(added)
@@ -160,7 +169,11 @@ func (n *node) getWeight() float64 {
 	if n.isCritical {
 		return criticalWeight * max(1, float64(len(n.parent.children)-1))
 	}
-	return max(1, float64(len(n.parent.children)-1)*min(1, 2*float64(n.share)))
+	weight := max(1, float64(len(n.parent.children)-1)*min(1, 2*float64(n.share)))
+	if n.isUsual {
+		return usualWeight * weight
+	}
+	return weight
 }
 
 // isLight reports whether n or an ancestor has under half of its part of its parent's backlog. That part is equal among siblings, or from the history.
