@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/rpc/frontend"
@@ -16,6 +17,8 @@ type connection struct {
 	watchTurn sync.Mutex
 	// streamWindow and loginWindow belong to redirectIfBlocked and rejectDeferredWatch.
 	streamWindow, loginWindow frontend.RetryWindow
+	// queuedCall belongs to recordQueuedCall.
+	queuedCall atomic.Pointer[queuedCall]
 }
 
 func (s *Server) newConnection(accepted *frontend.Connection) *connection {

@@ -106,4 +106,5 @@ func (a *callAdmission) leaveGate(hasSucceeded bool) {
 func (a *callAdmission) beginWait() {
 	a.setWorking(false)
 	a.record.hasQueued = true
+	a.recordQueuedCall()
 }

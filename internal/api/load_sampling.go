@@ -1,11 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
 	"net/netip"
+	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
@@ -18,13 +21,17 @@ import (
 )
 
 // A call counts on the member that its client is connected to, also if a peer serves it.
+// A rejected call counts with the cost of serving it, or the rejection of a flood would hide it behind the usual load.
 
 // Costs in the unit of fairness.Class.Cost, besides one for each byte.
 const (
-	// messageCost is that of a message on a stream, and of a call that is rejected before its request is read.
+	// messageCost is that of a message on a stream, and of a rejected call about whose request nothing is known.
 	messageCost    = 256
 	scannedKeyCost = 16
 )
+
+// A connection's queuedCall is replaced after queuedCallInterval, and ignored after queuedCallLifetime.
+const queuedCallInterval, queuedCallLifetime = 20 * time.Millisecond, 5 * time.Second
 
 func (c *call) getUser() string { return c.server.getUser(c.ctx) }
 
@@ -76,18 +83,62 @@ func countCall(receivedBytes, sentBytes int64, err error) load.Counts {
 // sampleCall follows a call with one request that has ended with err.
 func (a *callAdmission) sampleCall(err error) {
 	c, sentBytes := a.call, a.call.sentBytes.Load()
-	draw, isSampled := c.server.sampler.Draw(a.fairCall.Cost + sentBytes + scannedKeyCost*int64(a.scannedKeyCount))
+	rejectedCount := c.getRejectedCount()
+	draw, isSampled := c.server.sampler.Draw((1+rejectedCount)*a.fairCall.Cost + sentBytes + scannedKeyCost*int64(a.scannedKeyCount))
 	if isSampled && !c.isForwarded() {
-		c.server.sampler.Add(draw, c.newLoadEvent(a.fairCall.Key, c.getUser(), c.getClient(a), countCall(a.requestBytes, sentBytes, err)))
+		counts := countCall(a.requestBytes, sentBytes, err)
+		counts.Calls += float64(rejectedCount)
+		counts.ShedCalls += float64(rejectedCount)
+		c.server.sampler.Add(draw, c.newLoadEvent(a.fairCall.Key, c.getUser(), c.getClient(a), counts))
 	}
+}
+
+// getRejectedCount returns the value of requestid.RejectedCountKey, or 0.
+func (c *call) getRejectedCount() int64 {
+	text, isDeclared := grpcserver.GetMetadata(c.ctx).Lookup(requestid.RejectedCountKey)
+	if !isDeclared {
+		return 0
+	}
+	count, _ := strconv.ParseInt(text, 10, 64)
+	return min(max(count, 0), requestid.MaxRejectedCount)
+}
+
+// queuedCall stands for the calls of the same connection and method that are rejected before their requests are read.
+type queuedCall struct {
+	method      *method
+	key         []byte
+	cost        int64
+	arrivalTime time.Time
+}
+
+// recordQueuedCall follows the addition of a call to the gate's queue.
+func (a *callAdmission) recordQueuedCall() {
+	conn, key := a.call.connection, a.fairCall.Key
+	if conn == nil {
+		return
+	}
+	if previous := conn.queuedCall.Load(); previous == nil || a.record.arrivalTime.Sub(previous.arrivalTime) > queuedCallInterval {
+		conn.queuedCall.Store(&queuedCall{a.call.method, bytes.Clone(key[:min(len(key), load.MaxNameBytes)]), a.fairCall.Cost, a.record.arrivalTime})
+	}
+}
+
+// estimateRequest returns the key and the cost of a call whose request was not read.
+func (c *call) estimateRequest() (key []byte, cost int64) {
+	if c.connection != nil {
+		if queued := c.connection.queuedCall.Load(); queued != nil && queued.method == c.method && time.Since(queued.arrivalTime) < queuedCallLifetime {
+			return queued.key, queued.cost
+		}
+	}
+	return nil, messageCost
 }
 
 // sampleRejections follows callCount calls like c that have ended with err before their requests were read.
 func (c *call) sampleRejections(err error, callCount int) {
-	if draw, isSampled := c.server.sampler.Draw(messageCost * int64(callCount)); isSampled && c.origin != originPeer {
+	key, cost := c.estimateRequest()
+	if draw, isSampled := c.server.sampler.Draw(cost * int64(callCount)); isSampled && c.origin != originPeer {
 		counts := countCall(0, 0, err)
 		counts.Calls, counts.ShedCalls = float64(callCount), counts.ShedCalls*float64(callCount)
-		c.server.sampler.Add(draw, c.newLoadEvent(nil, c.getUser(), c.getClient(nil), counts))
+		c.server.sampler.Add(draw, c.newLoadEvent(key, c.getUser(), c.getClient(nil), counts))
 	}
 }
 

@@ -114,8 +114,10 @@ func (c *call) serveUnary() error {
 
 // callCluster makes a unary call with the caller's credentials.
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
+	metadata := c.GetMetadata()
+	metadata.RejectedCount = c.takeRejectedCount()
 	return c.cluster.CallForClient(c.Context(), upstream.Request{
-		Method: fullMethodName, Metadata: c.GetMetadata(), Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.ReserveResponse,
+		Method: fullMethodName, Metadata: metadata, Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.ReserveResponse,
 		Priority: &c.priority, OnAbandon: func(abandon func()) { grpcserver.CallOnEnd(c.callerCtx, abandon) },
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -64,10 +65,11 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	account, class := s.getCallAccount(ctx, fullMethodName)
 	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCost.Load() >= minGatedReadCost
 	if class == admission.CallWorking && isGated && s.gate.ShouldReject(&account.Source, now, pressure) {
-		s.shedCount.Add(1)
+		from := s.getCaller(ctx)
+		s.countRejections(from, 1)
 		return &grpcserver.FloodRejection{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
 			account.Source.CountRejections(callCount)
-			s.shedCount.Add(uint64(callCount))
+			s.countRejections(from, callCount)
 		}}
 	}
 	return nil
@@ -114,7 +116,20 @@ func (c *call) identifyCaller(gated *fairness.Call) {
 // countRejection returns err, which has ended a wait for the call's turn.
 func (c *call) countRejection(err error) error {
 	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		c.service.shedCount.Add(1)
+		c.service.countRejections(&c.caller, 1)
 	}
 	return err
+}
+
+func (s *service) countRejections(from *caller, callCount int) {
+	s.shedCount.Add(uint64(callCount))
+	from.rejectedCount.Add(int64(callCount))
+}
+
+// takeRejectedCount returns the value of requestid.RejectedCountKey for the next call of the connection.
+func (c *caller) takeRejectedCount() int64 {
+	if c.rejectedCount.Load() == 0 {
+		return 0
+	}
+	return min(c.rejectedCount.Swap(0), requestid.MaxRejectedCount)
 }

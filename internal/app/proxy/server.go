@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
@@ -148,7 +149,10 @@ func (s *Server) startServers(settings *config.Proxy, descriptors admission.Desc
 func (s *Server) newConnectionContext(ctx context.Context, accepted *frontend.Connection) (context.Context, *serving.Connection) {
 	conn := new(serving.Connection)
 	conn.Initialize(accepted, s.frontend, s.clients)
-	return context.WithValue(ctx, callerKey{}, &caller{cluster: s.cluster, gate: s.gate, scans: s.scans, account: &conn.Account, address: formatTCPAddress(accepted.RemoteAddr()), hasSocket: true}), conn
+	return context.WithValue(ctx, callerKey{}, &caller{
+		cluster: s.cluster, gate: s.gate, scans: s.scans, account: &conn.Account, rejectedCount: new(atomic.Int64),
+		address: formatTCPAddress(accepted.RemoteAddr()), hasSocket: true,
+	}), conn
 }
 
 // formatTCPAddress returns "" for a Unix socket, whose name may be no valid header field.

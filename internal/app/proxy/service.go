@@ -68,6 +68,8 @@ type caller struct {
 	scans   *scanBudget
 	cluster *upstream.Cluster
 	account *admission.Account
+	// rejectedCount counts the rejections that no member has been told of.
+	rejectedCount *atomic.Int64
 	// address is the remote address of the connection.
 	address string
 	// hasSocket is false for an in-process connection, which cannot be evicted.
@@ -127,7 +129,7 @@ func (s *service) newGRPCServer(hasSockets bool) *grpcserver.Server {
 }
 
 func (s *service) newInternalCaller(cluster *upstream.Cluster) *caller {
-	internal := &caller{cluster: cluster, gate: s.gate, scans: s.scans, account: new(admission.Account)}
+	internal := &caller{cluster: cluster, gate: s.gate, scans: s.scans, account: new(admission.Account), rejectedCount: new(atomic.Int64)}
 	internal.account.Initialize(s.clients, nil)
 	return internal
 }

@@ -62,6 +62,8 @@ type Metadata struct {
 	RequiresLeader bool
 	// ClientAddress is empty unless the caller has a TCP connection to the proxy.
 	ClientAddress string
+	// RejectedCount is the value of requestid.RejectedCountKey.
+	RejectedCount int64
 	// AcceptsProof is set for a login or a watch stream of clientv3, whose token may carry a login proof.
 	AcceptsProof bool
 	// CanLogIn is set if the caller is known to replace an expired token, and to resume its streams. It is not sent.

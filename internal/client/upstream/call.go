@@ -67,7 +67,10 @@ func getProxyValue(m *hedging.Member, acceptsRedirect bool) string {
 }
 
 func newHeader(ctx context.Context, method string, caller Metadata, proxyValue string, lateAfter time.Duration) grpcclient.Header {
-	var leaderValue, lateValue, proofValue string
+	var leaderValue, lateValue, proofValue, rejectedValue string
+	if caller.RejectedCount > 0 {
+		rejectedValue = strconv.FormatInt(caller.RejectedCount, 10)
+	}
 	if caller.AcceptsProof {
 		proofValue = "1"
 	}
@@ -85,7 +88,7 @@ func newHeader(ctx context.Context, method string, caller Metadata, proxyValue s
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
 		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
 		fenceFieldIndex: {Name: requestid.FenceKey},
-		{Name: requestid.ClientAddressKey, Value: caller.ClientAddress},
+		{Name: requestid.ClientAddressKey, Value: caller.ClientAddress}, {Name: requestid.RejectedCountKey, Value: rejectedValue},
 	}}
 }
 

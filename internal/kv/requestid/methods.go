@@ -43,6 +43,10 @@ const SuccessionMethod = "/" + ServiceName + "/Succession"
 // ClientAddressKey is the header field in which a proxy states the HOST:PORT of its client, for logs and `steadykv top`.
 const ClientAddressKey = "steadykv-client"
 
+// RejectedCountKey is the header field in which a proxy states how many calls of the same client
+// it has rejected before this one, for `steadykv top`. That is at most MaxRejectedCount.
+const RejectedCountKey, MaxRejectedCount = "steadykv-rejected", 4096
+
 // ProxyKey is a header field of every call from a proxy, which chooses its members itself.
 // Its value says whether the proxy has a healthy member to which the call or stream may be redirected.
 const ProxyKey, ProxyWithAlternative, ProxyWithoutAlternative = "steadykv-proxy", "redirect", "serve"
