@@ -63,6 +63,8 @@ type Config struct {
 	MaxInflightBytes int
 	// MaxAppendBytes bounds the entries of one message, which holds at least one. It defaults to 1 MiB.
 	MaxAppendBytes int
+	// CatchUpBytesPerSecond is what a source adds to the rate of its commits for learners with a backlog. It defaults to 32 MiB.
+	CatchUpBytesPerSecond int
 }
 
 // WithDefaults returns c with the default for each zero value.
@@ -75,6 +77,7 @@ func (c Config) WithDefaults() Config {
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 256<<20)
 	c.MaxInflightBytes = cmp.Or(c.MaxInflightBytes, 16<<20)
 	c.MaxAppendBytes = cmp.Or(c.MaxAppendBytes, 1<<20)
+	c.CatchUpBytesPerSecond = cmp.Or(c.CatchUpBytesPerSecond, 32<<20)
 	if c.GetWindowLimit == nil {
 		c.GetWindowLimit = func(uint64) int { return math.MaxInt }
 	}
@@ -87,6 +90,11 @@ func (c Config) WithDefaults() Config {
 // getMarginUnit returns the unit of the margins that extend a failover. A raised
 // ElectionTimeout already contains the operator's margin, so it is not multiplied.
 func (c *Config) getMarginUnit() time.Duration { return min(c.ElectionTimeout, defaultElectionTimeout) }
+
+// getMargin returns count margin units.
+func (c *Config) getMargin(count float64) time.Duration {
+	return time.Duration(count * float64(c.getMarginUnit()))
+}
 
 // Restored is the state that storage recovered.
 type Restored struct {

@@ -205,7 +205,7 @@ func (r *replicator) mayAvoidImport(peer *peer) bool {
 
 // sendDiskFeed serves s from the disk if it needs that and the disk has its entries, and reports whether it does.
 func (f *feedSource) sendDiskFeed(s *subscription) bool {
-	stream, budget := &s.diskStream, &f.joinBudget
+	stream := &s.diskStream
 	term, isFound := f.log.findDiskTerm(f.config.DiskLog, s.sentIndex)
 	if !isFound || stream.needsImport {
 		stream.isActive = false
@@ -219,11 +219,11 @@ func (f *feedSource) sendDiskFeed(s *subscription) bool {
 		return false
 	}
 	var entries []*Entry
-	if stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes) && (s.isPromoted || budget.byteCount > 0) {
+	if !stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes) {
+		s.creditBytes = 0
+	} else if f.pacer.getAllowance(s, f.config.MaxAppendBytes) > 0 {
 		entries = stream.takeEntries(&f.log, &f.config, s.id, s.sentIndex)
-	}
-	if !s.isPromoted {
-		budget.byteCount -= countEntryBytes(entries)
+		f.pacer.charge(s, countEntryBytes(entries))
 	}
 	if len(entries) > 0 || f.clock-s.sendTime >= f.config.getFeedInterval() {
 		f.outbox.send(f.newFeedMessage(s, LogEnd{Index: s.sentIndex, Term: term}, entries))

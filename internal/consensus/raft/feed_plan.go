@@ -119,14 +119,13 @@ func planSources(groups [][]Member, followers []Member) map[uint64]uint64 {
 	return sourceIDs
 }
 
-// listSources returns the possible sources of the fed learner with id, best first: the planned one, the followers of
-// its zone, the earlier members of its group, the other followers, and last leaderID, which the configuration may lack.
+// listSources returns the possible sources of the fed learner with id, best first. After the planned one, those are the earlier members
+// of its group that another follower feeds, the followers of its zone, the other earlier members, and the other followers.
+// The last is leaderID, which the configuration may lack.
 func (c *Configuration) listSources(id, leaderID uint64) (ids []uint64) {
-	groups, followers, self := c.listGroups(), c.listFollowers(leaderID), *c.FindMember(id)
-	if len(followers) > 0 {
-		ids = append(ids, planSources(groups, followers)[id])
-	}
-	var nearFollowers, mates, farFollowers []uint64
+	plan, followers, self := c.newSourcePlan(leaderID), c.listFollowers(leaderID), *c.FindMember(id)
+	plannedID := plan.sourceIDs[id]
+	var directMates, nearFollowers, otherMates, farFollowers []uint64
 	for _, follower := range followers {
 		if isNear(follower, self) {
 			nearFollowers = append(nearFollowers, follower.ID)
@@ -134,12 +133,16 @@ func (c *Configuration) listSources(id, leaderID uint64) (ids []uint64) {
 			farFollowers = append(farFollowers, follower.ID)
 		}
 	}
-	for _, mate := range findGroup(groups, id) {
-		if c.MayFeed(mate.ID, id) {
-			mates = append(mates, mate.ID)
+	for _, mate := range findGroup(plan.groups, id) {
+		switch {
+		case !c.MayFeed(mate.ID, id):
+		case c.IsVoter(plan.sourceIDs[mate.ID]) && plan.sourceIDs[mate.ID] != plannedID:
+			directMates = append(directMates, mate.ID)
+		default:
+			otherMates = append(otherMates, mate.ID)
 		}
 	}
-	for _, tier := range [][]uint64{nearFollowers, mates, farFollowers, {leaderID}} {
+	for _, tier := range [][]uint64{{plannedID}, directMates, nearFollowers, otherMates, farFollowers, {leaderID}} {
 		// The rotation spreads the subscribers of a failed source. Member IDs are random.
 		for offset := range uint64(len(tier)) {
 			if sourceID := tier[(id%uint64(len(tier))+offset)%uint64(len(tier))]; sourceID != 0 && !slices.Contains(ids, sourceID) {

@@ -19,6 +19,16 @@ const (
 	// failurePenaltyTimeouts and slowPenaltyTimeouts are how long a learner avoids a source that it has left.
 	failurePenaltyTimeouts = 15
 	slowPenaltyTimeouts    = 50
+	// slowReportTimeouts is for how long a source that keeps up must report that it is slow, before its learners leave.
+	slowReportTimeouts = 2.5
+	// trialTimeouts is for how long a learner waits for the answer of a candidate, before it tries the next.
+	trialTimeouts = 0.25
+	// recoveryTimeouts is for how long a source must report no fault, before learners leave a ready one for it.
+	recoveryTimeouts = 10
+	// maxTickGapTimeouts is the time between two ticks beyond which the learner itself did not run.
+	maxTickGapTimeouts = 0.1
+	// readDelayTimeouts is the time that a source's messages may take longer than a probe, after a pause that held both.
+	readDelayTimeouts = 0.1
 )
 
 const (
@@ -28,6 +38,8 @@ const (
 	maxTimeoutDoublings = 5
 	// joinTimeoutDoublings applies to a learner that serves nobody yet, and whose replay loads each source that it tries.
 	joinTimeoutDoublings = 3
+	// starvedTimeoutDoublings applies while the learner itself may be the cause: it lacks CPU time, or hears no voter.
+	starvedTimeoutDoublings = 2
 )
 
 // sourceClass orders candidates, best first.
@@ -36,6 +48,8 @@ type sourceClass int
 const (
 	sourceReady sourceClass = iota
 	sourceSlow
+	// sourceBusy has rejected a trial, or has not passed it in time.
+	sourceBusy
 	sourceUnknown
 	sourceLeader
 	sourceFailed
@@ -45,12 +59,15 @@ const (
 type sourceCandidate struct {
 	id uint64
 	// probe arrived at probeTime, which is 0 before the first.
-	probe                  Probe
-	probeTime              time.Duration
-	failedUntil, slowUntil time.Duration
+	probe                             Probe
+	probeTime                         time.Duration
+	failedUntil, slowUntil, busyUntil time.Duration
+	// faultTime is that of the latest probe that reported a fault, and healthyTime that of the latest other one.
+	faultTime, healthyTime time.Duration
 }
 
-// sourceSelector selects a learner's source. Its choice affects only speed.
+// sourceSelector selects a learner's source. Its choice affects only speed. All learners share their causes of delay, so
+// that a source is blamed only with evidence: the learner ran, and heard a voter, while it waited for that source.
 type sourceSelector struct {
 	// candidates is in the order of listSources for configuration and leaderID, as of planTime.
 	configuration *Configuration
@@ -59,6 +76,13 @@ type sourceSelector struct {
 	planTime      time.Duration
 	// current is nil or one of candidates.
 	current *sourceCandidate
+	// trial, unless nil, replaces current if it announces trialIndex. It began at trialTime. current keeps
+	// feeding meanwhile, so that a candidate that is full, frozen or no faster costs nothing.
+	trial      *sourceCandidate
+	trialIndex uint64
+	trialTime  time.Duration
+	// reason is that of the latest penalty of current, for the log.
+	reason string
 
 	// contactTime is when current was selected or last heard.
 	contactTime time.Duration
@@ -70,6 +94,22 @@ type sourceSelector struct {
 	// doublingCount counts the sources in a row that the learner has left without progress.
 	doublingCount int
 	isJoining     bool
+
+	// voterTime, if after contactTime, is when a voter was first heard although the source's message was overdue.
+	voterTime time.Duration
+	// tickTime is that of the last tick. Queries that precede resumeTime waited for this learner, or for a former source.
+	tickTime, resumeTime time.Duration
+	queryAge             time.Duration
+	isCPUCongested       bool
+}
+
+// skipPause runs at each tick. It stops the timers for the time in which this learner did not run.
+func (s *sourceSelector) skipPause(t *timing) {
+	if pause := t.clock - s.tickTime - t.config.getMargin(maxTickGapTimeouts); pause > 0 {
+		s.contactTime, s.targetTime = min(s.contactTime+pause, t.clock), min(s.targetTime+pause, t.clock)
+		s.voterTime, s.resumeTime = 0, t.clock
+	}
+	s.tickTime = t.clock
 }
 
 // updateCandidates keeps the last known leader while leaderID is 0.
@@ -86,6 +126,7 @@ func (s *sourceSelector) updateCandidates(t *timing, configuration *Configuratio
 	if !slices.Contains(candidates, s.current) {
 		s.current = nil
 	}
+	s.trial = nil
 }
 
 func (s *sourceSelector) findCandidate(id uint64) *sourceCandidate {
@@ -100,18 +141,30 @@ func (s *sourceSelector) findCandidate(id uint64) *sourceCandidate {
 // clearPenalties follows an election or an import, in which every source seems to fail.
 func (s *sourceSelector) clearPenalties() {
 	for _, candidate := range s.candidates {
-		candidate.failedUntil, candidate.slowUntil = 0, 0
+		candidate.failedUntil, candidate.slowUntil, candidate.busyUntil = 0, 0, 0
 	}
 	s.sourceIndex, s.witnessIndex, s.targetIndex, s.doublingCount = 0, 0, 0, 0
 }
 
-func (s *sourceSelector) observeProbe(clock time.Duration, term uint64, probe Probe) {
+func (s *sourceSelector) observeProbe(t *timing, term uint64, probe Probe) {
 	if candidate := s.findCandidate(probe.From); candidate != nil {
-		candidate.probe, candidate.probeTime = probe, clock
+		candidate.probe, candidate.probeTime = probe, t.clock
+		if probe.IsSlow || probe.IsOneWay || !probe.IsServing {
+			candidate.faultTime = t.clock
+		} else {
+			candidate.healthyTime = t.clock
+		}
+		if s.voterTime <= s.contactTime && t.clock-s.contactTime > t.config.getFeedInterval() && s.configuration.IsVoter(probe.From) {
+			s.voterTime = t.clock
+		}
 	}
 	if probe.IsServing && probe.Term == term {
 		s.witnessIndex = max(s.witnessIndex, probe.AppliedIndex)
 	}
+}
+
+func (c *sourceCandidate) isProbing(t *timing) bool {
+	return t.clock-c.probeTime < t.getDiskTimeout(sourceInactivityTimeouts)
 }
 
 // getTimeout returns count margin units with the backoff, plus two round trips to the current source.
@@ -120,22 +173,27 @@ func (s *sourceSelector) getTimeout(t *timing, count float64) time.Duration {
 	if s.isJoining && s.current.probeTime != 0 {
 		doublingCount = max(doublingCount, joinTimeoutDoublings)
 	}
-	return time.Duration(count*float64(t.config.getMarginUnit()))<<doublingCount + 2*min(s.current.probe.RoundTrip, t.roundTrip)
+	if s.isCPUCongested && s.current.isProbing(t) && !s.current.probe.IsSlow {
+		// Probes are read ahead of the goroutines that wait for a processor, and entries are not.
+		doublingCount = max(doublingCount, starvedTimeoutDoublings)
+	}
+	return t.config.getMargin(count)<<doublingCount + 2*min(s.current.probe.RoundTrip, t.roundTrip)
 }
 
-func (s *sourceSelector) markFailed(t *timing) {
+func (s *sourceSelector) markFailed(t *timing, reason string) {
+	s.reason = reason
 	s.current.failedUntil, s.current = t.clock+t.getDiskTimeout(failurePenaltyTimeouts), nil
 }
 
-func (s *sourceSelector) markSlow(t *timing) {
+func (s *sourceSelector) markSlow(t *timing, reason string) {
 	slowCount := 0
 	for _, candidate := range s.candidates {
 		if t.clock < candidate.slowUntil {
 			slowCount++
 		}
 	}
-	if slowCount < maxSlowSources {
-		s.current.slowUntil = t.clock + t.getDiskTimeout(slowPenaltyTimeouts)
+	if slowCount < maxSlowSources || s.current.probe.IsSlow {
+		s.current.slowUntil, s.reason = t.clock+t.getDiskTimeout(slowPenaltyTimeouts), reason
 	}
 }
 
@@ -147,28 +205,60 @@ func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceC
 		return sourceFailed
 	case candidate.id == s.leaderID && s.configuration.CountVoters() > 1:
 		return sourceLeader
+	case t.clock < candidate.busyUntil && candidate != s.current && !(hasProbe && isAbsent):
+		return sourceBusy
 	case !hasProbe:
 		return sourceUnknown
 	case isAbsent && candidate != s.current:
 		return sourceFailed
-	case isAbsent, t.clock < candidate.slowUntil, candidate.probe.IsSlow, candidate.probe.IsOneWay:
+	case isAbsent, t.clock < candidate.slowUntil, candidate.probe.IsOneWay:
+		return sourceSlow
+	case candidate.probe.IsSlow && (candidate != s.current || t.clock-candidate.healthyTime > t.getDiskTimeout(slowReportTimeouts)):
+		// A source whose applier lags redirects its calls, but passes entries on in time.
 		return sourceSlow
 	}
 	return sourceReady
 }
 
+// isSourceSilent reports whether the current source has missed its timeout, and this learner's own network is not the cause.
+func (s *sourceSelector) isSourceSilent(t *timing) bool {
+	timeout := s.getTimeout(t, sourceInactivityTimeouts)
+	if s.voterTime <= s.contactTime || t.clock-s.voterTime < t.config.getMargin(readDelayTimeouts) {
+		timeout = max(timeout, t.config.getMargin(sourceInactivityTimeouts)<<starvedTimeoutDoublings)
+	}
+	return t.clock-s.contactTime > timeout
+}
+
+// isQueryOverdue reports whether the current source is the cause of queryAge.
+func (s *sourceSelector) isQueryOverdue(t *timing) bool {
+	age := min(s.queryAge, t.clock-s.resumeTime)
+	// A response also takes a round trip to the leader, and one from there to a quorum.
+	timeout := s.getTimeout(t, sourceInactivityTimeouts) + t.getTimeout(0)
+	// A pause of the leader delays the queries of all learners. Its probe shows that it has run since this one was sent.
+	readDelay := t.config.getMargin(readDelayTimeouts)
+	if leader := s.findCandidate(s.leaderID); leader == nil || t.clock-leader.probeTime < readDelay || t.clock-leader.probeTime > age-readDelay {
+		timeout = max(timeout, t.config.getMargin(sourceInactivityTimeouts)<<starvedTimeoutDoublings)
+	}
+	return age > timeout
+}
+
 // detectFaults checks the current source. commitIndex is the learner's.
 func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64) {
-	if t.clock-s.contactTime > s.getTimeout(t, sourceInactivityTimeouts) {
+	if s.isSourceSilent(t) {
 		// A source that probes on schedule may be sending a large entry, which the next one would have to send too.
-		if t.clock-s.current.probeTime < t.getDiskTimeout(sourceInactivityTimeouts) {
+		if s.current.isProbing(t) {
 			s.doublingCount = min(s.doublingCount+1, maxTimeoutDoublings)
 		}
-		s.markFailed(t)
-	} else if max(s.sourceIndex, commitIndex) >= s.targetIndex {
+		s.markFailed(t, "silence")
+		return
+	}
+	if s.isQueryOverdue(t) {
+		s.markSlow(t, "unanswered query")
+	}
+	if max(s.sourceIndex, commitIndex) >= s.targetIndex {
 		s.targetIndex, s.targetTime = s.witnessIndex, t.clock
 	} else if t.clock-s.targetTime > s.getTimeout(t, sourceLagTimeouts) {
-		s.markSlow(t)
+		s.markSlow(t, "lag")
 	}
 }
 
@@ -177,20 +267,42 @@ func (s *sourceSelector) selectSource(t *timing) uint64 {
 	if len(s.candidates) == 0 {
 		return 0
 	}
+	if s.trial != nil && t.clock-s.trialTime > t.config.getMargin(trialTimeouts)+2*s.trial.probe.RoundTrip {
+		s.failTrial(t)
+	}
 	best := slices.MinFunc(s.candidates, func(a, b *sourceCandidate) int {
 		return cmp.Or(cmp.Compare(s.classify(t, a), s.classify(t, b)), cmp.Compare(max(a.failedUntil, t.clock), max(b.failedUntil, t.clock)))
 	})
-	if s.current == nil || best != s.current && s.isWorthSwitching(t, best) {
-		s.current, s.contactTime, s.targetTime, s.sourceIndex = best, t.clock, t.clock, 0
+	if s.current == nil {
+		s.setCurrent(t, best)
+	} else if s.trial == nil && best != s.current && s.isWorthSwitching(t, best) {
+		s.trial, s.trialIndex, s.trialTime = best, s.targetIndex, t.clock
 	}
 	return s.current.id
+}
+
+func (s *sourceSelector) setCurrent(t *timing, candidate *sourceCandidate) {
+	s.current, s.trial, s.sourceIndex = candidate, nil, 0
+	s.contactTime, s.targetTime, s.resumeTime = t.clock, t.clock, t.clock
+}
+
+func (s *sourceSelector) failTrial(t *timing) {
+	s.trial.busyUntil, s.trial = t.clock+t.getDiskTimeout(failurePenaltyTimeouts), nil
+}
+
+// getTrialID returns the ID of trial, or 0.
+func (s *sourceSelector) getTrialID() uint64 {
+	if s.trial == nil {
+		return 0
+	}
+	return s.trial.id
 }
 
 // isWorthSwitching reports whether the learner leaves a source that works: for a ready one, or to relieve the leader.
 func (s *sourceSelector) isWorthSwitching(t *timing, best *sourceCandidate) bool {
 	switch bestClass := s.classify(t, best); s.classify(t, s.current) {
 	case sourceReady:
-		return t.clock-s.planTime >= t.getDiskTimeout(planSettleTimeouts)
+		return bestClass == sourceReady && t.clock-s.planTime >= t.getDiskTimeout(planSettleTimeouts) && t.clock-best.faultTime >= t.getDiskTimeout(recoveryTimeouts)
 	case sourceLeader:
 		return bestClass <= sourceSlow
 	default:

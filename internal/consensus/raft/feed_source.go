@@ -13,18 +13,13 @@ import (
 //   - So a MessageFeed is an append that the leader of its term could have sent, and the learner compares it with its
 //     own log by the same rules. It may accept one from any source, at any time.
 //   - A subscriber never delays its source: it holds back no trimming, and has at most one window in transit.
+//   - A source bounds its subscriptions (findExcess), and the bytes that it sends to them (feedPacer).
 
 const (
-	// maxSubscribers bounds a source's subscriptions. It leaves room for those of failed sources.
-	maxSubscribers = 4 * plannedSubscribers
 	// feedIntervalsPerTimeout is the minimum number of messages per margin unit, in each direction of a subscription.
 	feedIntervalsPerTimeout = 5
 	// subscriptionTimeouts is how many margin units a subscription outlasts its latest request.
 	subscriptionTimeouts = 5
-	// All learners that await their promotion share joinBytesPerSecond of a source, beyond twice what it commits for each.
-	joinBytesPerSecond = 32 << 20
-	// maxJoinBurst bounds the unused part of that rate. It exceeds the period of ticks.
-	maxJoinBurst = 15 * time.Millisecond
 	// acknowledgementsPerAppend is the number of requests with which a learner acknowledges MaxAppendBytes.
 	acknowledgementsPerAppend = 8
 	// retentionTimeouts is for how many margin units, at least, members keep committed entries for the learners.
@@ -39,9 +34,10 @@ type subscription struct {
 	// receivedIndex <= sentIndex. Both can lie outside the source's log.
 	receivedIndex, sentIndex uint64
 	windowBytes              int
-	isPromoted               bool
-	requestTime, sendTime    time.Duration
-	diskStream               diskStream
+	// creditBytes is what has committed while the window was open, and has not been sent.
+	creditBytes           int
+	requestTime, sendTime time.Duration
+	diskStream            diskStream
 }
 
 // feedSource is a member's state as a source.
@@ -55,60 +51,28 @@ type feedSource struct {
 	resetCount uint64
 	// firstOffset rotates the order in which subscriptions get entries.
 	firstOffset int
-	joinBudget  joinBudget
+	pacer       feedPacer
+	plan        sourcePlan
 }
 
-// joinBudget paces the replay of the log to learners that await their promotion, so that it delays no commit.
-type joinBudget struct {
-	// byteCount is negative after an entry that exceeded it.
-	byteCount int
-	// commitOffset is that of the commit index at refillTime.
-	commitOffset int
-	refillTime   time.Duration
-}
-
-func (b *joinBudget) refill(log *raftLog, clock time.Duration, joinerCount int) {
-	getRateBytes := func(duration time.Duration) int {
-		return int(min(duration, maxJoinBurst) * joinBytesPerSecond / time.Second)
-	}
-	commitOffset := log.getOffset(log.commitIndex)
-	committedBytes := 2 * joinerCount * max(commitOffset-b.commitOffset, 0)
-	b.byteCount = min(b.byteCount+getRateBytes(clock-b.refillTime), getRateBytes(maxJoinBurst)) + committedBytes
-	b.commitOffset, b.refillTime = commitOffset, clock
-}
-
-func (f *feedSource) countJoiners() (count int) {
-	for _, s := range f.subscriptions {
-		if !s.isPromoted {
-			count++
-		}
-	}
-	return count
-}
-
-// handleRequest returns false if the request needs a further subscription, and there is no room for it.
-func (f *feedSource) handleRequest(request *Message, clock time.Duration) bool {
+// updateSubscription starts, prolongs or ends the subscription of request.
+func (f *feedSource) updateSubscription(request *Message) {
 	index := slices.IndexFunc(f.subscriptions, func(s *subscription) bool { return s.id == request.From })
-	isEnding := request.Flags.has(FlagRejected)
 	if index < 0 {
-		if isEnding || len(f.subscriptions) >= maxSubscribers {
-			return isEnding
-		}
 		index, f.subscriptions = len(f.subscriptions), append(f.subscriptions, &subscription{})
 	}
 	s := f.subscriptions[index]
 	switch {
 	case s.incarnation == request.Incarnation && request.Epoch < s.epoch:
-		return true
-	case isEnding:
+		return
+	case request.Flags.has(FlagRejected):
 		f.subscriptions = slices.Delete(f.subscriptions, index, index+1)
-		return true
+		return
 	case s.incarnation != request.Incarnation || request.Epoch > s.epoch:
 		*s = subscription{id: request.From, incarnation: request.Incarnation, epoch: request.Epoch}
 	}
 	s.receivedIndex, s.sentIndex = max(s.receivedIndex, request.Index), max(s.sentIndex, request.Index)
-	s.windowBytes, s.isPromoted, s.requestTime = int(request.WindowBytes), request.Flags.has(FlagPromoted), clock
-	return true
+	s.windowBytes, s.requestTime = int(request.WindowBytes), f.clock
 }
 
 func (f *feedSource) removeExpired() {
@@ -116,18 +80,35 @@ func (f *feedSource) removeExpired() {
 	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(s *subscription) bool { return f.clock-s.requestTime > timeout })
 }
 
-// takeEntries returns the next committed entries that fit the window, and marks them as sent.
-func (s *subscription) takeEntries(log *raftLog, config *Config, maxBytes int) []*Entry {
+// getWindowBytes returns the limit of the bytes in transit to s.
+func (f *feedSource) getWindowBytes(s *subscription) int {
+	var roundTrip time.Duration
+	if peer := f.findPeer(s.id); peer != nil {
+		roundTrip = peer.link.minRoundTrip
+	}
+	return min(f.pacer.getWindowBytes(&f.config, roundTrip), s.windowBytes)
+}
+
+// takeEntries returns the next committed entries that the window and the pacer allow, and marks them as sent.
+func (f *feedSource) takeEntries(s *subscription) []*Entry {
+	log := &f.log
 	if s.sentIndex < log.baseIndex || s.sentIndex >= log.commitIndex {
+		s.creditBytes = 0
 		return nil
 	}
-	inflightBytes := log.getOffset(s.sentIndex) - log.getOffset(max(s.receivedIndex, log.baseIndex))
-	freeBytes := min(config.MaxInflightBytes, s.windowBytes) - inflightBytes
+	sentOffset := log.getOffset(s.sentIndex)
+	freeBytes := f.getWindowBytes(s) - (sentOffset - log.getOffset(max(s.receivedIndex, log.baseIndex)))
 	if freeBytes <= 0 {
+		s.creditBytes = 0
 		return nil
 	}
-	entries := log.getBatch(s.sentIndex, log.commitIndex, min(freeBytes, maxBytes))
+	allowedBytes := f.pacer.getAllowance(s, log.getOffset(s.sentIndex+1)-sentOffset)
+	if allowedBytes == 0 {
+		return nil
+	}
+	entries := log.getBatch(s.sentIndex, log.commitIndex, min(freeBytes, allowedBytes, f.config.MaxAppendBytes))
 	s.sentIndex += uint64(len(entries))
+	f.pacer.charge(s, log.getOffset(s.sentIndex)-sentOffset)
 	return entries
 }
 
@@ -135,9 +116,23 @@ func (f *feedSource) handleFeedRequest(request *Message) {
 	if f.outbox.notifyIfRemoved(request.From) {
 		return
 	}
-	if f.findPeer(request.From) == nil || !f.handleRequest(request, f.clock) {
-		f.outbox.send(Message{Type: MessageFeed, To: request.From, ToIncarnation: request.Incarnation, Epoch: request.Epoch, Flags: FlagRejected})
+	if f.findPeer(request.From) == nil {
+		f.sendRejection(&subscription{id: request.From, incarnation: request.Incarnation, epoch: request.Epoch})
+		return
 	}
+	previousCount := len(f.subscriptions)
+	f.updateSubscription(request)
+	if len(f.subscriptions) <= previousCount {
+		return
+	}
+	if index := f.findExcess(); index >= 0 {
+		f.sendRejection(f.subscriptions[index])
+		f.subscriptions = slices.Delete(f.subscriptions, index, index+1)
+	}
+}
+
+func (f *feedSource) sendRejection(s *subscription) {
+	f.outbox.send(Message{Type: MessageFeed, To: s.id, ToIncarnation: s.incarnation, Epoch: s.epoch, Flags: FlagRejected})
 }
 
 // canFeed reports whether this member's committed log is known to be a prefix of its leader's.
@@ -152,25 +147,18 @@ func (c *Core) canFeed() bool {
 }
 
 // sendFeeds sends at most one message to each subscriber, which bounds the work of an output. Their requests cause the next one.
-// It requires a subscription, and Core.canFeed.
-func (f *feedSource) sendFeeds() {
+// It requires a subscription, and Core.canFeed. committedBytes is the result of feedPacer.update.
+func (f *feedSource) sendFeeds(committedBytes int) {
 	subscriptions := f.subscriptions
 	f.firstOffset = (f.firstOffset + 1) % len(subscriptions)
-	budget := &f.joinBudget
-	budget.refill(&f.log, f.clock, f.countJoiners())
 	for offset := range subscriptions {
 		s := subscriptions[(f.firstOffset+offset)%len(subscriptions)]
+		s.creditBytes += committedBytes
 		if f.sendDiskFeed(s) {
 			continue
 		}
 		index := min(max(s.sentIndex, f.log.baseIndex), f.log.commitIndex)
-		var entries []*Entry
-		if s.isPromoted {
-			entries = s.takeEntries(&f.log, &f.config, f.config.MaxAppendBytes)
-		} else if budget.byteCount > 0 {
-			entries = s.takeEntries(&f.log, &f.config, min(budget.byteCount, f.config.MaxAppendBytes))
-			budget.byteCount -= f.log.getOffset(index+uint64(len(entries))) - f.log.getOffset(index)
-		}
+		entries := f.takeEntries(s)
 		if len(entries) > 0 || f.clock-s.sendTime >= f.config.getFeedInterval() {
 			s.sendTime = f.clock
 			f.outbox.send(f.newFeedMessage(s, LogEnd{Index: index, Term: f.log.getTerm(index)}, entries))

@@ -1,6 +1,9 @@
 package raft
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // fedLeaderTimeouts is how many election timeouts a fed learner keeps a leader of which it hears nothing.
 const fedLeaderTimeouts = 3
@@ -16,6 +19,8 @@ type feedSubscriber struct {
 	sourceID, epoch uint64
 	requestTime     time.Duration
 	unreportedBytes int
+	// trialID, unless 0, has a subscription without a window, which began with trialEpoch.
+	trialID, trialEpoch uint64
 	// sourceTerm is the latest term in which a source was heard.
 	sourceTerm uint64
 	// sourceRound is the Round of the source's last message plus one, or 0 before the first. routeCount counts its changes.
@@ -35,13 +40,11 @@ func (f *feedSubscriber) restartStream() { f.epoch, f.requestTime = f.epoch+1, 0
 // SetApplierFull closes a fed learner's window while the caller takes no further entries.
 func (c *Core) SetApplierFull(isFull bool) { c.subscriber.isApplierFull = isFull }
 
-// ReportQueryTimeout says that this learner's source has not answered a query for age.
-func (c *Core) ReportQueryTimeout(age time.Duration) {
-	// A response also takes a round trip to the leader, and one from there to a quorum.
-	if selector := &c.subscriber.selector; selector.current != nil && age > selector.getTimeout(&c.timing, sourceInactivityTimeouts)+c.getTimeout(0) {
-		selector.markSlow(&c.timing)
-	}
-}
+// SetQueryAge says for how long this learner's source has not answered a query, or 0. It applies to the next Tick.
+func (c *Core) SetQueryAge(age time.Duration) { c.subscriber.selector.queryAge = age }
+
+// SetCPUCongested says whether this learner's goroutines wait for a processor, so that a source seems slower than it is.
+func (c *Core) SetCPUCongested(isCongested bool) { c.subscriber.selector.isCPUCongested = isCongested }
 
 // IsCoveredByReadIndex reports whether this learner's committed entries are all in the log of the
 // leader that has confirmed a read index. No recovery may lie between that leader's term and sourceTerm.
@@ -51,9 +54,10 @@ func (c *Core) IsCoveredByReadIndex(sourceTerm uint64) bool {
 
 // tickSelection selects the source, or none unless this member is a fed learner that takes entries.
 func (f *feedSubscriber) tickSelection() {
+	f.selector.skipPause(&f.timing)
 	if !f.isFedLearner() || f.isImporting {
 		f.selector.clearPenalties()
-		f.selector.current = nil
+		f.selector.current, f.selector.trial = nil, nil
 		f.changeSource(0)
 	} else {
 		f.selector.updateCandidates(&f.timing, f.feedConfiguration, f.leaderID)
@@ -63,6 +67,36 @@ func (f *feedSubscriber) tickSelection() {
 			f.selector.detectFaults(&f.timing, f.log.commitIndex)
 		}
 		f.updateSource()
+	}
+	f.updateTrial()
+}
+
+// updateTrial starts and ends the subscription for the selector's trial. A lost request only fails that trial.
+func (f *feedSubscriber) updateTrial() {
+	id := f.selector.getTrialID()
+	if id == f.trialID {
+		return
+	}
+	if f.trialID != 0 && f.trialID != f.sourceID {
+		f.outbox.send(Message{Type: MessageFeedRequest, To: f.trialID, Epoch: f.trialEpoch, Flags: FlagRejected})
+	}
+	f.trialID, f.trialEpoch = id, f.epoch
+	if id != 0 {
+		f.outbox.send(Message{Type: MessageFeedRequest, To: id, Epoch: f.epoch, Index: f.log.commitIndex})
+	}
+}
+
+// handleTrialResponse ignores a message that does not belong to the trial.
+func (f *feedSubscriber) handleTrialResponse(message *Message) {
+	selector := &f.selector
+	switch {
+	case message.From != selector.getTrialID() || message.Epoch != f.trialEpoch:
+	case message.Flags.has(FlagRejected):
+		selector.failTrial(&f.timing)
+	case message.CommitIndex >= selector.trialIndex:
+		selector.setCurrent(&f.timing, selector.trial)
+		f.changeSource(message.From)
+		f.updateTrial()
 	}
 }
 
@@ -90,8 +124,9 @@ func (f *feedSubscriber) changeSource(id uint64) {
 	if f.sourceID != 0 {
 		f.outbox.send(Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Flags: FlagRejected})
 	}
-	f.config.Logger.Info("source of entries changed", "from", formatID(f.sourceID), "to", formatID(id), "commit_index", f.log.commitIndex)
-	f.sourceID, f.sourceRound = id, 0
+	f.config.Logger.Info("source of entries changed", "from", formatID(f.sourceID), "to", formatID(id),
+		"reason", cmp.Or(f.selector.reason, "preference"), "commit_index", f.log.commitIndex)
+	f.sourceID, f.sourceRound, f.selector.reason = id, 0, ""
 	f.restartStream()
 }
 
@@ -114,10 +149,11 @@ func (c *Core) handleFeed(message *Message) {
 	if !c.isFedLearner() || c.isImporting || c.role == RoleLeader || message.LeaderID == c.config.ID {
 		return
 	}
+	c.subscriber.handleTrialResponse(message)
 	isCurrent := c.subscriber.selector.current != nil && message.From == c.subscriber.sourceID && message.Epoch == c.subscriber.epoch
 	if message.Flags.has(FlagRejected) {
 		if isCurrent {
-			c.subscriber.selector.markFailed(&c.timing)
+			c.subscriber.selector.markFailed(&c.timing, "rejection")
 		}
 		return
 	}
@@ -146,7 +182,7 @@ func (f *feedSubscriber) handleFeedMismatch(message *Message, isCurrent bool) {
 	default:
 		// A source that has just restarted or imported has a shorter log than the others.
 		f.hasTrimmedSource = true
-		f.selector.markFailed(&f.timing)
+		f.selector.markFailed(&f.timing, "trimmed log")
 	}
 }
 

@@ -81,6 +81,43 @@ func TestLearnerLeavesFaultySourceWithin200Milliseconds(t *testing.T) {
 	}
 }
 
+func TestPausedLearnerKeepsItsSource(t *testing.T) {
+	c, _ := newRunningCluster(t, 3, 1, Config{})
+	learner := c.addLearners(1)[0]
+	epoch := learner.core.subscriber.epoch
+	for range 10 {
+		// The learner ticks once after each pause, before it reads what has arrived.
+		learner.isPaused = true
+		c.runWithLoad(60*time.Millisecond, 100)
+		learner.core.Tick(c.now)
+	}
+	learner.isPaused = false
+	c.waitUntilApplied(learner)
+	if changeCount := learner.core.subscriber.epoch - epoch; changeCount != 0 {
+		c.failf("the learner subscribed %d times after its own pauses, expected 0", changeCount)
+	}
+}
+
+// Each group keeps a source among the remaining voters, and feeds its other members.
+func TestSubscribersAreBoundedWithOneFollower(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	learners := c.addLearners(3 * maxGroupSize)
+	failed, follower := c.getNode(leader.id%3+1), c.getNode((leader.id+1)%3+1)
+	c.crash(failed)
+	for range 100 {
+		c.runWithLoad(10*time.Millisecond, 100)
+		if len(follower.core.ListSubscribers()) > maxSubscribers || len(leader.core.ListSubscribers()) > maxLeaderSubscribers {
+			c.failf("the follower feeds %d and the leader %d, expected at most %d and %d learners",
+				follower.core.ListSubscribers(), leader.core.ListSubscribers(), maxSubscribers, maxLeaderSubscribers)
+		}
+	}
+	for _, learner := range learners {
+		if delay := c.waitUntilApplied(learner); delay > 20*time.Millisecond {
+			c.failf("learner %d got the entries after %v, expected at most 20 ms", learner.id, delay)
+		}
+	}
+}
+
 func TestLearnerThatReachesOnlyTheLeaderIsFedByIt(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	learner := c.addLearners(1)[0]
@@ -208,7 +245,7 @@ func TestJoiningLearnersShareABoundedRate(t *testing.T) {
 	})
 	c.start(learners...)
 	c.runFor(duration)
-	if limit := int(2 * duration * joinBytesPerSecond / time.Second); byteCounts[c.getOtherNodes(leader)[0].id] > limit {
+	if limit := int(2 * duration.Seconds() * float64(leader.core.config.CatchUpBytesPerSecond)); byteCounts[c.getOtherNodes(leader)[0].id] > limit {
 		c.failf("the members sent %v bytes in %v, expected at most %d", byteCounts, duration, limit)
 	}
 	c.waitUntilPromoted(learners...)

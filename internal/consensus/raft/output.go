@@ -27,8 +27,9 @@ func (c *Core) TakeOutput() Output {
 	} else if c.role != RoleLeader && c.leaderID != 0 && c.follower.isResponseDue(c.isFedLearner()) {
 		c.outbox.send(c.follower.takeAppendResponse(c.leaderID))
 	}
+	committedBytes := c.source.pacer.update(&c.log, &c.timing)
 	if len(c.source.subscriptions) > 0 && c.canFeed() {
-		c.source.sendFeeds()
+		c.source.sendFeeds(committedBytes)
 	}
 	c.subscriber.sendFeedRequest()
 	output := Output{Messages: c.outbox.takeMessages()}

@@ -47,7 +47,7 @@ func (t *timing) getTimeout(count float64) time.Duration {
 
 // getDiskTimeout is getTimeout for a wait for disks, which a raised ElectionTimeout does not describe.
 func (t *timing) getDiskTimeout(count float64) time.Duration {
-	return time.Duration(count*float64(t.config.getMarginUnit())) + t.getTimeout(0)
+	return t.config.getMargin(count) + t.getTimeout(0)
 }
 
 // getPeerTimeout is getTimeout for an exchange with peer alone.
@@ -66,8 +66,8 @@ func (t *timing) isPeerActive(peer *peer) bool {
 // Probe describes a datagram that every member sends to every other, at least twice per heartbeat interval unless one is a fed learner.
 type Probe struct {
 	From, Incarnation uint64
-	// RoundTrip is the latest measurement of the link, or 0.
-	RoundTrip time.Duration
+	// RoundTrip is the latest measurement of the link, or 0. MinRoundTrip is the lowest recent one.
+	RoundTrip, MinRoundTrip time.Duration
 	// IsOneWay says that the sender does not hear this member. RoundTrip then repeats
 	// the delay of the last probe that it read, which may include a pause.
 	IsOneWay bool
@@ -78,8 +78,8 @@ type Probe struct {
 
 // peerLink is what a peer's latest Probe said.
 type peerLink struct {
-	roundTrip time.Duration
-	isOneWay  bool
+	roundTrip, minRoundTrip time.Duration
+	isOneWay, isServing     bool
 	// probeTime is on the connectedClock.
 	probeTime time.Duration
 }
@@ -88,9 +88,9 @@ type peerLink struct {
 func (c *Core) ObserveProbe(now time.Duration, probe Probe) {
 	c.advanceClock(now)
 	c.detector.observeContact(c.clock)
-	c.subscriber.selector.observeProbe(c.clock, c.term, probe)
+	c.subscriber.selector.observeProbe(&c.timing, c.term, probe)
 	if peer := c.findPeer(probe.From); peer != nil {
-		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), probe.IsOneWay, c.detector.connected.now}
+		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), min(probe.MinRoundTrip, maxRoundTrip), probe.IsOneWay, probe.IsServing, c.detector.connected.now}
 	}
 	// A probe replaces lost heartbeats only briefly, because its sender may no longer lead.
 	c.detector.observeProcess(c.clock, probe.Incarnation, c.clock-c.leaderContactTime < c.config.ElectionTimeout/2)

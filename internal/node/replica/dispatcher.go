@@ -118,7 +118,8 @@ func (d *dispatcher) receiveProbe(from uint64, payload []byte) error {
 		}
 		peer, _ := d.monitor.GetPeer(d.now, from)
 		d.core.ObserveProbe(d.now, raft.Probe{
-			From: from, Incarnation: d.monitor.GetIncarnation(from), RoundTrip: d.monitor.GetRoundTrip(from), IsOneWay: d.monitor.IsUnresponsiveFor(from),
+			From: from, Incarnation: d.monitor.GetIncarnation(from), IsOneWay: d.monitor.IsUnresponsiveFor(from),
+			RoundTrip: d.monitor.GetRoundTrip(from), MinRoundTrip: d.monitor.GetRecentMinRoundTrip(from),
 			Term: peer.Report.Term, AppliedIndex: peer.Report.AppliedIndex, IsServing: peer.Report.IsServing, IsSlow: routing.Mode(peer.Report.Mode) != routing.ModeServe,
 		})
 	}

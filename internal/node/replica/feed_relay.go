@@ -150,18 +150,25 @@ func (f *feedRelay) handleResponse(response queryResponse) {
 	}
 }
 
-// updateFeed tells the core of a fed learner how its applier and its source keep up. It runs once per tick.
+// updateFeed tells the core how this member and its source keep up. It runs once per tick.
 func (r *Replica) updateFeed() {
+	r.core.SetCommitPathStalled(r.links.isCommitPathStalled)
 	if r.status.FeedSource == 0 {
 		return
 	}
 	r.core.SetApplierFull(r.applier.IsFull())
-	for _, pending := range r.queries.pending {
+	r.core.SetCPUCongested(r.environment.IsCPUCongested)
+	r.core.SetQueryAge(r.queries.getRelayedAge())
+}
+
+// getRelayedAge returns for how long the oldest query has waited for the source, or 0.
+func (q *queries) getRelayedAge() time.Duration {
+	for _, pending := range q.pending {
 		if pending.isSent && pending.requests[0].kind.getSentKind().isRelayed() && !pending.usesDatagrams() {
-			r.core.ReportQueryTimeout(r.now - pending.sentAt)
-			return
+			return q.now - pending.sentAt
 		}
 	}
+	return 0
 }
 
 // ListGossipPeers returns the heard peers from which this member reads data that every member passes on. Across the

@@ -25,7 +25,7 @@ type catchUp struct {
 	isImporting bool
 	// transfer is the open stream, or nil.
 	transfer *transfer
-	failedAt [maxHosts + 1]time.Duration
+	failedAt [maxScriptedHosts + 1]time.Duration
 	// served has the streams of which this process is the source.
 	served []*transfer
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// maxHosts bounds the initial members plus the members that a run adds.
 	maxHosts = 8
+	// maxScriptedHosts bounds the initial members of a scripted run.
+	maxScriptedHosts = 48
 	// restartInterval is the period at which a supervisor starts a member that is not running.
 	restartInterval = 50 * time.Millisecond
 	// storageClockRate lets a run reach storage's timers, which are in minutes.
@@ -54,6 +56,7 @@ type host struct {
 	replaced *replacedMachine
 	// peakBacklogBytes is the most log space that unapplied entries have taken.
 	peakBacklogBytes int64
+	networkInterface networkInterface
 }
 
 // corruption is data loss that a fault has caused and the member has not repaired.

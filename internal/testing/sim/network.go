@@ -99,7 +99,7 @@ func (p *process) SendDatagram(to uint64, message []byte) {
 	if p.now < l.blockedUntil || !p.hasSession(peer) || p.drawCorruption(to) {
 		return
 	}
-	delay := p.drawLatency(p.parameters.linkLatency)
+	delay := p.networkInterface.queueDatagram(p.now) + p.drawLatency(p.parameters.linkLatency)
 	if p.now < l.degradedUntil {
 		if p.drawBool(l.reorderProbability) {
 			p.count("datagram duplicated or reordered")
@@ -130,6 +130,7 @@ func (p *process) Send(to uint64, parts ...[]byte) bool {
 		return false
 	}
 	message := sequencedMessage{slices.Concat(parts...), p.now, p.now + p.drawLatency(p.parameters.linkLatency)}
+	message.arrivesAt += p.networkInterface.queueMessage(p.now, len(message.data))
 	p.addToDigest(xxhash.Sum64(message.data))
 	if p.now < l.degradedUntil {
 		for message.arrivesAt += l.extraDelay; p.drawBool(l.lossProbability); {
@@ -149,10 +150,11 @@ func (p *process) Send(to uint64, parts ...[]byte) bool {
 // deliverSequenced delivers the messages that have arrived, and schedules itself for the rest.
 func (h *host) deliverSequenced(peer *host) {
 	l := h.getLink(peer.id)
-	heldUntil := max(l.blockedUntil, l.channelStalledUntil)
+	heldUntil := max(l.blockedUntil, l.channelStalledUntil, peer.getReceiveTime())
 	for len(l.queue) > 0 && h.now >= max(l.queue[0].arrivesAt, heldUntil) {
 		peer.process.replica.HandleMessage(h.id, pool.Clone(l.queue[0].data))
-		l.queue = l.queue[1:]
+		peer.networkInterface.countReceived(h.now, len(l.queue[0].data))
+		l.queue, heldUntil = l.queue[1:], max(heldUntil, peer.getReceiveTime())
 		peer.process.finishStep()
 	}
 	l.isDelivering = len(l.queue) > 0

@@ -47,7 +47,7 @@ type parameters struct {
 	initialCopyLimit *raft.CopyLimit
 	// learnerCount hosts after the first initialMemberCount found the cluster as permanent learners.
 	learnerCount int
-	// zones[i] is the zone of hosts[i].
+	// zones[i] is the zone of hosts[i], and of every maxHosts-th host after it.
 	zones [maxHosts]string
 	// sharesClientInterface gives the client links the faults of the peer links.
 	sharesClientInterface bool

@@ -101,7 +101,7 @@ func (h *host) startProcess(initialMembers *raft.Configuration) error {
 		Raft: raftConfig, Health: h.parameters.health, Routing: h.parameters.routing, Forwarding: h.parameters.forwarding,
 		MaxBatchDelay: h.parameters.maxBatchDelay, ScheduleStep: p.scheduleStep, MaxExpiryCost: h.parameters.maxExpiryCost,
 		EnableLeaseCheckpoints: p.hasCheckpointGate,
-		Name:                   fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[h.id-1], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
+		Name:                   fmt.Sprintf("member%d", h.id), Zone: h.parameters.zones[(h.id-1)%maxHosts], RequestTimeout: h.parameters.requestTimeout, Log: p, Machine: p.machine, Network: p,
 	}, restored, 0)
 	p.steps = worker.Steps{ID: h.id, Storage: store, Replica: p.replica}
 	p.status = p.replica.GetRaftStatus()

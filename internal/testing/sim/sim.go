@@ -63,7 +63,7 @@ type simulation struct {
 
 	// hosts[i] has member ID i+1.
 	hosts    []*host
-	links    [maxHosts][maxHosts]link
+	links    [maxScriptedHosts][maxScriptedHosts]link
 	faults   faultState
 	workload workload
 	oracle   oracle

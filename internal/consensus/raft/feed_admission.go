@@ -1,0 +1,85 @@
+package raft
+
+import "slices"
+
+const (
+	// maxSubscribers leaves room for a subscriber of a failed source. The leader has maxLeaderSubscribers, unless it is the only voter.
+	maxSubscribers       = plannedSubscribers + 1
+	maxLeaderSubscribers = 2
+	// maxFedGroups replaces maxSubscribers while every subscriber has priorityEssential.
+	maxFedGroups = 16
+)
+
+// subscriptionPriority orders the subscriptions of a source that has too many.
+type subscriptionPriority int
+
+const (
+	priorityUnplanned subscriptionPriority = iota
+	priorityPlanned
+	// priorityEssential is that of a learner that no member of its group can feed. A group has at most one at each source.
+	priorityEssential
+)
+
+// findExcess returns the index of the latest subscription with the lowest priority if there are too many, and otherwise -1.
+func (f *feedSource) findExcess() (excessIndex int) {
+	limit, essentialLimit := maxSubscribers, maxFedGroups
+	if f.role == RoleLeader && f.members.voterCount > 1 {
+		limit, essentialLimit = maxLeaderSubscribers, maxLeaderSubscribers
+	}
+	if len(f.subscriptions) <= limit {
+		return -1
+	}
+	f.updatePlan()
+	minPriority := priorityEssential
+	for index, s := range f.subscriptions {
+		if priority := f.getPriority(s.id); priority <= minPriority {
+			excessIndex, minPriority = index, priority
+		}
+	}
+	if minPriority == priorityEssential && len(f.subscriptions) <= essentialLimit {
+		return -1
+	}
+	return excessIndex
+}
+
+// sourcePlan caches the groups and the planned sources of configuration under leaderID.
+type sourcePlan struct {
+	configuration *Configuration
+	leaderID      uint64
+	groups        [][]Member
+	sourceIDs     map[uint64]uint64
+}
+
+func (c *Configuration) newSourcePlan(leaderID uint64) sourcePlan {
+	plan := sourcePlan{configuration: c, leaderID: leaderID, groups: c.listGroups()}
+	if followers := c.listFollowers(leaderID); len(followers) > 0 {
+		plan.sourceIDs = planSources(plan.groups, followers)
+	}
+	return plan
+}
+
+func (f *feedSource) updatePlan() {
+	if latest := f.members.getLatest(); latest != f.plan.configuration || f.leaderID != f.plan.leaderID {
+		f.plan = latest.newSourcePlan(f.leaderID)
+	}
+}
+
+func (f *feedSource) getPriority(learnerID uint64) subscriptionPriority {
+	isAlternative := func(mate Member) bool { return mate.ID < learnerID && f.isFeeding(mate.ID) }
+	switch {
+	case !slices.ContainsFunc(findGroup(f.plan.groups, learnerID), isAlternative):
+		return priorityEssential
+	case f.plan.sourceIDs[learnerID] == f.config.ID:
+		return priorityPlanned
+	}
+	return priorityUnplanned
+}
+
+// isFeeding reports whether the learner with id gets entries, as far as this member knows.
+func (f *feedSource) isFeeding(id uint64) bool {
+	if id == f.config.ID || slices.ContainsFunc(f.subscriptions, func(s *subscription) bool { return s.id == id }) {
+		return true
+	}
+	peer := f.findPeer(id)
+	return peer != nil && peer.link.isServing && f.detector.connected.now-peer.link.probeTime <= f.getDiskTimeout(probeInactivityTimeouts)
+}
