@@ -146,7 +146,10 @@ func (c *coordinator) preloadKeys(ctx context.Context, listener net.Listener) (e
 	if _, err := c.workers.waitForWorkers(ctx); err != nil {
 		return err
 	}
-	return c.runLoggedStep(ctx, "preload")
+	if err := c.runLoggedStep(ctx, "preload"); err != nil {
+		return err
+	}
+	return c.members.resetRouting(ctx)
 }
 
 func (c *coordinator) runLoggedStep(ctx context.Context, name string) error {

@@ -22,6 +22,8 @@ const (
 	metricsTimeout  = 5 * time.Second
 	// profileTimeout follows the duration of a profile. The window may have frozen a member.
 	profileTimeout = 10 * time.Second
+	// readyTimeout lets a member import what it has missed of the preload.
+	readyTimeout = 3 * time.Minute
 	// idleDelay lets the members release what only active connections need.
 	idleDelay = 3 * time.Second
 )
@@ -34,6 +36,19 @@ type memberClient struct {
 
 func (m memberClient) readPath(ctx context.Context, memberIndex int, path string) ([]byte, error) {
 	return localcluster.SendRequest(ctx, m.client, http.MethodGet, m.endpoints[memberIndex]+path, nil)
+}
+
+// resetRouting ends the drains that the unpaced preload has caused, and waits until every member is ready.
+func (m memberClient) resetRouting(ctx context.Context) error {
+	return load.RunParallel(ctx, len(m.endpoints), len(m.endpoints), func(ctx context.Context, i int) error {
+		return wait.Until(ctx, readyTimeout, m.endpoints[i]+" is ready", func() bool {
+			ctx, cancel := context.WithTimeout(ctx, metricsTimeout)
+			defer cancel()
+			_, _ = localcluster.SendRequest(ctx, m.client, http.MethodPost, m.endpoints[i]+"/debug/reset-routing", nil) // etcd lacks this path.
+			_, err := m.readPath(ctx, i, "/readyz")
+			return err == nil
+		})
+	})
 }
 
 // MemberUsage is what one member consumed during a window.

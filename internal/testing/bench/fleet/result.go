@@ -81,10 +81,30 @@ type WindowResult struct {
 
 	Members   []MemberUsage  `json:"members"`
 	Generator GeneratorUsage `json:"generator"`
+	// Workers shows which generator processes had the slowest agents.
+	Workers []WorkerResult `json:"workers"`
 	// Taints names the reasons why the latencies may not be the server's.
 	Taints       []string          `json:"taints,omitempty"`
 	WriteSeconds []latency.Summary `json:"write_seconds"`
 	EchoSeconds  []latency.Summary `json:"tcp_echo_seconds"`
+}
+
+// WorkerResult holds one worker's part of a WindowResult, and the CPU shares of its machine.
+type WorkerResult struct {
+	ConnectDuration latency.Milliseconds `json:"connect_ms"`
+	Writes          latency.Summary      `json:"writes"`
+	CommonKey       latency.Summary      `json:"common_key"`
+	ScheduleLag     latency.Summary      `json:"schedule_lag"`
+	BusyShare       float64              `json:"machine_busy_share"`
+	StealShare      float64              `json:"machine_steal_share"`
+}
+
+func (w *workerReport) summarize() WorkerResult {
+	result := WorkerResult{ConnectDuration: latency.FromDuration(w.ConnectDuration), BusyShare: w.Usage.BusyShare, StealShare: w.Usage.StealShare}
+	result.Writes, _ = latency.SummarizeSeconds(w.Histograms.Writes)
+	result.ScheduleLag, _ = latency.SummarizeSeconds(w.Histograms.ScheduleLag)
+	result.CommonKey = latency.Summarize(latency.MergeCounts(w.Broadcasts[0]))
+	return result
 }
 
 // GeneratorUsage holds sums over the workers, and the CPU shares of their worst machine.
@@ -110,6 +130,7 @@ func (r *WindowResult) addReports(reports []*workerReport) {
 		deliveries, renewals = append(deliveries, h.WatchDelivery), append(renewals, h.Renewals)
 		common, shared = append(common, report.Broadcasts[0]), append(shared, report.Broadcasts[1:]...)
 		r.LongestCommitGap = min(r.LongestCommitGap, counts.LongestCommitGap)
+		r.Workers = append(r.Workers, report.summarize())
 		r.Proxies.Add(counts.Proxies, 1)
 		r.HungWatchStreams += counts.HungWatchStreams
 		r.LostLeases += counts.LostLeases

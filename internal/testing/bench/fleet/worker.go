@@ -37,6 +37,8 @@ type workerReport struct {
 	// Broadcasts holds the delivery latencies, in the order of Plan.newBroadcasts.
 	Broadcasts []latency.Counts
 	Usage      hostUsage
+	// ConnectDuration is the time that the first connection of all its agents took.
+	ConnectDuration time.Duration
 }
 
 // worker is the counterpart of coordinator: each passBarrier matches one of its steps.
@@ -47,6 +49,8 @@ type worker struct {
 	clockOffset time.Duration
 	generator   *load.Generator
 	broadcasts  []*load.Broadcast
+	// connectDuration is that of connectAgents.
+	connectDuration time.Duration
 }
 
 // RunWorker runs the worker whose WorkerConfig is on input. The first worker of each
@@ -138,6 +142,8 @@ func (w *worker) connectAgents(ctx context.Context) (err error) {
 		return err
 	}
 	runtime.GC() // The agents reuse the memory of the preload.
+	startTime := time.Now()
+	defer func() { w.connectDuration = time.Since(startTime) }()
 	firstIndex, agentCount := w.Plan.getShare(w.Plan.Workload.AgentCount, w.WorkerIndex)
 	_, watchCount := w.Plan.getShare(w.Plan.Workload.WatchCount, w.WorkerIndex)
 	return w.generator.StartAgents(ctx, load.AgentConfig{
@@ -172,7 +178,7 @@ func (w *worker) prepareWindow(ctx context.Context, current window) error {
 }
 
 func (w *worker) runWindow(ctx context.Context, index int, current window, startTime time.Time) (err error) {
-	var report workerReport
+	report := workerReport{ConnectDuration: w.connectDuration}
 	var end release
 	phase := load.Phase{Name: current.name, StartTime: startTime, Warmup: time.Until(startTime).Round(time.Second), Duration: w.Plan.Duration}
 	if config := w.generator.GetConfig(); current.scenario.Name == overloadWindow {

@@ -99,6 +99,7 @@ type Summary struct {
 	Count       int64        `json:"count"`
 	FailedCount int64        `json:"failed"`
 	P50         Milliseconds `json:"p50_ms"`
+	P90         Milliseconds `json:"p90_ms"`
 	P99         Milliseconds `json:"p99_ms"`
 	P999        Milliseconds `json:"p999_ms"`
 	Max         Milliseconds `json:"max_ms"`
@@ -136,7 +137,8 @@ func Summarize(histograms ...*Histogram) Summary {
 		}
 		return Failed
 	}
-	summary.P50, summary.P99, summary.P999, summary.Max = getQuantile(500), getQuantile(990), getQuantile(999), getQuantile(1000)
+	summary.P50, summary.P90, summary.P99 = getQuantile(500), getQuantile(900), getQuantile(990)
+	summary.P999, summary.Max = getQuantile(999), getQuantile(1000)
 	return summary
 }
 
