@@ -5,6 +5,9 @@
 Do five voters in three zones and a tier of replicas carry 200,000 agents with mutual TLS, 75,000 writes/s, ten updates a second of a key that all watch,
 and a slow zone? The goals are a write p99 under 100 ms, the shared key everywhere within 1 s, and no lost lease. One machine cannot answer that: the agents alone need over 100 cores.
 
+The second series asks two more questions, for which 44 members that each apply 75,000 writes/s need more CPUs than one machine has.
+Does the [bounded feed](replica-feed-bounds.md) end the collapse of bug 931? And do the small batches of 39 proposers saturate the leader or the appliers?
+
 ## Result
 
 **No. The highest count that held is 100,000 agents with 37,500 writes/s, in one healthy window.** 150,000 and 200,000 collapsed. A model ran and read all of this.
