@@ -12,6 +12,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/storage"
@@ -71,7 +72,8 @@ func runFeedLoad(t *testing.T, seed uint64, inject func(s *simulation, end time.
 		p.learnerCount, p.zones = feedLoadLearnerCount, [maxHosts]string{"a", "b", "c", "a", "b", "c", "a", "b"}
 		p.initialCopyLimit, p.holdProbability = new(raft.AnyCopies), 0
 		p.raft = raft.Config{MaxInflightBytes: 16 << 20 / feedLoadScale, MaxAppendBytes: 1 << 20 / feedLoadScale, CatchUpBytesPerSecond: 32 << 20 / feedLoadScale}
-		p.health, p.routing, p.storage = health.Config{}, routing.Config{}, storage.Config{Directory: "/data", SegmentBytes: 256 << 10}
+		p.health, p.routing = health.Config{}, routing.Config{}
+		p.storage = storage.Config{Directory: "/data", SegmentBytes: 64 << 10, Machine: state.Config{Store: mvcc.Config{ChangeRingBytes: 256 << 10}}}
 		p.forwarding = replica.ForwardingConfig{}
 		p.requestTimeout, p.maxBatchDelay, p.requestInterval, p.stepLatency = 0, 0, 20*time.Millisecond, 100*time.Microsecond
 	}, func(s *simulation) {
