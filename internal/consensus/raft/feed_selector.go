@@ -19,12 +19,14 @@ const (
 	// failurePenaltyTimeouts and slowPenaltyTimeouts are how long a learner avoids a source that it has left.
 	failurePenaltyTimeouts = 15
 	slowPenaltyTimeouts    = 50
-	// slowReportTimeouts is for how long a source that keeps up must report that it is slow, before its learners leave.
-	slowReportTimeouts = 2.5
+	// busyPenaltyTimeouts is the time between two trials of one candidate.
+	busyPenaltyTimeouts = 5
+	// symptomTimeouts is for how long a learner seeks another source after the current one was last slow.
+	symptomTimeouts = 0.15
+	// minQueueDelayTimeouts is the excess of a round trip over the lowest one that shows a starved source or a queue.
+	minQueueDelayTimeouts = 0.05
 	// trialTimeouts is for how long a learner waits for the answer of a candidate, before it tries the next.
 	trialTimeouts = 0.25
-	// recoveryTimeouts is for how long a source must report no fault, before learners leave a ready one for it.
-	recoveryTimeouts = 10
 	// maxTickGapTimeouts is the time between two ticks beyond which the learner itself did not run.
 	maxTickGapTimeouts = 0.1
 	// readDelayTimeouts is the time that a source's messages may take longer than a probe, after a pause that held both.
@@ -34,6 +36,11 @@ const (
 const (
 	// maxSlowSources is the number of slow sources from which the cause is the load or the learner itself, so that it stays.
 	maxSlowSources = 2
+	// Each probe has the weight faultProbeWeight in sourceCandidate.faultShare. A candidate is ready up to maxReadyFaultShare.
+	// A source that keeps up is left beyond maxCurrentFaultShare, which six faulty probes in a row exceed.
+	faultProbeWeight     = 0.125
+	maxReadyFaultShare   = 0.1
+	maxCurrentFaultShare = 0.5
 	// maxTimeoutDoublings bounds the backoff that lets a large entry cross a slow link.
 	maxTimeoutDoublings = 5
 	// joinTimeoutDoublings applies to a learner that serves nobody yet, and whose replay loads each source that it tries.
@@ -47,6 +54,8 @@ type sourceClass int
 
 const (
 	sourceReady sourceClass = iota
+	// sourceUnsteady has had faulty probes recently.
+	sourceUnsteady
 	sourceSlow
 	// sourceBusy has rejected a trial, or has not passed it in time.
 	sourceBusy
@@ -62,8 +71,9 @@ type sourceCandidate struct {
 	probe                             Probe
 	probeTime                         time.Duration
 	failedUntil, slowUntil, busyUntil time.Duration
-	// faultTime is that of the latest probe that reported a fault, and healthyTime that of the latest other one.
-	faultTime, healthyTime time.Duration
+	// faultShare is the moving average of isFaulty, which says that probe reported a fault or was delayed.
+	faultShare float64
+	isFaulty   bool
 }
 
 // sourceSelector selects a learner's source. Its choice affects only speed. All learners share their causes of delay, so
@@ -81,7 +91,9 @@ type sourceSelector struct {
 	trial      *sourceCandidate
 	trialIndex uint64
 	trialTime  time.Duration
-	// reason is that of the latest penalty of current, for the log.
+	// symptomDeadline is symptomTimeouts after current was last measured as slow.
+	symptomDeadline time.Duration
+	// reason says why the learner leaves current, for the log.
 	reason string
 
 	// contactTime is when current was selected or last heard.
@@ -97,9 +109,8 @@ type sourceSelector struct {
 
 	// voterTime, if after contactTime, is when a voter was first heard although the source's message was overdue.
 	voterTime time.Duration
-	// tickTime is that of the last tick. Queries that precede resumeTime waited for this learner, or for a former source.
+	// tickTime is that of the last tick. Queries that precede resumeTime waited for this learner, the leader or a former source.
 	tickTime, resumeTime time.Duration
-	queryAge             time.Duration
 	isCPUCongested       bool
 }
 
@@ -143,23 +154,30 @@ func (s *sourceSelector) clearPenalties() {
 	for _, candidate := range s.candidates {
 		candidate.failedUntil, candidate.slowUntil, candidate.busyUntil = 0, 0, 0
 	}
-	s.sourceIndex, s.witnessIndex, s.targetIndex, s.doublingCount = 0, 0, 0, 0
+	s.sourceIndex, s.witnessIndex, s.targetIndex, s.doublingCount, s.symptomDeadline = 0, 0, 0, 0, 0
 }
 
 func (s *sourceSelector) observeProbe(t *timing, term uint64, probe Probe) {
 	if candidate := s.findCandidate(probe.From); candidate != nil {
-		candidate.probe, candidate.probeTime = probe, t.clock
-		if probe.IsSlow || probe.IsOneWay || !probe.IsServing {
-			candidate.faultTime = t.clock
-		} else {
-			candidate.healthyTime = t.clock
+		if probe.From == s.leaderID && !candidate.isProbing(t) {
+			s.resumeTime = t.clock
 		}
+		candidate.recordProbe(t, probe)
 		if s.voterTime <= s.contactTime && t.clock-s.contactTime > t.config.getFeedInterval() && s.configuration.IsVoter(probe.From) {
 			s.voterTime = t.clock
 		}
 	}
 	if probe.IsServing && probe.Term == term {
 		s.witnessIndex = max(s.witnessIndex, probe.AppliedIndex)
+	}
+}
+
+func (c *sourceCandidate) recordProbe(t *timing, probe Probe) {
+	isDelayed := probe.RoundTrip-probe.MinRoundTrip > max(t.config.getMargin(minQueueDelayTimeouts), probe.MinRoundTrip)
+	c.probe, c.probeTime, c.isFaulty = probe, t.clock, probe.IsSlow || probe.IsOneWay || !probe.IsServing || isDelayed && probe.MinRoundTrip != 0
+	c.faultShare *= 1 - faultProbeWeight
+	if c.isFaulty {
+		c.faultShare += faultProbeWeight
 	}
 }
 
@@ -185,6 +203,7 @@ func (s *sourceSelector) markFailed(t *timing, reason string) {
 	s.current.failedUntil, s.current = t.clock+t.getDiskTimeout(failurePenaltyTimeouts), nil
 }
 
+// markSlow makes the learner seek another source. The penalty follows only if it finds a faster one.
 func (s *sourceSelector) markSlow(t *timing, reason string) {
 	slowCount := 0
 	for _, candidate := range s.candidates {
@@ -193,7 +212,7 @@ func (s *sourceSelector) markSlow(t *timing, reason string) {
 		}
 	}
 	if slowCount < maxSlowSources || s.current.probe.IsSlow {
-		s.current.slowUntil, s.reason = t.clock+t.getDiskTimeout(slowPenaltyTimeouts), reason
+		s.symptomDeadline, s.reason = t.clock+t.config.getMargin(symptomTimeouts), reason
 	}
 }
 
@@ -205,17 +224,23 @@ func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceC
 		return sourceFailed
 	case candidate.id == s.leaderID && s.configuration.CountVoters() > 1:
 		return sourceLeader
-	case t.clock < candidate.busyUntil && candidate != s.current && !(hasProbe && isAbsent):
+	case t.clock < candidate.busyUntil && candidate != s.current && (!hasProbe || !isAbsent):
 		return sourceBusy
 	case !hasProbe:
 		return sourceUnknown
 	case isAbsent && candidate != s.current:
 		return sourceFailed
-	case isAbsent, t.clock < candidate.slowUntil, candidate.probe.IsOneWay:
+	case isAbsent, candidate.probe.IsOneWay, candidate.faultShare > maxCurrentFaultShare:
 		return sourceSlow
-	case candidate.probe.IsSlow && (candidate != s.current || t.clock-candidate.healthyTime > t.getDiskTimeout(slowReportTimeouts)):
-		// A source whose applier lags redirects its calls, but passes entries on in time.
+	case candidate == s.current:
+		// One faulty probe is no reason to leave. A source whose applier lags redirects its calls, but passes entries on in time.
+		if t.clock < s.symptomDeadline {
+			return sourceSlow
+		}
+	case candidate.isFaulty, t.clock < candidate.slowUntil:
 		return sourceSlow
+	case candidate.faultShare > maxReadyFaultShare:
+		return sourceUnsteady
 	}
 	return sourceReady
 }
@@ -230,8 +255,8 @@ func (s *sourceSelector) isSourceSilent(t *timing) bool {
 }
 
 // isQueryOverdue reports whether the current source is the cause of queryAge.
-func (s *sourceSelector) isQueryOverdue(t *timing) bool {
-	age := min(s.queryAge, t.clock-s.resumeTime)
+func (s *sourceSelector) isQueryOverdue(t *timing, queryAge time.Duration) bool {
+	age := min(queryAge, t.clock-s.resumeTime)
 	// A response also takes a round trip to the leader, and one from there to a quorum.
 	timeout := s.getTimeout(t, sourceInactivityTimeouts) + t.getTimeout(0)
 	// A pause of the leader delays the queries of all learners. Its probe shows that it has run since this one was sent.
@@ -242,8 +267,8 @@ func (s *sourceSelector) isQueryOverdue(t *timing) bool {
 	return age > timeout
 }
 
-// detectFaults checks the current source. commitIndex is the learner's.
-func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64) {
+// detectFaults checks the current source. commitIndex and queryAge are the learner's.
+func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64, queryAge time.Duration) {
 	if s.isSourceSilent(t) {
 		// A source that probes on schedule may be sending a large entry, which the next one would have to send too.
 		if s.current.isProbing(t) {
@@ -252,7 +277,7 @@ func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64) {
 		s.markFailed(t, "silence")
 		return
 	}
-	if s.isQueryOverdue(t) {
+	if s.isQueryOverdue(t, queryAge) {
 		s.markSlow(t, "unanswered query")
 	}
 	if max(s.sourceIndex, commitIndex) >= s.targetIndex {
@@ -277,17 +302,25 @@ func (s *sourceSelector) selectSource(t *timing) uint64 {
 		s.setCurrent(t, best)
 	} else if s.trial == nil && best != s.current && s.isWorthSwitching(t, best) {
 		s.trial, s.trialIndex, s.trialTime = best, s.targetIndex, t.clock
+		if s.classify(t, s.current) == sourceReady {
+			s.reason = "plan"
+		} else if t.clock >= s.symptomDeadline {
+			s.reason = "probes"
+		}
 	}
 	return s.current.id
 }
 
 func (s *sourceSelector) setCurrent(t *timing, candidate *sourceCandidate) {
-	s.current, s.trial, s.sourceIndex = candidate, nil, 0
+	if s.current != nil && s.classify(t, s.current) == sourceSlow {
+		s.current.slowUntil = t.clock + t.getDiskTimeout(slowPenaltyTimeouts)
+	}
+	s.current, s.trial, s.sourceIndex, s.symptomDeadline = candidate, nil, 0, 0
 	s.contactTime, s.targetTime, s.resumeTime = t.clock, t.clock, t.clock
 }
 
 func (s *sourceSelector) failTrial(t *timing) {
-	s.trial.busyUntil, s.trial = t.clock+t.getDiskTimeout(failurePenaltyTimeouts), nil
+	s.trial.busyUntil, s.trial = t.clock+t.getDiskTimeout(busyPenaltyTimeouts), nil
 }
 
 // getTrialID returns the ID of trial, or 0.
@@ -302,10 +335,10 @@ func (s *sourceSelector) getTrialID() uint64 {
 func (s *sourceSelector) isWorthSwitching(t *timing, best *sourceCandidate) bool {
 	switch bestClass := s.classify(t, best); s.classify(t, s.current) {
 	case sourceReady:
-		return bestClass == sourceReady && t.clock-s.planTime >= t.getDiskTimeout(planSettleTimeouts) && t.clock-best.faultTime >= t.getDiskTimeout(recoveryTimeouts)
+		return bestClass == sourceReady && t.clock-s.planTime >= t.getDiskTimeout(planSettleTimeouts)
 	case sourceLeader:
 		return bestClass <= sourceSlow
 	default:
-		return bestClass == sourceReady
+		return bestClass == sourceReady || bestClass == sourceUnsteady && t.clock < s.symptomDeadline
 	}
 }

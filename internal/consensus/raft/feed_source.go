@@ -34,6 +34,8 @@ type subscription struct {
 	// receivedIndex <= sentIndex. Both can lie outside the source's log.
 	receivedIndex, sentIndex uint64
 	windowBytes              int
+	// isAdmitted is false while a trial gets no answer, because this source would be no faster than the learner's current one.
+	isAdmitted bool
 	// creditBytes is what has committed while the window was open, and has not been sent.
 	creditBytes           int
 	requestTime, sendTime time.Duration
@@ -153,6 +155,10 @@ func (f *feedSource) sendFeeds(committedBytes int) {
 	f.firstOffset = (f.firstOffset + 1) % len(subscriptions)
 	for offset := range subscriptions {
 		s := subscriptions[(f.firstOffset+offset)%len(subscriptions)]
+		s.isAdmitted = s.isAdmitted || s.windowBytes > 0 || !f.isUpstreamSlow()
+		if !s.isAdmitted {
+			continue
+		}
 		s.creditBytes += committedBytes
 		if f.sendDiskFeed(s) {
 			continue
@@ -164,6 +170,11 @@ func (f *feedSource) sendFeeds(committedBytes int) {
 			f.outbox.send(f.newFeedMessage(s, LogEnd{Index: index, Term: f.log.getTerm(index)}, entries))
 		}
 	}
+}
+
+// isUpstreamSlow reports whether a learner's requests would wait at this source for half of the time after which it leaves.
+func (f *feedSource) isUpstreamSlow() bool {
+	return f.pacer.isCommitPathStalled || f.queryAge > f.getDiskTimeout(sourceInactivityTimeouts/2)+f.getTimeout(0)
 }
 
 func (f *feedSource) newFeedMessage(s *subscription, previous LogEnd, entries []*Entry) Message {

@@ -40,8 +40,8 @@ func (f *feedSubscriber) restartStream() { f.epoch, f.requestTime = f.epoch+1, 0
 // SetApplierFull closes a fed learner's window while the caller takes no further entries.
 func (c *Core) SetApplierFull(isFull bool) { c.subscriber.isApplierFull = isFull }
 
-// SetQueryAge says for how long this learner's source has not answered a query, or 0. It applies to the next Tick.
-func (c *Core) SetQueryAge(age time.Duration) { c.subscriber.selector.queryAge = age }
+// SetQueryAge says for how long this member's source or leader has not answered a query, or 0.
+func (c *Core) SetQueryAge(age time.Duration) { c.queryAge = age }
 
 // SetCPUCongested says whether this learner's goroutines wait for a processor, so that a source seems slower than it is.
 func (c *Core) SetCPUCongested(isCongested bool) { c.subscriber.selector.isCPUCongested = isCongested }
@@ -64,7 +64,7 @@ func (f *feedSubscriber) tickSelection() {
 		f.selector.isJoining = !f.trust.isPromoted
 		if f.selector.current != nil {
 			f.selector.witnessIndex = max(f.selector.witnessIndex, f.leaderCommitIndex)
-			f.selector.detectFaults(&f.timing, f.log.commitIndex)
+			f.selector.detectFaults(&f.timing, f.log.commitIndex, f.queryAge)
 		}
 		f.updateSource()
 	}
@@ -93,6 +93,8 @@ func (f *feedSubscriber) handleTrialResponse(message *Message) {
 	case message.From != selector.getTrialID() || message.Epoch != f.trialEpoch:
 	case message.Flags.has(FlagRejected):
 		selector.failTrial(&f.timing)
+	case selector.current != nil && !selector.isWorthSwitching(&f.timing, selector.trial):
+		selector.trial = nil
 	case message.CommitIndex >= selector.trialIndex:
 		selector.setCurrent(&f.timing, selector.trial)
 		f.changeSource(message.From)
@@ -125,7 +127,7 @@ func (f *feedSubscriber) changeSource(id uint64) {
 		f.outbox.send(Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Flags: FlagRejected})
 	}
 	f.config.Logger.Info("source of entries changed", "from", formatID(f.sourceID), "to", formatID(id),
-		"reason", cmp.Or(f.selector.reason, "preference"), "commit_index", f.log.commitIndex)
+		"reason", cmp.Or(f.selector.reason, "plan"), "commit_index", f.log.commitIndex)
 	f.sourceID, f.sourceRound, f.selector.reason = id, 0, ""
 	f.restartStream()
 }

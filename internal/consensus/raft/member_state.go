@@ -24,6 +24,8 @@ type memberState struct {
 	peers   []*peer
 	// feedConfiguration is the latest known configuration, or nil unless that makes this member a fed learner.
 	feedConfiguration *Configuration
+	// queryAge is the argument of SetQueryAge.
+	queryAge time.Duration
 
 	role              Role
 	leaderID          uint64

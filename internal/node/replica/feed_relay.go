@@ -49,6 +49,8 @@ type feedRelay struct {
 	// batches is in order of creation, and queryCount is the sum of their countQueries.
 	batches    []*relayBatch
 	queryCount int
+	// answeredCreationTime is the latest createdAt of an answered batch.
+	answeredCreationTime time.Duration
 	// hasProposals is set from relayProposal to the next send.
 	hasProposals bool
 	// sentAt is when a batch of each kind was last sent for the first time.
@@ -129,6 +131,16 @@ func (f *feedRelay) send() (hasProposals bool) {
 	return hasProposals
 }
 
+// getQueryAge returns the age of the oldest batch that no later one has overtaken, or 0. An overtaken one is probably lost.
+func (f *feedRelay) getQueryAge() time.Duration {
+	for _, batch := range f.batches {
+		if batch.createdAt > f.answeredCreationTime {
+			return f.now - batch.createdAt
+		}
+	}
+	return 0
+}
+
 func (f *feedRelay) removeBatch(index int) {
 	f.queryCount -= f.batches[index].countQueries()
 	f.batches = slices.Delete(f.batches, index, index+1)
@@ -142,6 +154,7 @@ func (f *feedRelay) handleResponse(response queryResponse) {
 	}
 	responded, remaining := f.batches[index], response.responses
 	f.removeBatch(index)
+	f.answeredCreationTime = max(f.answeredCreationTime, responded.createdAt)
 	for _, part := range responded.parts {
 		count := min(part.leaseCount, len(remaining))
 		response.id, response.responses, remaining = part.id, remaining[:count], remaining[count:]
@@ -153,12 +166,12 @@ func (f *feedRelay) handleResponse(response queryResponse) {
 // updateFeed tells the core how this member and its source keep up. It runs once per tick.
 func (r *Replica) updateFeed() {
 	r.core.SetCommitPathStalled(r.links.isCommitPathStalled)
+	r.core.SetQueryAge(max(r.queries.getRelayedAge(), r.relay.getQueryAge()))
 	if r.status.FeedSource == 0 {
 		return
 	}
 	r.core.SetApplierFull(r.applier.IsFull())
 	r.core.SetCPUCongested(r.environment.IsCPUCongested)
-	r.core.SetQueryAge(r.queries.getRelayedAge())
 }
 
 // getRelayedAge returns for how long the oldest query has waited for the source, or 0.

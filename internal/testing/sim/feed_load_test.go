@@ -49,21 +49,31 @@ func (r feedLoadResult) String() string {
 		getPercentile(r.learnerLatencies, 50), getPercentile(r.learnerLatencies, 99), r.maxVoterCopies, r.switchCount)
 }
 
-// submitTimedPut writes feedLoadValueBytes. It calls setLatency if the write succeeds.
-func (p *process) submitTimedPut(setLatency func(time.Duration)) {
-	put := &pb.PutRequest{Key: p.drawKey(), Value: make([]byte, feedLoadValueBytes), PrevKv: true}
-	for index := range put.Value {
-		put.Value[index] = byte(p.random.Uint32())
+// submitPutUntilAccepted writes feedLoadValueBytes through one of hosts. Like a client, it avoids paused members and follows redirects.
+func (s *simulation) submitPutUntilAccepted(hosts []*host, onSuccess func()) {
+	const pollInterval = 5 * time.Millisecond
+	retry := func() { s.submitPutUntilAccepted(hosts, onSuccess) }
+	p := choose(s, hosts...).process
+	if s.now < p.pausedUntil {
+		s.schedule(pollInterval, retry)
+		return
 	}
-	start := p.now
-	p.submitWrite(&write{
-		command: state.NewPutCommand(put),
-		execute: func() outcome {
-			return p.oracle.model.applyTxn(&pb.TxnRequest{Success: []*pb.RequestOp{newPutOperation(put)}})
-		},
-		onSuccess: func() { setLatency(p.now - start) },
-	})
+	put := &pb.PutRequest{Key: s.drawKey(), Value: make([]byte, feedLoadValueBytes), PrevKv: true}
+	for index := range put.Value {
+		put.Value[index] = byte(s.random.Uint32())
+	}
+	request := &write{command: state.NewPutCommand(put), onSuccess: onSuccess, execute: func() outcome {
+		return s.oracle.model.applyTxn(&pb.TxnRequest{Success: []*pb.RequestOp{newPutOperation(put)}})
+	}}
+	p.submitWrite(request)
+	p.submitRead()
 	p.finishStep()
+	s.repeat(pollInterval, func() bool {
+		if request.isRejected {
+			retry()
+		}
+		return !request.isRejected && !request.isApplied
+	})
 }
 
 // runFeedLoad writes through all members while inject disturbs them. Each member can send 10 copies of the writes, and each learner receive 4.
@@ -87,18 +97,13 @@ func runFeedLoad(t *testing.T, seed uint64, inject func(s *simulation, end time.
 		end := s.now + feedLoadDuration
 		inject(s, end)
 		for s.now < end {
-			latencies, writer := &result.learnerLatencies, choose(s, s.hosts[feedLoadVoterCount:]...)
+			latencies, hosts := &result.learnerLatencies, s.hosts[feedLoadVoterCount:]
 			if s.drawBool(0.25) {
-				latencies, writer = &result.voterLatencies, choose(s, s.hosts[:feedLoadVoterCount]...)
+				latencies, hosts = &result.voterLatencies, s.hosts[:feedLoadVoterCount]
 			}
-			// Clients leave a member that is paused.
-			if s.now < writer.pausedUntil {
-				s.runFor(time.Millisecond / 10)
-				continue
-			}
-			index := len(*latencies)
+			index, start := len(*latencies), s.now
 			*latencies = append(*latencies, time.Hour)
-			writer.process.submitTimedPut(func(latency time.Duration) { (*latencies)[index] = latency })
+			s.submitPutUntilAccepted(hosts, func() { (*latencies)[index] = s.now - start })
 			s.runFor(feedLoadInterval)
 		}
 		for _, h := range s.hosts[:feedLoadVoterCount] {
@@ -122,9 +127,9 @@ func (h *host) schedulePauses(end, maxPause time.Duration, share float64) {
 	})
 }
 
-// Bug 931: in each of the first three cases, the learners changed their sources 75 times a second and saturated the voters.
+// Bug 931: in the first three cases, the learners changed their sources 75 times a second and saturated the voters.
 func TestStarvedLearnersDelayNoCommit(t *testing.T) {
-	const maxVoterLatency, maxMedianLearnerLatency, maxLearnerLatency, maxVoterCopies = 200 * time.Millisecond, 50 * time.Millisecond, 600 * time.Millisecond, 7.5
+	const maxVoterLatency, maxMedianLearnerLatency, maxLearnerLatency, maxVoterCopies = 300 * time.Millisecond, 50 * time.Millisecond, time.Second, 7.5
 	pauseAll := func(hosts []*host, duration time.Duration) {
 		for _, h := range hosts {
 			h.schedule(time.Second, func() { h.pauseFor(duration) })
@@ -144,6 +149,9 @@ func TestStarvedLearnersDelayNoCommit(t *testing.T) {
 		}, 2 * feedLoadLearnerCount},
 		"a follower pauses": {func(s *simulation, _ time.Duration) {
 			pauseAll([]*host{s.findFollower()}, time.Second)
+		}, 2 * feedLoadLearnerCount},
+		"a follower is starved": {func(s *simulation, end time.Duration) {
+			s.findFollower().schedulePauses(end, 100*time.Millisecond, 0.5)
 		}, 2 * feedLoadLearnerCount},
 		"all voters pause": {func(s *simulation, _ time.Duration) {
 			pauseAll(s.hosts[:feedLoadVoterCount], 170*time.Millisecond)
