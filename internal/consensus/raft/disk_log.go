@@ -219,9 +219,7 @@ func (f *feedSource) sendDiskFeed(s *subscription) bool {
 		return false
 	}
 	var entries []*Entry
-	if !stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes) {
-		s.creditBytes = 0
-	} else if f.pacer.getAllowance(s, f.config.MaxAppendBytes) > 0 {
+	if stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes) && f.pacer.getAllowance(s, f.config.MaxAppendBytes) > 0 {
 		entries = stream.takeEntries(&f.log, &f.config, s.id, s.sentIndex)
 		f.pacer.charge(s, countEntryBytes(entries))
 	}

@@ -3,19 +3,21 @@ package raft
 import "time"
 
 const (
-	// recentPeriod is the time constant of feedPacer.recentBytes. A full window thus takes a
-	// link that is too slow for the log longer than sourceLagTimeouts, and its learner leaves.
-	recentPeriod = 100 * time.Millisecond
+	// recentPeriod is the time constant of feedPacer.recentBytes.
+	recentPeriod = time.Second
+	// windowPeriod is the part of the log that a window holds beyond two round trips.
+	windowPeriod = 20 * time.Millisecond
 	// maxCatchUpBurst bounds the unused part of Config.CatchUpBytesPerSecond. It exceeds the period of ticks.
 	maxCatchUpBurst = 15 * time.Millisecond
 )
 
 // feedPacer bounds what a source sends, whatever its subscribers do. The invariants are:
 //
-//   - Each subscription gets the bytes that commit while its window is open.
-//   - All backlogs share one further copy of the commits and Config.CatchUpBytesPerSecond.
+//   - Each subscription has a credit of the bytes that commit during it, up to Config.MaxInflightBytes.
+//   - All other backlogs share one further copy of the commits and Config.CatchUpBytesPerSecond.
 //     They get neither while the source's own messages wait in its commit path.
-//   - A window holds the commits of recentPeriod and a round trip. A change of source repeats no more than that.
+//   - A window follows the average rate, so a burst waits in the log and not in a queue that acknowledgements and
+//     proposals share. A change of source repeats at most one window.
 type feedPacer struct {
 	// catchUpBytes is the shared budget. It is negative after an entry that exceeded it.
 	catchUpBytes int
@@ -53,7 +55,7 @@ func (p *feedPacer) update(log *raftLog, t *timing) (committedBytes int) {
 // getWindowBytes returns the window for a link whose round trip without a queue is roundTrip.
 func (p *feedPacer) getWindowBytes(config *Config, roundTrip time.Duration) int {
 	catchUpBytes := scaleBytes(config.CatchUpBytesPerSecond, maxCatchUpBurst+roundTrip, time.Second)
-	return min(scaleBytes(p.recentBytes, recentPeriod+2*roundTrip, recentPeriod)+catchUpBytes, config.MaxInflightBytes)
+	return min(scaleBytes(p.recentBytes, windowPeriod+2*roundTrip, recentPeriod)+catchUpBytes, config.MaxInflightBytes)
 }
 
 // getAllowance returns the bytes that s may get now, or 0. An entry may exceed them, unless the shared budget has a debt.

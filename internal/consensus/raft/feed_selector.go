@@ -96,6 +96,8 @@ type sourceSelector struct {
 	// reason says why the learner leaves current, for the log.
 	reason string
 
+	// sourceTerm is the latest term in which a source was heard.
+	sourceTerm uint64
 	// contactTime is when current was selected or last heard.
 	contactTime time.Duration
 	// sourceIndex is the highest commit index that current has announced, and witnessIndex that of any member in this term.
@@ -103,6 +105,9 @@ type sourceSelector struct {
 	// targetIndex was witnessIndex at targetTime. The source lags until it reaches it.
 	targetIndex uint64
 	targetTime  time.Duration
+	// The learner lacked backlogCount of its source's entries at backlogTime, up to backlogIndex.
+	backlogIndex, backlogCount uint64
+	backlogTime                time.Duration
 	// doublingCount counts the sources in a row that the learner has left without progress.
 	doublingCount int
 	isJoining     bool
@@ -110,8 +115,8 @@ type sourceSelector struct {
 	// voterTime, if after contactTime, is when a voter was first heard although the source's message was overdue.
 	voterTime time.Duration
 	// tickTime is that of the last tick. Queries that precede resumeTime waited for this learner, the leader or a former source.
-	tickTime, resumeTime time.Duration
-	isCPUCongested       bool
+	tickTime, resumeTime          time.Duration
+	isCPUCongested, isApplierFull bool
 }
 
 // skipPause runs at each tick. It stops the timers for the time in which this learner did not run.
@@ -245,10 +250,13 @@ func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceC
 	return sourceReady
 }
 
-// isSourceSilent reports whether the current source has missed its timeout, and this learner's own network is not the cause.
+// isSourceSilent reports whether the current source has missed its timeout, and neither this learner's own network nor an election is the cause.
 func (s *sourceSelector) isSourceSilent(t *timing) bool {
 	timeout := s.getTimeout(t, sourceInactivityTimeouts)
-	if s.voterTime <= s.contactTime || t.clock-s.voterTime < t.config.getMargin(readDelayTimeouts) {
+	hearsVoter := s.voterTime > s.contactTime && t.clock-s.voterTime >= t.config.getMargin(readDelayTimeouts)
+	// No source sends anything from the start of a term until its first commit.
+	awaitsCommit := s.current.probe.Term > s.sourceTerm && s.current.isProbing(t)
+	if !hearsVoter || awaitsCommit {
 		timeout = max(timeout, t.config.getMargin(sourceInactivityTimeouts)<<starvedTimeoutDoublings)
 	}
 	return t.clock-s.contactTime > timeout
@@ -267,6 +275,20 @@ func (s *sourceSelector) isQueryOverdue(t *timing, queryAge time.Duration) bool 
 	return age > timeout
 }
 
+// isBacklogGrowing reports whether the source's entries take twice the lag timeout to arrive, and arrive more slowly than they commit.
+// That shows a slow link, on which the source's announcements are recent because its window is small.
+func (s *sourceSelector) isBacklogGrowing(t *timing, commitIndex uint64) (isGrowing bool) {
+	count := s.sourceIndex - min(commitIndex, s.sourceIndex)
+	if commitIndex < s.backlogIndex && s.backlogTime > s.resumeTime {
+		if t.clock-s.backlogTime <= s.getTimeout(t, 2*sourceLagTimeouts) {
+			return false
+		}
+		isGrowing = count > s.backlogCount && !s.isApplierFull && !s.isJoining
+	}
+	s.backlogIndex, s.backlogCount, s.backlogTime = s.sourceIndex, count, t.clock
+	return isGrowing
+}
+
 // detectFaults checks the current source. commitIndex and queryAge are the learner's.
 func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64, queryAge time.Duration) {
 	if s.isSourceSilent(t) {
@@ -279,6 +301,9 @@ func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64, queryAge ti
 	}
 	if s.isQueryOverdue(t, queryAge) {
 		s.markSlow(t, "unanswered query")
+	}
+	if s.isBacklogGrowing(t, commitIndex) {
+		s.markSlow(t, "growing backlog")
 	}
 	if max(s.sourceIndex, commitIndex) >= s.targetIndex {
 		s.targetIndex, s.targetTime = s.witnessIndex, t.clock

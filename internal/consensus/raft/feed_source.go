@@ -36,7 +36,7 @@ type subscription struct {
 	windowBytes              int
 	// isAdmitted is false while a trial gets no answer, because this source would be no faster than the learner's current one.
 	isAdmitted bool
-	// creditBytes is what has committed while the window was open, and has not been sent.
+	// creditBytes is what has committed during the subscription, and has not been sent.
 	creditBytes           int
 	requestTime, sendTime time.Duration
 	diskStream            diskStream
@@ -100,12 +100,8 @@ func (f *feedSource) takeEntries(s *subscription) []*Entry {
 	}
 	sentOffset := log.getOffset(s.sentIndex)
 	freeBytes := f.getWindowBytes(s) - (sentOffset - log.getOffset(max(s.receivedIndex, log.baseIndex)))
-	if freeBytes <= 0 {
-		s.creditBytes = 0
-		return nil
-	}
 	allowedBytes := f.pacer.getAllowance(s, log.getOffset(s.sentIndex+1)-sentOffset)
-	if allowedBytes == 0 {
+	if min(freeBytes, allowedBytes) <= 0 {
 		return nil
 	}
 	entries := log.getBatch(s.sentIndex, log.commitIndex, min(freeBytes, allowedBytes, f.config.MaxAppendBytes))
@@ -159,7 +155,7 @@ func (f *feedSource) sendFeeds(committedBytes int) {
 		if !s.isAdmitted {
 			continue
 		}
-		s.creditBytes += committedBytes
+		s.creditBytes = min(s.creditBytes+committedBytes, f.config.MaxInflightBytes)
 		if f.sendDiskFeed(s) {
 			continue
 		}

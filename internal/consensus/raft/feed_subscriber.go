@@ -21,13 +21,10 @@ type feedSubscriber struct {
 	unreportedBytes int
 	// trialID, unless 0, has a subscription without a window, which began with trialEpoch.
 	trialID, trialEpoch uint64
-	// sourceTerm is the latest term in which a source was heard.
-	sourceTerm uint64
 	// sourceRound is the Round of the source's last message plus one, or 0 before the first. routeCount counts its changes.
 	sourceRound, routeCount uint64
 	// hasTrimmedSource is set while one source has lacked the next entry. A second one starts an import.
 	hasTrimmedSource bool
-	isApplierFull    bool
 
 	// reportedDisk was sent to the leader at reportTime, when the last committed entry had reportedTerm.
 	reportedTerm uint64
@@ -38,7 +35,7 @@ type feedSubscriber struct {
 func (f *feedSubscriber) restartStream() { f.epoch, f.requestTime = f.epoch+1, 0 }
 
 // SetApplierFull closes a fed learner's window while the caller takes no further entries.
-func (c *Core) SetApplierFull(isFull bool) { c.subscriber.isApplierFull = isFull }
+func (c *Core) SetApplierFull(isFull bool) { c.subscriber.selector.isApplierFull = isFull }
 
 // SetQueryAge says for how long this member's source or leader has not answered a query, or 0.
 func (c *Core) SetQueryAge(age time.Duration) { c.queryAge = age }
@@ -140,7 +137,7 @@ func (f *feedSubscriber) sendFeedRequest() {
 	}
 	request := Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Index: f.log.commitIndex}
 	// A learner that knows no leader may have selected it.
-	if !f.isApplierFull && f.leaderID != 0 {
+	if !f.selector.isApplierFull && f.leaderID != 0 {
 		request.WindowBytes = f.log.getWindowBytes(&f.config)
 	}
 	f.requestTime, f.unreportedBytes = f.clock, 0
@@ -190,8 +187,8 @@ func (f *feedSubscriber) handleFeedMismatch(message *Message, isCurrent bool) {
 
 // observeSource takes a feed of the current term. isCurrent says that it belongs to the current subscription.
 func (f *feedSubscriber) observeSource(message *Message, isCurrent bool, sourceRound uint64) {
-	if f.sourceTerm != f.term {
-		f.sourceTerm = f.term
+	if f.selector.sourceTerm != f.term {
+		f.selector.sourceTerm = f.term
 		f.selector.clearPenalties()
 	}
 	if isCurrent {

@@ -153,6 +153,9 @@ func TestStarvedLearnersDelayNoCommit(t *testing.T) {
 		"a follower is starved": {func(s *simulation, end time.Duration) {
 			s.findFollower().schedulePauses(end, 100*time.Millisecond, 0.5)
 		}, 2 * feedLoadLearnerCount},
+		"a follower can send only three copies": {func(s *simulation, _ time.Duration) {
+			s.findFollower().networkInterface.sendBytesPerSecond = 3 * feedLoadBytesPerSecond
+		}, 2 * feedLoadLearnerCount},
 		"all voters pause": {func(s *simulation, _ time.Duration) {
 			pauseAll(s.hosts[:feedLoadVoterCount], 170*time.Millisecond)
 		}, feedLoadLearnerCount / 4},
