@@ -39,6 +39,7 @@ func listGradedScenarios() []Scenario {
 			"SIGSTOP for a part of every period", parseDutyCycle, newPauseScenario),
 		newGradedScenario("cpu-quota", "20%", "400% 200% 100% 50% 20% 5% 1%", "share of one CPU, in periods of 100 ms", parseCPUCount,
 			func(cpuCount float64) Scenario { return newProcessScenario(testbed.ProcessFault{CPUQuota: cpuCount}) }),
+		newGradedScenario("cpu-steal", "15%", "3% 7% 15% 25% 40%", "share of the time for which each member is stopped, at random for 5-100 ms", parseStealShare, newStealScenario),
 
 		newGradedScenario("loss", "30%", lossSweep, "loss each way on the peer link", parseProbability,
 			func(loss float64) Scenario { return newLossScenario(loss, 0) }),
