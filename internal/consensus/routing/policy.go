@@ -94,7 +94,7 @@ type Policy struct {
 	preference preference
 	takeover   takeover
 	mode       Mode
-	// meanGain is the recent mean of the link delay that a client avoids on another member.
+	// meanGain is the part of slowTime.meanLinkDelay that a client avoids on another member.
 	meanGain time.Duration
 
 	updatedAt, quorumAt, availableAt time.Duration
@@ -236,7 +236,7 @@ func (p *Policy) updateSymptoms(s *Signals) {
 		}
 	}
 	gain := max(p.slow.linkDelay-clientDistance, 0)
-	p.meanGain = gain + scaleDuration(p.meanGain-gain, getDecay(health.DefaultProbeInterval, recoveryDelay))
+	p.meanGain = p.slow.meanLinkDelay - clientDistance
 	if p.slow.isSlow() && gain+p.slow.backlog >= slowDelay {
 		p.linkUntil = s.Now + recoveryDelay
 	}

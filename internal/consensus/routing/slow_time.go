@@ -51,6 +51,8 @@ type slowTime struct {
 	sums [len(slowCodes)]time.Duration
 	// linkDelay is the current round trip beyond the member's distance, and backlog the current queue on its links.
 	linkDelay, backlog time.Duration
+	// meanLinkDelay is the recent mean of linkDelay, without the ticks that follow a pause.
+	meanLinkDelay time.Duration
 	// These are recoveryDelay after the last addition to total and to clientTime.
 	symptomUntil, clientSymptomUntil time.Duration
 	// delayUntil is recoveryDelay after the last addition for the round trip.
@@ -183,6 +185,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	} else if s.Now < t.mutedUntil || servesCatchUp {
 		t.backlog = 0
 	}
+	if !t.hasJustResumed(s.Now) {
+		t.meanLinkDelay = t.linkDelay + scaleDuration(t.meanLinkDelay-t.linkDelay, getDecay(health.DefaultProbeInterval, recoveryDelay))
+	}
 
 	t.discardMovedDelay(s, commitDelay)
 	weigh := func(delay time.Duration) time.Duration { return elapsed * min(delay, redirectAllDelay) / slowDelay }
@@ -209,6 +214,10 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	}
 
 	peersShare = getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.SlowShare })
+	// From a share of a third on, the threshold exceeds any total. linkDelay is relative to the peers already, so their pauses do not excuse it.
+	if t.meanLinkDelay >= redirectAllDelay {
+		peersShare = 0
+	}
 	t.threshold = minSlowTime + scaleDuration(peerFactor*slowTimePeriod, peersShare)
 	// A throttled process has one tick between two pauses, so the confirmation starts a pause early.
 	if t.total+min(t.sums[0], minSlowTime/2) <= t.threshold {
