@@ -51,6 +51,8 @@ type Delays struct {
 	Commit time.Duration
 	// Sync is the time that a quorum's disks need, or have needed for the syncs in progress.
 	Sync time.Duration
+	// Steal is the delay that the recent pauses of the process explain. A smaller window would not lower it.
+	Steal time.Duration
 }
 
 // Call is a request and its passage through a Gate.
@@ -290,7 +292,7 @@ func (g *Gate) Leave(call *Call, hasSucceeded bool) {
 	delays.Lag = max(delays.Lag, g.getCongestionDelay(now))
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if hasSucceeded && g.window.addSample(now, getLatencyClass(call.Kind, call.Cost), latency, delays.Lag) && g.window.endRound(now, delays.Commit) {
+	if hasSucceeded && g.window.addSample(now, getLatencyClass(call.Kind, call.Cost), latency, delays.Lag) && g.window.endRound(now, delays) {
 		g.history.halveRates()
 	}
 	if hasSucceeded && occupiedCost > 0 && occupiedCost < call.Cost && g.queue.getNext() != nil {

@@ -33,6 +33,9 @@ type testCluster struct {
 	syncWait   time.Duration
 	busyUntil  time.Time
 	stallError error
+	// Each call passes the stages of arrivalPauses before its gate, and those of resultPauses after the bottleneck.
+	arrivalPauses, resultPauses []pauseSchedule
+	stealDelay                  time.Duration
 	// sources is nil unless calls are rejected before their requests are read. earlyRejectionCount counts those.
 	sources             map[testConnection]*Source
 	earlyRejectionCount int
@@ -46,7 +49,7 @@ type testConnection struct {
 // GetDelays explains neither jitter nor syncWait.
 func (c *testCluster) GetDelays() (delays Delays) {
 	c.update(func() {
-		delays.Commit = c.baseLatency
+		delays.Commit, delays.Steal = c.baseLatency, c.stealDelay
 		if c.syncWait > 0 {
 			delays.Sync = c.baseLatency
 		}
@@ -88,6 +91,9 @@ func runCluster(t *testing.T, name string, run func(*testCluster)) {
 func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 	class.Kind = KindWrite
 	call := &Call{Class: class, Source: new(Source)}
+	var arrivalTime time.Time
+	c.update(func() { arrivalTime = skipPauses(c.arrivalPauses, time.Now()) })
+	time.Sleep(time.Until(arrivalTime))
 	if c.rejectEarly(gate, call) {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
@@ -100,6 +106,7 @@ func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 		endTime = c.busyUntil.Add(c.baseLatency + c.syncWait)
 		random := rand.New(rand.NewPCG(1, uint64(time.Now().UnixMilli()/100)))
 		endTime = endTime.Add(time.Duration(random.Float64() * float64(c.jitter)))
+		endTime = skipPauses(c.resultPauses, endTime)
 	})
 	time.Sleep(time.Until(endTime))
 	gate.Leave(call, true)

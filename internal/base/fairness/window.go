@@ -73,6 +73,8 @@ type window struct {
 	latency, excess      time.Duration
 	target               time.Duration
 	isDelayed, isProbing bool
+	// stealDelay is the last Delays.Steal, which bounds target from below.
+	stealDelay time.Duration
 
 	roundStart time.Time
 	lagSum     latencySum
@@ -124,7 +126,9 @@ func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Du
 }
 
 // endRound reports whether the delay keeps rising although the window is at its minimum.
-func (w *window) endRound(now time.Time, commitLatency time.Duration) (isOverrun bool) {
+func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
+	commitLatency := delays.Commit
+	w.stealDelay = delays.Steal
 	base, lag := w.measureRound(commitLatency), w.lagSum.total/time.Duration(w.lagSum.count)
 	w.pacingInterval -= w.pacingInterval / 16
 	// A round's samples were admitted in the previous one, behind the calls of the one before.
@@ -201,7 +205,7 @@ func (w *window) measureRound(commitLatency time.Duration) (base time.Duration) 
 
 func (w *window) setTarget(base time.Duration) {
 	halvingCount := max(math.Log2(largeWindowCost/float64(w.limit)), 0)
-	w.target = max(minDelayTarget, base*3/4) + time.Duration(halvingCount*float64(targetPerHalving))
+	w.target = max(minDelayTarget, base*3/4, w.stealDelay) + time.Duration(halvingCount*float64(targetPerHalving))
 }
 
 func (w *window) getIdleLimit(base time.Duration) int64 {

@@ -55,5 +55,8 @@ func (m *trailingMeter) update(runningTime, quorumSyncDuration, quorumPendingAge
 // GetDelays takes no lock.
 func (r *Replica) GetDelays() fairness.Delays {
 	m := &r.serving.trailing
-	return fairness.Delays{Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load()), Sync: time.Duration(m.syncDuration.Load())}
+	return fairness.Delays{
+		Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load()), Sync: time.Duration(m.syncDuration.Load()),
+		Steal: r.serving.steal.getDelay(),
+	}
 }
