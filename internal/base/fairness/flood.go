@@ -46,6 +46,16 @@ func (g *Gate) countOffered(source *Source) int64 {
 	return 1 + int64(max(source.rejectedCount.Swap(0), 0))
 }
 
+// recordUnqueuedCall follows the admission of a call without contention, which shows that the overload is over. Otherwise
+// ShouldReject would count the calls that never reach the queue as waiting, and each rejection would justify the next.
+func (g *Gate) recordUnqueuedCall(source *Source, now time.Time) {
+	if source.floodedAt.Load() != 0 {
+		g.countOffered(source)
+		g.overflowCount.Store(maxOverflowCalls)
+		g.recordUsualCall(source, now)
+	}
+}
+
 // detectFlood follows the addition of added to the queue. The calls of other
 // clients wait too at times, as after a pause, but not in the heavy part of a long queue.
 func (g *Gate) detectFlood(added *waiter, now time.Time) {

@@ -171,6 +171,9 @@ func (g *Gate) enterWithoutQueue(call *Call, getUser func() string) (waiting *wa
 	}
 	g.learnedAt = now
 	isAdmitted := !isContended && g.tryAdmit(call, now)
+	if isAdmitted {
+		g.recordUnqueuedCall(call.Source, now)
+	}
 	g.mutex.Unlock()
 	if isAdmitted && sampleCost == 0 {
 		return nil

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sort"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -70,4 +71,24 @@ func TestStealDoesNotLowerTheThroughput(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRejectionsEndWithTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, source := NewGate(&testCluster{}), new(Source)
+		time.Sleep(time.Second)
+		gate.overflowCount.Store(minOverflowCalls)
+		gate.recordRejection(source, time.Now())
+		for index := range 10_000 {
+			time.Sleep(time.Millisecond)
+			if gate.ShouldReject(source, time.Now(), PressureNone) {
+				t.Fatalf("call %d was rejected by an idle gate", index)
+			}
+			call := &Call{Class: Class{Kind: KindWrite, Cost: CallCost}, Source: source}
+			if err := gate.Enter(t.Context(), call, func() string { return "" }, func() {}); err != nil {
+				t.Fatal(err)
+			}
+			gate.Leave(call, true)
+		}
+	})
 }
