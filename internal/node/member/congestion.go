@@ -11,7 +11,11 @@ import (
 	"steadykv.example/steadykv/internal/node/replica"
 )
 
-const congestionReportPeriod = 50 * time.Millisecond
+const (
+	congestionReportPeriod = 50 * time.Millisecond
+	// From a fairness.Delays.Steal of minLinkStealDelay, pauses would move the links to UDP and shrink their windows.
+	minLinkStealDelay = 30 * time.Millisecond
+)
 
 // GetCPUMonitor returns the monitor of the process's CPU congestion.
 func (m *Member) GetCPUMonitor() *processors.Monitor { return m.cpuMonitor }
@@ -32,8 +36,9 @@ func (n *node) reportCongestion(ctx context.Context) error {
 		if n.isCPUCongested.Swap(isCongested) != isCongested {
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsCPUCongested = isCongested })
 		}
+		hasSteal := n.replica.GetDelays().Steal >= minLinkStealDelay
 		n.replica.VisitPeerReports(func(id uint64, report health.Report) {
-			n.transport.SetCPUCongested(id, isCongested || report.IsCPUCongested)
+			n.transport.SetCPUCongested(id, isCongested || hasSteal || report.IsCPUCongested)
 		})
 	}
 	return nil

@@ -57,6 +57,6 @@ func (r *Replica) GetDelays() fairness.Delays {
 	m := &r.serving.trailing
 	return fairness.Delays{
 		Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load()), Sync: time.Duration(m.syncDuration.Load()),
-		Steal: r.serving.steal.getDelay(),
+		Steal: r.steal.getDelay(),
 	}
 }

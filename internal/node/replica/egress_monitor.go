@@ -22,8 +22,9 @@ type egressMonitor struct {
 	minBytesPerSecond int
 	// demandBytes is what the recent entries would cost without forwarding. It decays over egressDecayTicks.
 	demandBytes int
-	// queueTickCount counts the consecutive ticks with a queue.
+	// queueTickCount counts the consecutive ticks with a queue. One that lasts for up to stealDelay may be a pause.
 	queueTickCount int
+	stealDelay     time.Duration
 	// The ramp starts at holdDeadline, which is 0 before the first queue.
 	holdDeadline, holdPeriod time.Duration
 	// delegatedShare is between 0 and 1. creditBytes accumulates it.
@@ -36,7 +37,7 @@ func (m *egressMonitor) update(now time.Duration, hasQueue bool) {
 	if !hasQueue || m.getDemandRate() < m.minBytesPerSecond {
 		m.queueTickCount = 0
 	}
-	if m.queueTickCount >= congestedTickCount {
+	if m.queueTickCount >= congestedTickCount+int(m.stealDelay/TickInterval) {
 		m.startHold(now)
 	}
 	m.addDemand(now, -m.demandBytes/egressDecayTicks)

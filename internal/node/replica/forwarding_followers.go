@@ -46,6 +46,8 @@ type plannedFollower struct {
 	// isDelivering says that the link has acknowledged some of that message since the tick before.
 	oldestSentAt, queueAge                                             time.Duration
 	isReachable, isRelayed, hasLinkFault, isCPUCongested, isDelivering bool
+	// hasDiskFault does not keep it from forwarding, but commits need another follower in its stead.
+	hasDiskFault bool
 }
 
 // followerSet has the other voters of a leader, and decides which of them may forward.
@@ -124,6 +126,7 @@ func (s *followerSet) refresh() {
 		follower.oldestSentAt, follower.queueAge = s.now-age, age-2*monitor.GetRecentMinRoundTrip(hop)
 		follower.isReachable, follower.isRelayed, follower.isCPUCongested = peer.IsReachable, hop != follower.id, peer.Report.IsCPUCongested
 		follower.hasLinkFault = slices.Contains(linkFaultCodes, peer.HealthStatus.Code)
+		follower.hasDiskFault = peer.HealthStatus.HasDiskFault()
 		follower.lateCount *= lateCountDecay
 		follower.loadBytes -= follower.loadBytes / egressDecayTicks
 	}
@@ -186,7 +189,7 @@ const (
 func (s *followerSet) adjustWindows(logBytesPerSecond int) {
 	factor := windowGrowth
 	if s.count(func(follower *plannedFollower) bool {
-		return s.mayForward(follower) && follower.queueAge > maxForwarderQueueAge
+		return s.mayForward(follower) && follower.queueAge > max(maxForwarderQueueAge, s.steal.getDelay())
 	}) > 0 {
 		factor = windowReduction
 	}
@@ -204,7 +207,8 @@ func (s *followerSet) adjustWindows(logBytesPerSecond int) {
 
 func (s *followerSet) getWindowLimit(id uint64) int {
 	follower := s.find(id)
-	if follower == nil || s.mayForward(follower) || 2*(1+s.count(s.mayForward)) <= 1+len(s.members) {
+	canCommit := func(other *plannedFollower) bool { return s.mayForward(other) && !other.hasDiskFault }
+	if follower == nil || s.mayForward(follower) || 2*(1+s.count(canCommit)) <= 1+len(s.members) {
 		return math.MaxInt
 	}
 	// With two followers out, the forwarders' queue lasts until one is back, so a healthy one must not wait for its end.

@@ -71,6 +71,7 @@ func (p *forwardingPlanner) update(isCPUCongested bool) {
 		return follower.isReachable && follower.queueAge > maxAge && (follower.isDelivering || wasActive)
 	})
 	reachableCount := followers.count(func(follower *plannedFollower) bool { return follower.isReachable })
+	p.egress.stealDelay = p.steal.getDelay()
 	p.egress.update(p.now, reachableCount > 1 && 2*queueCount > reachableCount)
 	if !wasActive && p.egress.isActive(p.now) {
 		p.logger.Info("the links to the followers have a queue; followers now forward entries")

@@ -18,7 +18,6 @@ type serving struct {
 	reason   string
 	lagMeter lagMeter
 	trailing trailingMeter
-	steal    stealMeter
 	// leaderContactAt and quorumProbedAt are running times.
 	leaderContactAt, quorumProbedAt time.Duration
 	// pause and delay become those of the next routing.Signals.
@@ -98,7 +97,7 @@ func (r *Replica) collectSignals() {
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), r.monitor.MeasureQuorumPendingAge(r.now), s)
-	r.serving.steal.update(s.Now, s.Delay)
+	r.steal.update(s.Now, s.Delay)
 	s.LeaderUnacknowledgedAge = 0
 	if r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))

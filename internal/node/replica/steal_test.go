@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -25,5 +26,34 @@ func TestStealDelayFollowsThePausesAndDecays(t *testing.T) {
 		if delay := meter.getDelay(); delay > 10*millisecond {
 			t.Errorf("%s: delay=%v after the pauses, expected at most 10ms", name, delay)
 		}
+	}
+}
+
+func TestQueueThatStealExplainsStartsNoForwarding(t *testing.T) {
+	const stealTickCount = 10
+	m := egressMonitor{stealDelay: stealTickCount * TickInterval}
+	for tickCount := 1; tickCount <= stealTickCount+congestedTickCount; tickCount++ {
+		now := time.Duration(tickCount) * TickInterval
+		m.update(now, true)
+		if expected := tickCount == stealTickCount+congestedTickCount; m.isActive(now) != expected {
+			t.Errorf("isActive=%t after %d ticks with a queue, expected %t", !expected, tickCount, expected)
+		}
+	}
+}
+
+func TestExcludedFollowerCatchesUpUnderStealAndBesideStalledDisks(t *testing.T) {
+	followers := &newTestPlanner(t, discardNetwork{}).followers
+	followers.exclude(followers.find(2), exclusionPeriod)
+	followers.steal.update(0, maxStealPause)
+	followers.find(3).queueAge = maxStealPause / 2
+	for range 100 {
+		followers.adjustWindows(1 << 20)
+	}
+	if limit := followers.getWindowLimit(2); limit != minWindowLimitBytes {
+		t.Errorf("limit=%d during a pause of a forwarder, expected %d", limit, minWindowLimitBytes)
+	}
+	followers.find(4).hasDiskFault, followers.find(5).hasDiskFault = true, true
+	if limit := followers.getWindowLimit(2); limit != math.MaxInt {
+		t.Errorf("limit=%d although commits need the follower, expected none", limit)
 	}
 }

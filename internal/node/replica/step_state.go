@@ -31,6 +31,7 @@ type stepState struct {
 	leaderChangedAt  time.Duration
 	// resendsAll is set when requests that were sent to the leader may be lost. Step clears it.
 	resendsAll bool
+	steal      stealMeter
 }
 
 func (s *stepState) isFed() bool { return s.status.FeedConfiguration != nil }
