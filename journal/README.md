@@ -82,6 +82,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Draining only the clients that have an alternative](selective-drain.md)
 - [One budget for moving clients](move-budget.md)
 - [A CPU quota far below the load](cpu-starvation.md)
+- [CPU steal on all members](cpu-steal.md)
 - [Stock clients leave a lossy or starved member](leaving-quickly.md)
 - [A follower takes over from a slow leader](takeover.md)
 - [Clients other than clientv3 with all endpoints](other-clients.md)
