@@ -19,6 +19,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Batching of requests in the consensus loop](batching.md)
 - [Wakeups and CPU per write](wakeups.md)
 - [The CPU time of a write, second round](write-cpu.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The lease clock](lease-clock.md)
 - [Lease grace](lease-grace.md)
 - [Lease checkpoints](lease-checkpoints.md)
