@@ -65,7 +65,7 @@ type Config struct {
 	PoolHorizon time.Duration
 	// MinScheduledVersions is the size from which a store with a Turn delays its jobs.
 	MinScheduledVersions int64
-	// MinDiskLogVersions is the size from which a store has a DiskLog that is not empty.
+	// MinDiskLogVersions is the size from which a store prefers its DiskLog to an import.
 	MinDiskLogVersions int64
 	// RestoredLogBytes bounds the applied entries in raft.Restored, with which
 	// a restarted leader can serve its followers.

@@ -20,6 +20,8 @@ const (
 	importDurationPerVersion = 3 * time.Microsecond
 	// maxDiskLogEntries bounds the references to 40 MiB. A busy cluster appends that many entries in over a minute.
 	maxDiskLogEntries = 1 << 20
+	// maxSmallStoreEntries replaces that below Config.MinDiskLogVersions, where only a member with pending writes gets them.
+	maxSmallStoreEntries = 1 << 15
 	// maxEntryReads bounds the batches that are requested or loaded. Further readers wait.
 	maxEntryReads = 16
 	// entryReadTimeout is the age from which a read that nobody has asked for again can be replaced.
@@ -39,6 +41,7 @@ type DiskLog struct {
 	references logSuffix[entryReference]
 	// byteCount is the sum of the lengths in references, and maxBytes its bound.
 	byteCount, maxBytes int64
+	isPreferred         bool
 	// reads has at most one element per reader, the oldest first.
 	reads []*entryRead
 }
@@ -60,23 +63,20 @@ func (s *Storage) trackEntry(entry *raft.Entry) {
 	reference := makeEntryReference(entry)
 	s.unapplied.add(reference)
 	s.format.observeEntry(entry)
-	var maxBytes int64
-	if versionCount := s.machine.Store().EstimateVersionCount(); versionCount >= s.config.MinDiskLogVersions {
-		maxBytes = versionCount * diskLogBytesPerVersion
-	}
-	s.diskLog.addReference(reference, maxBytes)
+	versionCount := s.machine.Store().EstimateVersionCount()
+	s.diskLog.addReference(reference, max(versionCount, s.config.MinDiskLogVersions)*diskLogBytesPerVersion, versionCount >= s.config.MinDiskLogVersions)
 }
 
-func (d *DiskLog) addReference(reference entryReference, maxBytes int64) {
+func (d *DiskLog) addReference(reference entryReference, maxBytes int64, isPreferred bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for overwritten := range d.references.IterateFrom(d.references.countBefore(reference.index)) {
 		d.byteCount -= int64(overwritten.length)
 	}
 	d.byteCount += int64(reference.length)
-	d.maxBytes = maxBytes
+	d.maxBytes, d.isPreferred = maxBytes, isPreferred
 	d.references.add(reference)
-	for d.byteCount > maxBytes || d.references.Len() > maxDiskLogEntries {
+	for d.byteCount > maxBytes || d.references.Len() > maxDiskLogEntries || !isPreferred && d.references.Len() > maxSmallStoreEntries {
 		d.dropFirst(1)
 	}
 }
@@ -117,6 +117,13 @@ func (d *DiskLog) EstimateImportDuration() time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return time.Duration(d.maxBytes/diskLogBytesPerVersion) * importDurationPerVersion
+}
+
+// IsPreferred implements raft.DiskLog.
+func (d *DiskLog) IsPreferred() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isPreferred
 }
 
 // TakeEntries implements raft.DiskLog.

@@ -32,6 +32,8 @@ type DiskLog interface {
 	TakeEntries(readerID, afterIndex, lastIndex uint64, maxBytes int) []*Entry
 	// EstimateImportDuration returns how long an import takes, apart from the transfer. That is shorter than the entries', because it omits overwritten values.
 	EstimateImportDuration() time.Duration
+	// IsPreferred reports whether the store is so large that any receiver gets entries instead of an import.
+	IsPreferred() bool
 }
 
 // diskStream is a sender's state for one receiver of entries from the disk.
@@ -141,7 +143,7 @@ func (r *replicator) handleDiskRejection(peer *peer, response *Message) bool {
 		return false
 	}
 	_, isFound = r.log.findDiskTerm(r.config.DiskLog, index)
-	if !isFound || stream.needsImport {
+	if !isFound || !r.mayUseDisk(peer) {
 		*stream = diskStream{needsImport: true}
 		return false
 	}
@@ -200,14 +202,27 @@ func (r *replicator) sendDiskAppend(peer *peer, previousTerm uint64) {
 // mayAvoidImport reports whether the disk has entries below the base index, and peer is not known to need an import nevertheless.
 func (r *replicator) mayAvoidImport(peer *peer) bool {
 	_, isFound := r.log.findDiskTerm(r.config.DiskLog, r.log.baseIndex-1)
-	return isFound && !peer.diskStream.needsImport
+	return isFound && r.mayUseDisk(peer)
+}
+
+// mayUseDisk requires a DiskLog. An import would make the outcome of peer's own entries unknown to their clients.
+func (r *replicator) mayUseDisk(peer *peer) bool {
+	lacksOwnEntry := peer.receivedIndex < peer.proposedIndex && r.clock < peer.proposalDeadline
+	return !peer.diskStream.needsImport && (peer.diskStream.isActive || lacksOwnEntry || r.config.DiskLog.IsPreferred())
+}
+
+// RecordProposer follows a successful Propose of data whose result the member with id awaits for at most timeout.
+func (c *Core) RecordProposer(id uint64, timeout time.Duration) {
+	if peer := c.findPeer(id); peer != nil {
+		peer.proposedIndex, peer.proposalDeadline = c.log.getLastIndex(), c.clock+timeout
+	}
 }
 
 // sendDiskFeed serves s from the disk if it needs that and the disk has its entries, and reports whether it does.
 func (f *feedSource) sendDiskFeed(s *subscription) bool {
 	stream := &s.diskStream
 	term, isFound := f.log.findDiskTerm(f.config.DiskLog, s.sentIndex)
-	if !isFound || stream.needsImport {
+	if !isFound || stream.needsImport || !f.config.DiskLog.IsPreferred() {
 		stream.isActive = false
 		return false
 	}

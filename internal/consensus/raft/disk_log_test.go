@@ -31,6 +31,8 @@ func (d *testDiskLog) TakeEntries(_, afterIndex, lastIndex uint64, _ int) []*Ent
 
 func (d *testDiskLog) EstimateImportDuration() time.Duration { return d.importDuration }
 
+func (d *testDiskLog) IsPreferred() bool { return true }
+
 func TestDiskStreamEndsOnceAnImportWouldBeFaster(t *testing.T) {
 	const lagEntries = 10_000
 	for _, test := range []struct {

@@ -55,6 +55,9 @@ type progress struct {
 	waitStartTime time.Duration
 
 	diskStream diskStream
+	// proposedIndex is the peer's latest own entry, whose result it awaits until proposalDeadline.
+	proposedIndex    uint64
+	proposalDeadline time.Duration
 
 	// commitIndex is the peer's own, which an import raises too.
 	commitIndex uint64

@@ -138,6 +138,8 @@ func (l *leaderRole) startRequests() bool {
 			l.markExpired(pending.header)
 		} else if l.applier.IsFull() || l.core.Propose(pending.buffer.Data) != nil {
 			break
+		} else {
+			l.core.RecordProposer(pending.header.Member, l.config.RequestTimeout)
 		}
 		l.outbox.sendHeartbeatsAfterCopy(len(pending.buffer.Data))
 		removedCount, l.backlogBytes = removedCount+1, l.backlogBytes-pending.receivedBytes

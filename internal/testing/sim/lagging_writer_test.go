@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/apierror"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestWriteOfAFollowerThatFallsBehindTheLogHasAKnownOutcome(t *testing.T) {
-	knownbug.ExpectFailure(t, 1027, "request timed out")
 	runConfigured(t, 3, func(p *parameters) { p.raft.MaxLogBytes = 4 << 10 }, func(s *simulation) {
 		const lag = time.Second
 		leader, follower := s.findLeader(), s.findFollower()
