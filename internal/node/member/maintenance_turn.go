@@ -1,6 +1,7 @@
 package member
 
 import (
+	"log/slog"
 	"time"
 
 	"steadykv.example/steadykv/internal/consensus/health"
@@ -25,6 +26,7 @@ const (
 type maintenanceTurn struct {
 	id      uint64
 	getTime func() time.Duration
+	logger  *slog.Logger
 	// findLowestClaim returns the lowest ID of a peer whose flag is set, or 0.
 	findLowestClaim func() uint64
 	publishClaim    func(isClaimed bool)
@@ -37,7 +39,7 @@ type maintenanceTurn struct {
 
 func (n *node) newMaintenanceTurn() *maintenanceTurn {
 	return &maintenanceTurn{
-		id: n.identity.ID, getTime: n.getTime, findLowestClaim: n.findLowestMaintenanceClaim,
+		id: n.identity.ID, getTime: n.getTime, logger: n.logger, findLowestClaim: n.findLowestMaintenanceClaim,
 		publishClaim: func(isClaimed bool) {
 			n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.ClaimsMaintenance = isClaimed })
 		},
@@ -88,6 +90,9 @@ func (t *maintenanceTurn) TryAcquire(isUrgent bool) bool {
 
 // Release implements storage.Turn.
 func (t *maintenanceTurn) Release() {
+	if t.isAcquired {
+		t.logger.Debug("ended a turn at maintenance", "wait", t.claimTime-t.waitStartTime, "duration", t.getTime()-t.claimTime)
+	}
 	t.setClaim(false)
 	t.isWaiting, t.isAcquired = false, false
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,7 +12,7 @@ import (
 func newTestTurns(now *time.Duration, visibleClaims []bool) (turns []*maintenanceTurn) {
 	for index := range visibleClaims {
 		turns = append(turns, &maintenanceTurn{
-			id: uint64(index + 1), getTime: func() time.Duration { return *now },
+			id: uint64(index + 1), getTime: func() time.Duration { return *now }, logger: slog.New(slog.DiscardHandler),
 			publishClaim: func(bool) {}, needsMemory: func() bool { return false },
 			findLowestClaim: func() uint64 {
 				others := slices.Clone(visibleClaims)
