@@ -17,6 +17,8 @@ const (
 	// The cache misses of chainGroupKeys chains overlap, for their first maxPrefetchedLevels versions.
 	chainGroupKeys      = 128
 	maxPrefetchedLevels = 32
+	// A chain is prefetched by itself from minLongChainVersions on.
+	minLongChainVersions = 16
 )
 
 // chainHead is a key and the first version that the scan has not passed, or nil.
@@ -41,7 +43,7 @@ type scannedVersion struct {
 // batch's keys. Afterwards it relies on these invariants:
 //   - Only a holder of layoutMutex frees or moves a key or a version, or changes the address, valueLength or previousID of a published version.
 //   - Of an existing version, the applier changes only the resident block, condition and timelineNext. The scan does
-//     not access those. Nor does it follow skipID, whose target may be free.
+//     not access those. It follows skipID, whose target may be free, only in findSkipTarget.
 //   - Of the fields of a key that the applier changes, the scan reads only latestID. Both access it atomically,
 //     and the applier stores it after the page and the fields by which the scan passes over a new version.
 //   - The applier replaces only the pages of a table that have no allocated record, and appends a page only if there is no such page.
@@ -196,7 +198,12 @@ func (c *checkpointScan) copyChains(versionLimit int) (isComplete bool) {
 		verifyKeyHash(c.keySeed, head.keyID, head.key, head.hash)
 		keyStart := uint32(len(c.keyBytes))
 		c.keyBytes = append(c.keyBytes, head.key...)
+		prefetchedCount := minLongChainVersions
 		for version := head.version; version != nil; version = c.getRetainedPrevious(version) {
+			prefetchedCount--
+			if prefetchedCount == 0 {
+				prefetchedCount = max(c.prefetchLongChain(version), minLongChainVersions)
+			}
 			version.verifyChecksum()
 			if version.modRevision <= c.revision && (version.modRevision >= c.floor || !version.isTombstone()) {
 				c.addCopy(version, keyStart, version != head.latest)
