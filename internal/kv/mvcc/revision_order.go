@@ -68,22 +68,40 @@ func (o *RevisionOrder) Len() int { return o.versionCount }
 func (o *RevisionOrder) ScanLengths(visit func(version *Version, valueLength int) error) error {
 	var version Version
 	return o.scanItems(changeID{}, o.versionCount, false, func(items []item, _ *byteBuffer) error {
+		if err := o.view.store.fetcher.measureValues(items); err != nil {
+			return err
+		}
 		for i := range items {
-			it := &items[i]
-			if it.valueBytes == 0 && it.needsFetch() {
-				// A value can be large, so only one is held at a time.
-				if err := o.view.store.fetcher.fetchValues(items[i : i+1]); err != nil {
-					return err
-				}
-			}
-			version = it.makeVersion(nil)
-			if err := visit(&version, it.estimateValueBytes()); err != nil {
+			version = items[i].makeVersion(nil)
+			if err := visit(&version, items[i].estimateValueBytes()); err != nil {
 				return err
 			}
-			it.stored = nil
 		}
 		return nil
 	})
+}
+
+// measureValues reads the values of the items that lack valueBytes, one step at a time, and sets it.
+func (f *valueFetcher) measureValues(items []item) error {
+	var unmeasured []item
+	var indexes []int
+	for i := range items {
+		if items[i].valueBytes == 0 && items[i].needsFetch() {
+			unmeasured, indexes = append(unmeasured, items[i]), append(indexes, i)
+		}
+	}
+	for len(unmeasured) > 0 {
+		count := f.countStepItems(unmeasured)
+		if err := f.fetchValues(unmeasured[:count]); err != nil {
+			return err
+		}
+		for i := range count {
+			items[indexes[i]].valueBytes = uint32(unmeasured[i].estimateValueBytes())
+		}
+		clear(unmeasured[:count])
+		unmeasured, indexes = unmeasured[count:], indexes[count:]
+	}
+	return nil
 }
 
 // Scan calls visit, with no lock held, for count versions from the one with revision and sequence on.

@@ -34,6 +34,18 @@ type TimedValues interface {
 	BeginReads(timeout time.Duration) ValueReader
 }
 
+// Span is a range of the log.
+type Span struct {
+	Address uint64
+	Length  int
+}
+
+// SpanReader is a ValueReader for which one call with several spans costs less than one call for each.
+type SpanReader interface {
+	// ReadSpans fills destination with the concatenation of spans.
+	ReadSpans(spans []Span, destination []byte) error
+}
+
 // SetTimedValues makes the reads for clients and the applier fetch values from peers if the local disk is slow.
 func (s *Store) SetTimedValues(values TimedValues) { s.fetcher.timedValues.Store(&values) }
 

@@ -33,6 +33,8 @@ const (
 	maxValueBytes = 1 << 30
 	// maxSpanGapBytes is the largest gap between two values that one read covers.
 	maxSpanGapBytes = 16 << 10
+	// maxBatchSpans are passed to a SpanReader at once.
+	maxBatchSpans = 64
 )
 
 var (

@@ -71,7 +71,7 @@ func (f *valueFetcher) readLocalValues(items []item, buffer *byteBuffer, timeout
 	values := f.beginReads(timeout)
 	slices.SortFunc(onDisk, func(a, b *item) int { return cmp.Compare(a.record.address, b.record.address) })
 	for len(onDisk) > 0 {
-		count := f.readSpan(values, onDisk, buffer)
+		count := f.readSpans(values, onDisk, buffer)
 		for _, it := range onDisk[:count] {
 			switch err := f.readValue(values, it, buffer); {
 			case errors.Is(err, ErrReadTimeout):
@@ -110,33 +110,61 @@ func (f *valueFetcher) refreshItem(it *item) bool {
 	return true
 }
 
-// readSpan tries to read a prefix of items, which are in address order, with
-// one disk read. It returns the length of that prefix.
-func (f *valueFetcher) readSpan(values ValueReader, items []*item, buffer *byteBuffer) (count int) {
-	start := items[0].record.address
-	end := start
-	for _, it := range items {
-		if it.record.address > end+maxSpanGapBytes || end-start >= uint64(f.store.config.StepBytes) {
-			break
-		}
-		end = max(end, it.record.address+uint64(it.record.length))
-		count++
-	}
-	if count <= 1 || values == nil {
+// readSpans tries to read a prefix of items, which are in address order, with
+// one call of values. It returns the length of that prefix.
+func (f *valueFetcher) readSpans(values ValueReader, items []*item, buffer *byteBuffer) (count int) {
+	if len(items) == 1 || values == nil {
 		return 1
 	}
-	scratch := pool.Get(int(end - start))
+	spanReader, readsSeveral := values.(SpanReader)
+	spanLimit := 1
+	if readsSeveral {
+		spanLimit = maxBatchSpans
+	}
+	spans, count, byteCount := planSpans(items, spanLimit, f.store.config.StepBytes)
+	if count == 1 {
+		return 1
+	}
+	scratch := pool.Get(byteCount)
 	defer scratch.Release()
-	span := scratch.Data[:end-start]
-	if values.ReadValue(start, span) != nil {
+	data := scratch.Data[:byteCount]
+	var err error
+	if readsSeveral {
+		err = spanReader.ReadSpans(spans, data)
+	} else {
+		err = values.ReadValue(spans[0].Address, data)
+	}
+	if err != nil {
 		return count
 	}
 	for _, it := range items[:count] {
-		if stored := span[it.record.address-start:][:it.record.length]; verifyStoredValue(stored, it.record.digest) == nil {
+		if it.record.address >= spans[0].Address+uint64(spans[0].Length) {
+			spans, data = spans[1:], data[spans[0].Length:]
+		}
+		if stored := data[it.record.address-spans[0].Address:][:it.record.length]; verifyStoredValue(stored, it.record.digest) == nil {
 			it.stored = buffer.clone(stored)
 		}
 	}
 	return count
+}
+
+// planSpans covers the first count of items, which are in address order, with at most spanLimit spans of about maxBytes in all.
+func planSpans(items []*item, spanLimit, maxBytes int) (spans []Span, count, byteCount int) {
+	var end uint64
+	for ; count < len(items) && byteCount < maxBytes; count++ {
+		record := &items[count].record
+		if count == 0 || record.address > end+maxSpanGapBytes {
+			if len(spans) == spanLimit {
+				break
+			}
+			spans, end = append(spans, Span{Address: record.address}), record.address
+		}
+		addedBytes := max(end, record.address+uint64(record.length)) - end
+		spans[len(spans)-1].Length += int(addedBytes)
+		end += addedBytes
+		byteCount += int(addedBytes)
+	}
+	return spans, count, byteCount
 }
 
 // readValue reads one value if it is still missing, following relocations. If

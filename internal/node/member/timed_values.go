@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
@@ -77,45 +78,88 @@ func (s *readSeries) ReadValue(address uint64, destination []byte) error {
 	if isBuffered, err := s.readBuffered(address, destination); isBuffered {
 		return err
 	}
+	return s.ReadSpans([]mvcc.Span{{Address: address, Length: len(destination)}}, destination)
+}
+
+// diskRead is the spans that one goroutine reads. Starting it costs several times as much as a cached read.
+type diskRead struct {
+	spans          []mvcc.Span
+	completedCount atomic.Int32
+	// result has no buffer, so exactly one side ends up with the bytes.
+	result    chan error
+	abandoned chan struct{}
+}
+
+// computeBudget returns the time for the spans that have begun.
+func (r *diskRead) computeBudget() (budget time.Duration) {
+	for _, span := range r.spans[:min(int(r.completedCount.Load())+1, len(r.spans))] {
+		budget += readBudget + time.Duration(span.Length)*time.Second/minReadBytesPerSecond
+	}
+	return budget
+}
+
+// ReadSpans implements mvcc.SpanReader. It retains spans.
+func (s *readSeries) ReadSpans(spans []mvcc.Span, destination []byte) error {
 	if s.hasTimedOut {
 		return mvcc.ErrReadTimeout
 	}
-	deadline := time.Now().Add(s.remaining + readBudget + time.Duration(len(destination))*time.Second/minReadBytesPerSecond)
-	timer := time.NewTimer(time.Until(deadline))
+	read := &diskRead{spans: spans, result: make(chan error), abandoned: make(chan struct{})}
+	baseDeadline := time.Now().Add(s.remaining)
+	getRemaining := func() time.Duration { return time.Until(baseDeadline) + read.computeBudget() }
+	timer := time.NewTimer(getRemaining())
 	defer timer.Stop()
-	// result has no buffer, so exactly one side ends up with the bytes.
 	var buffer *pool.Buffer
-	slots, result, abandoned := s.slots, make(chan error), make(chan struct{})
-	for {
+	for slots := s.slots; ; {
 		select {
 		case slots <- struct{}{}:
 			slots, buffer = nil, pool.Get(len(destination))
-			go s.runRead(address, buffer.Data[:len(destination)], result, abandoned)
+			go s.runRead(read, buffer.Data[:len(destination)])
 			continue
-		case err := <-result:
+		case err := <-read.result:
 			copy(destination, buffer.Data[:len(destination)])
 			buffer.Release()
-			s.remaining = time.Until(deadline)
+			s.remaining = getRemaining()
 			return err
 		case <-timer.C:
+			if remaining := getRemaining(); remaining > 0 {
+				timer.Reset(remaining)
+				continue
+			}
 		case <-s.canceled:
 		}
 		s.hasTimedOut = true
 		if buffer != nil {
 			s.addAbandonedReads(1)
-			close(abandoned)
+			close(read.abandoned)
 		}
 		return mvcc.ErrReadTimeout
 	}
 }
 
-// runRead holds one of slots.
-func (v *timedValues) runRead(address uint64, destination []byte, result chan<- error, abandoned <-chan struct{}) {
-	err := v.readDisk(address, destination)
+// runRead holds one of slots. It begins no span after read is abandoned.
+func (v *timedValues) runRead(read *diskRead, destination []byte) {
+	var err error
+	for _, span := range read.spans {
+		err = v.readDisk(span.Address, destination[:span.Length])
+		if err != nil || read.isAbandoned() {
+			break
+		}
+		destination = destination[span.Length:]
+		read.completedCount.Add(1)
+	}
 	<-v.slots
 	select {
-	case result <- err:
-	case <-abandoned:
+	case read.result <- err:
+	case <-read.abandoned:
 		v.addAbandonedReads(-1)
+	}
+}
+
+func (r *diskRead) isAbandoned() bool {
+	select {
+	case <-r.abandoned:
+		return true
+	default:
+		return false
 	}
 }

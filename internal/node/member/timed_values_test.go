@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +44,24 @@ func TestAbandonedReadLeavesItsDestinationUnchanged(t *testing.T) {
 				t.Fatalf("a healthy disk gave %q and %v", destination, err)
 			}
 		}
+	})
+}
+
+func TestEachSpanOfAReadHasItsOwnBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		values := newDelayedValues(t.Context())
+		spans, destination := slices.Repeat([]mvcc.Span{{Address: 1, Length: 5}}, 200), make([]byte, 1000)
+		err := values.BeginReads(mvcc.FirstReadTimeout).(mvcc.SpanReader).ReadSpans(spans, destination)
+		if err != nil || string(destination) != strings.Repeat("value", len(spans)) {
+			t.Fatalf("a healthy disk gave %q and %v", destination, err)
+		}
+		spans[1].Address = 1000
+		startTime := time.Now()
+		err = values.BeginReads(mvcc.FirstReadTimeout).(mvcc.SpanReader).ReadSpans(spans, destination)
+		if duration := time.Since(startTime); !errors.Is(err, mvcc.ErrReadTimeout) || duration > mvcc.FirstReadTimeout+3*readBudget {
+			t.Errorf("error = %v after %v, expected a timeout with the budget of two spans", err, duration)
+		}
+		time.Sleep(time.Minute)
 	})
 }
 

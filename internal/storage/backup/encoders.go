@@ -2,8 +2,9 @@ package backup
 
 import (
 	"io"
-	"runtime"
 	"sync"
+
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 const (
@@ -34,7 +35,7 @@ type encoder struct {
 
 // newEncoderPool returns a pool that must be closed.
 func newEncoderPool(destination io.Writer) *encoderPool {
-	return &encoderPool{destination: destination, encoders: make([]encoder, min(max(runtime.GOMAXPROCS(0)/3, 1), maxEncoderCount))}
+	return &encoderPool{destination: destination, encoders: make([]encoder, min(max(processors.GetSizingCount()/3, 1), maxEncoderCount))}
 }
 
 // submit starts encode, unless it is nil, once an encoder is free. An error may be that of an earlier task.

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 // A connection carries one request and its responses, each framed by a 4-byte
@@ -130,7 +131,7 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots
 		return
 	}
 	defer release()
-	encoderCount := min(max(runtime.GOMAXPROCS(0)/2, minEncoderCount), maxEncoderCount)
+	encoderCount := min(max(processors.GetSizingCount()/2, minEncoderCount), maxEncoderCount)
 	unacknowledged, responses := make(chan struct{}, window), make(chan chan []byte, encoderCount)
 	workers.Go(func() {
 		defer close(responses)
