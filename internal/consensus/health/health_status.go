@@ -141,6 +141,14 @@ func (v HealthStatus) HasDiskFault() bool {
 // HasLoss reports whether the member loses packets in either direction.
 func (v HealthStatus) HasLoss() bool { return v.Has(CodeSendLoss) || v.Has(CodeReceiveLoss) }
 
+// GetLoss returns the share of lost probes if loss is the condition that takes precedence, and otherwise 0.
+func (v HealthStatus) GetLoss() float64 {
+	if v.Code != CodeSendLoss && v.Code != CodeReceiveLoss {
+		return 0
+	}
+	return v.Value
+}
+
 // HasSlowLinks reports whether the member's links have a long delay, or a backlog
 // that loss does not explain, as under a bandwidth cap.
 func (v HealthStatus) HasSlowLinks() bool {

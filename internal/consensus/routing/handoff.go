@@ -108,7 +108,7 @@ func (p *Policy) decidePlannedHandoff(s *Signals) Handoff {
 func (p *Policy) decideFaultHandoff(s *Signals, slowness health.Slowness) Handoff {
 	report, last, reason := &s.Self.Report, s.LastHandoff, s.CurrentHealthStatus
 	last.FaultKinds &^= operatorKind
-	isResidualLoss := (reason.Code == health.CodeSendLoss || reason.Code == health.CodeReceiveLoss) && reason.Value < maxResidualLoss &&
+	isResidualLoss := reason.GetLoss() > 0 && reason.GetLoss() < maxResidualLoss &&
 		p.slow.largeWriteUntil != 0 && s.Now < p.slow.largeWriteUntil+residualLossPeriod
 	if isResidualLoss || p.slow.isLoad && !reason.HasDiskFault() { // A saturated interface drops probes.
 		reason = health.HealthStatus{}

@@ -27,6 +27,9 @@ const (
 	// Large writes explain a queue for up to largeWriteBudget, etcd's request timeout, and
 	// in the long run for half of the time.
 	largeWriteBudget = 7 * time.Second
+	// Links that load saturates lose less than maxSaturationLoss of their probes, apart from bursts below maxHeavyLossTime.
+	maxSaturationLoss = 0.2
+	maxHeavyLossTime  = 700 * time.Millisecond
 	// A member is slow above minSlowTime plus peerFactor times the slow time that a majority has.
 	minSlowTime = 200 * time.Millisecond
 	peerFactor  = 3
@@ -66,6 +69,8 @@ type slowTime struct {
 	largeWriteLoad                    largeWriteLoad
 	// largeWriteTime is the used part of largeWriteBudget, which largeWriteLoad does not use.
 	largeWriteTime, largeWriteUntil time.Duration
+	// heavyLossTime rises while the loss exceeds maxSaturationLoss, and falls otherwise.
+	heavyLossTime time.Duration
 	// isLoad means that the links carry more than they did before they became slow, or a large write.
 	isLoad bool
 	// isTolerant means that congestionFactor applies.
@@ -137,6 +142,15 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 	return t.largeWriteTime < largeWriteBudget
 }
 
+// updateHeavyLoss reports whether the links lose more probes than any load explains.
+func (t *slowTime) updateHeavyLoss(s *Signals, elapsed time.Duration) bool {
+	if s.CurrentHealthStatus.GetLoss() < maxSaturationLoss {
+		elapsed = -elapsed
+	}
+	t.heavyLossTime = min(max(t.heavyLossTime+elapsed, 0), 2*maxHeavyLossTime)
+	return t.heavyLossTime >= maxHeavyLossTime
+}
+
 // update adds the tick that lasted for elapsed, without pauses. isChosenLeader says that an operator has moved the leadership here.
 func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLeader bool) {
 	delays, factor := &s.Delays, time.Duration(1)
@@ -169,6 +183,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	// A fault that precedes a rise of the load remains a fault.
 	hasLargeWrite := t.updateLargeWrites(s, elapsed)
 	t.isLoad = (t.throughput.update(elapsed, s.CommittedBytes, hasQueue || s.Now < t.largeWriteUntil) || hasLargeWrite) && !t.isSlow()
+	if t.updateHeavyLoss(s, elapsed) {
+		t.isLoad = false
+	}
 	// Without a quorum's probes, the member cannot know whether the peers' links are any better.
 	isInformed := s.QuorumInactivity == 0
 	t.mutedUntil = max(t.mutedUntil, s.Now+s.QuorumInactivity)
