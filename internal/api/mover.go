@@ -105,6 +105,13 @@ func (m *mover) selectStreams() {
 			m.excess.streams = append(m.excess.streams, c)
 		}
 	}
+	// A late event delays its client at once, whereas a lease has most of its TTL left.
+	watchCount, streams := 0, m.departures.streams
+	for index, c := range streams {
+		if c.isWatch() {
+			streams[index], streams[watchCount], watchCount = streams[watchCount], c, watchCount+1
+		}
+	}
 }
 
 // endStream returns false if the stream has ended already.

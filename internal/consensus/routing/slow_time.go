@@ -40,6 +40,8 @@ const (
 	drainClientTime = 500 * time.Millisecond
 	// minSlowShare is the share of slow connections that some clients' own links cannot explain.
 	minSlowShare = 0.25
+	// confirmedLossFactor multiplies the time with slow connections while the probes show loss too. TCP's backoff grows until the drain.
+	confirmedLossFactor = 4
 	// confirmationTime lets the peers' probes show whether they have the same symptom.
 	confirmationTime = 30 * time.Millisecond
 )
@@ -178,6 +180,9 @@ func (t *slowTime) update(s *Signals, elapsed time.Duration, hasLed, isChosenLea
 	peersShare := getMajorityShare(s, func(peer *health.MemberStatus) float64 { return peer.Report.Clients.SlowShare })
 	if s.Clients.SlowShare >= minSlowShare+peersShare && (isSeveral || s.Self.HealthStatus.HasLoss()) {
 		slowShare = min(2*s.Clients.SlowShare, 1) // Connections with little traffic show a fault late.
+		if s.CurrentHealthStatus.HasLoss() {
+			slowShare *= confirmedLossFactor
+		}
 	}
 	hasQueue := commitDelay > 0 || delays.UnacknowledgedAge > delays.BaseRoundTrip+slowDelay
 	// A fault that precedes a rise of the load remains a fault.

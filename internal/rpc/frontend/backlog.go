@@ -45,7 +45,6 @@ func (c *Connection) detectLoss() {
 	if d.remainingSegments == 0 {
 		d.lossyUntil.Store(0)
 	} else if d.lossyUntil.CompareAndSwap(0, int64(time.Since(clockOrigin)+maxLossyDuration)) {
-		shortenRetransmissionTimeout(c.socket.raw)
 		enableBBR(c.socket.raw)
 	}
 }

@@ -92,7 +92,7 @@ type drain struct {
 	// endpoints is the result of Config.ListEndpoints.
 	endpoints []string
 	holds     holdTable
-	// extraPackets limits the connections that get two GOAWAYs and faster retransmissions.
+	// extraPackets limits the connections that get two GOAWAYs.
 	extraPackets *rate.Limiter
 	// hasResumed is set by SetResumed, and hasPartialClients if some clients lack a connection to some serving peer.
 	hasResumed, hasPartialClients atomic.Bool
@@ -371,7 +371,6 @@ func (d *drain) drainDirectConnection(conn *Connection) {
 	var pingTimeout time.Duration
 	if d.extraPackets.Allow() {
 		pingTimeout = promptPingTimeout
-		shortenRetransmissionTimeout(conn.socket.raw)
 	}
 	limitRetransmissionBackoff(conn.socket.raw)
 	if conn.hasLostPackets() {

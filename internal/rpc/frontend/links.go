@@ -190,8 +190,6 @@ func (m *linkMonitor) sampleLinks(now time.Time) {
 			sample.isDelayed = sample.isDelayed && m.roundTrip > maxAddedDelay
 			link.observe(now, sample)
 			if link.slowPeriodCount == 1 && link.slowTime.Equal(now) {
-				// The timeout adapts over several round trips, so a drain is too late to start.
-				shortenRetransmissionTimeout(link.connection.socket.raw)
 				enableBBR(link.connection.socket.raw)
 			}
 		}

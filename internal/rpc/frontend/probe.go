@@ -46,7 +46,6 @@ func (t *probe) serve(conn *Connection) {
 	d := t.drain
 	conn.client.probe.Store(t)
 	// The client sends its calls here until the GOAWAY arrives, and a lossy handshake leaves a timeout of seconds.
-	shortenRetransmissionTimeout(conn.socket.raw)
 	limitRetransmissionBackoff(conn.socket.raw)
 	handshakeBytes := conn.socket.writtenBytes.Load()
 	d.frontend.serveGRPC(conn)

@@ -12,24 +12,17 @@ import (
 // window. A GOAWAY or a response overtakes only what gRPC has not written yet.
 const maxUnsentBytes = 128 << 10
 
-// lossyRetransmissionTimeout replaces the 200 ms default. It exceeds the 40 ms by
-// which Linux delays an acknowledgement, so that it causes no spurious retransmission.
-const lossyRetransmissionTimeout = 45 * time.Millisecond
+// minRetransmissionTimeout replaces the 200 ms default, in Linux 6.15 and later. It exceeds the 40 ms by which Linux delays
+// an acknowledgement. A socket's timeout follows it only over many round trips, so it cannot wait for the first loss.
+const minRetransmissionTimeout = 45 * time.Millisecond
 
 // configureListener sets the options that accepted TCP sockets inherit. They are optimizations, so errors are ignored.
 func configureListener(_, _ string, raw syscall.RawConn) error {
+	const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-	})
-}
-
-// shortenRetransmissionTimeout lowers the socket's minimum retransmission timeout
-// (Linux 6.15 and later) and delays its exponential backoff. Errors are ignored,
-// because both are optimizations.
-func shortenRetransmissionTimeout(raw descriptorOwner) {
-	const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
-	_ = raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMinTimeoutMicroseconds, int(lossyRetransmissionTimeout.Microseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMinTimeoutMicroseconds, int(minRetransmissionTimeout.Microseconds()))
+		// With under four segments in flight, the exponential backoff begins only at the seventh timeout.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	})
 }

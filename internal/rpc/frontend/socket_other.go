@@ -21,8 +21,6 @@ func readNetworkIdentity() string {
 	return hostname
 }
 
-func shortenRetransmissionTimeout(descriptorOwner) {}
-
 func enableBBR(descriptorOwner) {}
 
 func limitRetransmissionBackoff(descriptorOwner) {}
