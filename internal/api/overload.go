@@ -165,6 +165,9 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	account := &s.internalAccount
 	if conn := getConnection(ctx); conn != nil {
 		account = &conn.Account
+		if s.redirectIfStarved(ctx, conn, m, md) {
+			return apierror.ErrRedirect
+		}
 	}
 	now, gate := time.Now(), s.overload.gate
 	// A flood would keep a member that lags from catching up, even with redirects, and those would add to the load of its peers.

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (
@@ -66,6 +69,16 @@ func (c *call) route() error {
 			return err
 		}
 	}
+}
+
+// redirectIfStarved reports whether admitCall must redirect a call that has crossed the GOAWAY of a starved member, and counts it.
+func (s *Server) redirectIfStarved(ctx context.Context, conn *connection, m *method, md grpcserver.Metadata) bool {
+	if !conn.IsLeavingStarvedServer() || m.routing != routeAnywhere || !serving.IsClientV3(grpcserver.WithMetadata(ctx, md)) {
+		return false
+	}
+	s.counters.countRedirect(apierror.ErrRedirect)
+	m.counters.CountRejections(codes.Unavailable, 1)
+	return true
 }
 
 func (c *call) isBetterServedElsewhere(decision routing.Decision) bool {

@@ -158,6 +158,15 @@ func (c *Connection) NeedsRedirect() bool {
 	return d != nil && !d.isStarved || c.IsDraining() || c.IsProbed() || !c.client.check.hasLeft.Load() && c.hasAddressOnPeer()
 }
 
+// IsLeavingStarvedServer reports whether the client has an alternative, and the process lacks the CPU time even to start its calls.
+func (c *Connection) IsLeavingStarvedServer() bool {
+	if !c.IsDraining() || c.IsProbed() {
+		return false
+	}
+	d := c.frontend.drain.Load()
+	return d != nil && d.isStarved
+}
+
 // HasNoAlternative reports whether all endpoint checks have found that.
 func (c *Connection) HasNoAlternative() bool {
 	return c.client.check.hasReturned.Load() && c.client.check.count.Load() >= maxCheckCount

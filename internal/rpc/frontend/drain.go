@@ -250,13 +250,16 @@ func (d *drain) drainDirectConnections() {
 
 // drainStarvedConnections takes over remaining. It prefers the connections on which a call waits, and then those with streams.
 func (d *drain) drainStarvedConnections(remaining []*Connection) {
-	// Redirecting the calls of a fleet would take longer than their timeouts.
+	// gRPC repeats an excluded call only once, and its next server may be starved too. A fleet has few calls on each
+	// connection, which are redirected in the packet of the GOAWAY. A second packet would outlast their timeouts.
 	var pingTimeout time.Duration
-	if !d.mayReject && len(remaining) <= maxBurstConnections {
+	isFleet := len(remaining) > maxBurstConnections
+	if !d.mayReject && !isFleet {
 		pingTimeout = starvedRejectionTimeout
 	}
 	for len(remaining) > 0 && d.ctx.Err() == nil {
 		next := listReadable(remaining)
+		readableCount := len(next)
 		for _, hasStream := range []bool{true, false} {
 			for _, conn := range remaining {
 				if len(next) < starvedBatchSize && conn.client.hasStream.Load() == hasStream {
@@ -264,9 +267,13 @@ func (d *drain) drainStarvedConnections(remaining []*Connection) {
 				}
 			}
 		}
-		for _, conn := range next {
+		for index, conn := range next {
+			var readInput func()
+			if isFleet && index < readableCount {
+				readInput = conn.readWaitingInput
+			}
 			if d.expectReconnection(conn) {
-				conn.grpc.DrainStarved(pingTimeout)
+				conn.grpc.DrainStarved(pingTimeout, readInput)
 			}
 		}
 		remaining = slices.DeleteFunc(remaining, (*Connection).IsDraining)

@@ -240,6 +240,17 @@ func (p *poller) handleEvent(event socketEvent, buffers *readBuffers) (isHandled
 	return true, conn.polled.hasFilledBuffer
 }
 
+// readWaitingInput reads the socket once although the priority gate is closed, unless the poller handles it.
+func (c *Connection) readWaitingInput() {
+	if c.polled == nil || c.polled.getInterest()&readable == 0 || c.polled.isHandled.Swap(true) {
+		return
+	}
+	defer c.polled.isHandled.Store(false)
+	buffers := readBufferPool.Get().(*readBuffers)
+	defer readBufferPool.Put(buffers)
+	c.readInput(buffers)
+}
+
 // startPolling handles the input that protocol detection and TLS have read ahead,
 // and leaves the rest to the poller.
 func (c *Connection) startPolling() {

@@ -75,14 +75,19 @@ func (c *Connection) DrainPromptly(pingTimeout time.Duration) {
 	c.drainPromptly(pingTimeout)
 }
 
-// DrainStarved is DrainPromptly for a process that lacks CPU time. It writes on the calling
-// goroutine unless that could block, and makes the client repeat its unanswered reads.
-func (c *Connection) DrainStarved(pingTimeout time.Duration) {
+// DrainStarved is DrainPromptly for a process that lacks CPU time. It writes on the calling goroutine unless that could block,
+// and makes the client repeat its unanswered reads. readInput, unless nil, runs first, and its responses share that write.
+func (c *Connection) DrainStarved(pingTimeout time.Duration, readInput func()) {
 	hasRoom := !c.transport.HasUndeliveredData()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	ownsOutput := hasRoom && !c.output.isFlushing && !c.isClosed
 	c.output.isFlushing = c.output.isFlushing || ownsOutput
+	if readInput != nil {
+		c.mutex.Unlock()
+		readInput()
+		c.mutex.Lock()
+	}
 	c.drainPromptly(pingTimeout)
 	for id, s := range c.streams {
 		if isRepeatable := c.server.config.IsRepeatable; isRepeatable != nil && isRepeatable(s.call.method.fullName) && !s.hasSentHeaders {

@@ -156,7 +156,7 @@ func TestStarvedDrainRejectsOnlyARepeatableCall(t *testing.T) {
 			testhttp2.WriteRequest(framer, 3, unaryPath)
 			c.Receive(input.Bytes())
 			synctest.Wait()
-			c.DrainStarved(0)
+			c.DrainStarved(0, nil)
 			isRejected, goAwayCount := false, 0
 			// No other goroutine has to run first.
 			for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
