@@ -15,6 +15,8 @@ const (
 	// and drainSelectionInterval that while connections are being drained.
 	selectionInterval      = 5 * time.Second
 	drainSelectionInterval = 100 * time.Millisecond
+	// starvedSelectionInterval replaces the latter while a starved process sends GOAWAYs. A selection reads every stream.
+	starvedSelectionInterval = 400 * time.Millisecond
 	// stopMoveShare is the share of a stop's timeout within which all connections get their GOAWAY.
 	stopMoveShare = 0.75
 )
@@ -49,6 +51,7 @@ type mover struct {
 	drainedCount            uint64
 	// hasDeferredConnections is the result of Frontend.HasDeferredConnections.
 	hasDeferredConnections bool
+	isStarved              bool
 }
 
 // selectionInput is the part of a routing.Decision that says which streams move.
@@ -63,7 +66,11 @@ func (m *mover) moveStreams(now time.Time, decision routing.Decision, drainedCou
 	if decision.Mode >= routing.ModeRedirectAll {
 		input.mode, input.mayRedirect, input.hasNoState = decision.Mode, decision.MayRedirect, decision.HasNoState
 	}
-	if age := now.Sub(m.selectionTime); input != m.selectedFor || age >= selectionInterval || age >= drainSelectionInterval && drainedCount != m.drainedCount {
+	drainInterval := drainSelectionInterval
+	if m.isStarved {
+		drainInterval = starvedSelectionInterval
+	}
+	if age := now.Sub(m.selectionTime); input != m.selectedFor || age >= selectionInterval || age >= drainInterval && drainedCount != m.drainedCount {
 		m.selectedFor, m.selectionTime, m.drainedCount = input, now, drainedCount
 		m.selectStreams()
 	}

@@ -82,7 +82,7 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	if decision.MustPaceArrivals {
 		s.overload.startPacing(now)
 	}
-	v.mover.hasDeferredConnections = s.frontend.HasDeferredConnections()
+	v.mover.hasDeferredConnections, v.mover.isStarved = s.frontend.HasDeferredConnections(), s.member.GetPriorityGate().IsHeld()
 	v.mover.moveStreams(now, decision, s.frontend.CountDrainedConnections())
 }
 

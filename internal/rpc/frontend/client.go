@@ -135,11 +135,15 @@ func sleepInSteps(duration time.Duration) {
 
 // HasAlternative reports whether the client is presumed to have a connection to a peer that serves now.
 func (c *Connection) HasAlternative() bool {
-	if c.frontend == nil || c.getClientKind() == ClientOther || c.client.isSingleEndpoint.Load() || c.client.check.hasReturned.Load() {
+	return c.frontend != nil && c.hasAlternativeWith(c.countByCertificate())
+}
+
+// hasAlternativeWith takes the result of countByCertificate.
+func (c *Connection) hasAlternativeWith(counts connectionCounts) bool {
+	if c.getClientKind() == ClientOther || c.client.isSingleEndpoint.Load() || c.client.check.hasReturned.Load() {
 		return false
 	}
 	// Without a check, a serving peer must have connections for most of those with the address and certificate of c.
-	counts, _ := c.frontend.connectionCounts.countSimilar(c)
 	return 2*counts.peer > counts.local || counts.peer > 0 && c.client.check.hasLeft.Load()
 }
 

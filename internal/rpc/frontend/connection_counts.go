@@ -169,12 +169,20 @@ func (c *ConnectionCounts) countConnections(key clientKey) connectionCounts {
 	return c.countLocked(key)
 }
 
-// countSimilar counts the connections that have the address of conn and its certificate, or its :authority.
-func (c *ConnectionCounts) countSimilar(conn *Connection) (byCertificate, byAuthority connectionCounts) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	keys := conn.client.keys
-	return c.countLocked(cmp.Or(keys.certificate, keys.address)), c.countLocked(keys.authority)
+// countByCertificate counts the connections that have the address and the certificate of c.
+func (c *Connection) countByCertificate() connectionCounts {
+	table := c.frontend.connectionCounts
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.countLocked(cmp.Or(c.client.keys.certificate, c.client.keys.address))
+}
+
+// countByAuthority counts the connections that have the address and the :authority of c.
+func (c *Connection) countByAuthority() connectionCounts {
+	table := c.frontend.connectionCounts
+	table.mutex.RLock()
+	defer table.mutex.RUnlock()
+	return table.countLocked(c.client.keys.authority)
 }
 
 func (c *ConnectionCounts) replaceServingPeers(ids []uint64) (hasLostPeer bool) {

@@ -28,8 +28,6 @@ const (
 	// Over a lossy link the calls in transit wait for it. A starved process needs starvedRejectionTimeout to read them.
 	deferredRejectionTimeout = 500 * time.Millisecond
 	starvedRejectionTimeout  = 2 * time.Second
-	// starvedBatchSize is the number of GOAWAYs between two searches for waiting calls.
-	starvedBatchSize = 512
 	// maxDoubtfulCount bounds the slow calls that removeIfFew causes.
 	maxDoubtfulCount = 32
 	// maxPendingWait is how long a stop waits for handshakes in progress.
@@ -235,7 +233,7 @@ func (d *drain) drainDirectConnections() {
 	selected := sortBusyFirst(d.selectDirectConnections())
 	defer pauseCrowdedListeners(selected)()
 	if d.isStarved {
-		d.drainStarvedConnections(slices.Clone(selected))
+		d.drainStarvedConnections(selected)
 		gate.ReleaseHold()
 	} else {
 		visitAtRate(d.ctx, selected, d.goAwayRate, d.drainDirectConnection)
@@ -248,48 +246,21 @@ func (d *drain) drainDirectConnections() {
 	}
 }
 
-// drainStarvedConnections takes over remaining. It prefers the connections on which a call waits, and then those with streams.
-func (d *drain) drainStarvedConnections(remaining []*Connection) {
-	// gRPC repeats an excluded call only once, and its next server may be starved too. A fleet has few calls on each
-	// connection, which are redirected in the packet of the GOAWAY. A second packet would outlast their timeouts.
-	var pingTimeout time.Duration
-	isFleet := len(remaining) > maxBurstConnections
-	if !d.mayReject && !isFleet {
-		pingTimeout = starvedRejectionTimeout
-	}
-	for len(remaining) > 0 && d.ctx.Err() == nil {
-		next := listReadable(remaining)
-		readableCount := len(next)
-		for _, hasStream := range []bool{true, false} {
-			for _, conn := range remaining {
-				if len(next) < starvedBatchSize && conn.client.hasStream.Load() == hasStream {
-					next = append(next, conn)
-				}
-			}
-		}
-		for index, conn := range next {
-			var readInput func()
-			if isFleet && index < readableCount {
-				readInput = conn.readWaitingInput
-			}
-			if d.expectReconnection(conn) {
-				conn.grpc.DrainStarved(pingTimeout, readInput)
-			}
-		}
-		remaining = slices.DeleteFunc(remaining, (*Connection).IsDraining)
-	}
-}
-
 // selectDirectConnections must precede the first GOAWAY, which changes the counts.
 func (d *drain) selectDirectConnections() []*Connection {
 	balancers, isThrottled := make(map[netip.Addr]bool), processors.IsThrottled()
+	partialSet := make(map[*Connection]bool)
 	busyTime := max(0, int64(d.frontend.monitor.getPunctualTime().Sub(clockOrigin)-d.timing.busyDuration))
 	selected := slices.DeleteFunc(d.frontend.ListConnections(), func(conn *Connection) bool {
 		if d.isIndirect(conn) {
 			balancers[conn.getSource()] = true
 			return true
 		}
-		return !conn.HasAlternative()
+		counts := conn.countByCertificate()
+		if counts.isPartial {
+			partialSet[conn] = true
+		}
+		return !conn.hasAlternativeWith(counts)
 	})
 	selected = slices.DeleteFunc(selected, func(conn *Connection) bool {
 		return len(balancers) > 0 && conn.getClientKind() == clientUnknown && balancers[conn.getSource()]
@@ -304,11 +275,10 @@ func (d *drain) selectDirectConnections() []*Connection {
 	})
 	// Outside a fleet, connections to only some servers are mostly those of separate clients.
 	selected, partial := removeIfFew(selected, func(conn *Connection) bool {
-		counts, _ := d.frontend.connectionCounts.countSimilar(conn)
-		if counts.isPartial {
+		if partialSet[conn] {
 			d.hasPartialClients.Store(true)
 		}
-		return counts.isPartial
+		return partialSet[conn]
 	})
 	for _, conn := range slices.Concat(busy, partial) {
 		go d.drainIfStalled(conn)

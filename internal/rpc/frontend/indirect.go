@@ -23,7 +23,7 @@ func (d *drain) isIndirect(conn *Connection) bool {
 	if authority == "" || strings.HasPrefix(authority, "#") || isEndpointOfOneServer(d.endpoints, authority) || conn.IsDraining() {
 		return false
 	}
-	byCertificate, byAuthority := d.frontend.connectionCounts.countSimilar(conn)
+	byCertificate, byAuthority := conn.countByCertificate(), conn.countByAuthority()
 	if !isName(authority) {
 		return byAuthority.peer > 0
 	}

@@ -44,6 +44,8 @@ type polledSocket struct {
 	// mutex guards the fields below.
 	mutex               sync.Mutex
 	isStarted, isPaused bool
+	// isSuspended is isPaused for the drain of a starved process.
+	isSuspended bool
 	// unsent is nil unless the kernel has rejected data. sent is signaled when it becomes nil.
 	unsent   *pool.Buffer
 	sent     sync.Cond
@@ -164,11 +166,18 @@ func (s *polledSocket) setPaused(isPaused bool) {
 	s.updateInterest()
 }
 
+func (s *polledSocket) setSuspended(isSuspended bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSuspended = isSuspended
+	s.updateInterest()
+}
+
 func (s *polledSocket) getInterest() readiness { return readiness(s.interest.Load()) }
 
 func (s *polledSocket) updateInterest() {
 	var next readiness
-	if s.isStarted && !s.isPaused && s.descriptor >= 0 {
+	if s.isStarted && !s.isPaused && !s.isSuspended && s.descriptor >= 0 {
 		next |= readable
 	}
 	if s.unsent != nil {

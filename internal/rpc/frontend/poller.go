@@ -240,17 +240,6 @@ func (p *poller) handleEvent(event socketEvent, buffers *readBuffers) (isHandled
 	return true, conn.polled.hasFilledBuffer
 }
 
-// readWaitingInput reads the socket once although the priority gate is closed, unless the poller handles it.
-func (c *Connection) readWaitingInput() {
-	if c.polled == nil || c.polled.getInterest()&readable == 0 || c.polled.isHandled.Swap(true) {
-		return
-	}
-	defer c.polled.isHandled.Store(false)
-	buffers := readBufferPool.Get().(*readBuffers)
-	defer readBufferPool.Put(buffers)
-	c.readInput(buffers)
-}
-
 // startPolling handles the input that protocol detection and TLS have read ahead,
 // and leaves the rest to the poller.
 func (c *Connection) startPolling() {
@@ -283,21 +272,4 @@ func (c *Connection) readInput(buffers *readBuffers) {
 		c.polled.setPaused(true)
 		c.frontend.handleDisconnection(c)
 	}
-}
-
-// listReadable returns the connections that have unread input.
-func listReadable(connections []*Connection) (result []*Connection) {
-	polled := make([]unix.PollFd, len(connections))
-	for index, conn := range connections {
-		polled[index].Fd = -1
-		// A descriptor that is reused meanwhile only changes the result.
-		_ = conn.socket.raw.Control(func(descriptor uintptr) { polled[index] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN} })
-	}
-	_, _ = unix.Poll(polled, 0)
-	for index, conn := range connections {
-		if polled[index].Revents != 0 {
-			result = append(result, conn)
-		}
-	}
-	return result
 }

@@ -83,9 +83,12 @@ func (s *Session) RunFaultPhase(ctx context.Context, f FaultPhase) (Run, error) 
 		}
 		if !scenario.IsClusterWide {
 			run.FaultTargets = active.faultTargets
-			observer.Go(func() {
-				run.Reaction.DrainDelay = s.measureDrainDelay(faultContext, run.FaultTargets[0], initialMetrics[run.FaultTargets[0]])
-			})
+			// Under a quota, reading the metrics that often would take a quarter of the CPU time.
+			if scenario.fault.Process.CPUQuota == 0 {
+				observer.Go(func() {
+					run.Reaction.DrainDelay = s.measureDrainDelay(faultContext, run.FaultTargets[0], initialMetrics[run.FaultTargets[0]])
+				})
+			}
 			fmt.Fprintln(f.Markers, "VICTIM", active.faultTargets[0], s.getEndpoints()[active.faultTargets[0]])
 		}
 		fmt.Fprintln(f.Markers, "READY")

@@ -19,7 +19,7 @@ import (
 const (
 	drainsMetric = "steadykv_client_drains_total"
 	// The fault target's metrics are read at intervals of drainPollShare times the age of the fault, which
-	// bounds both the error of Reaction.DrainDelay and the work of a fault target with a CPU quota.
+	// bounds both the error of Reaction.DrainDelay and the fault target's work.
 	drainPollShare       = 0.1
 	minDrainPollInterval = 50 * time.Millisecond
 )
@@ -27,7 +27,7 @@ const (
 // Reaction is what the cluster did about a fault. The counts include the cooldown.
 type Reaction struct {
 	// HandoffDelay and DrainDelay last from the fault's onset until the first leader change,
-	// and until the first fault target's first drain. They are 0 if there was none.
+	// and until the first fault target's first drain. They are 0 if there was none, and the latter under a CPU quota.
 	HandoffDelay latency.Milliseconds `json:"handoff_ms"`
 	DrainDelay   latency.Milliseconds `json:"drain_ms"`
 
