@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/rpc/frontend"
 )
@@ -58,6 +60,21 @@ func TestStreamsStayOnceTheModeAllowsIt(t *testing.T) {
 		m.moveStreams(now, routing.Decision{Mode: step.mode}, 0)
 		if len(m.departures.streams) != step.expectedCount {
 			t.Errorf("mode=%v: %d streams wait for a move, expected %d", step.mode, len(m.departures.streams), step.expectedCount)
+		}
+	}
+}
+
+func TestWatchStreamsDepartBeforeKeepAliveStreams(t *testing.T) {
+	const watchCount = 20
+	m := mover{registry: new(streamRegistry)}
+	for range watchCount {
+		m.registry.add(&call{method: &method{fullName: pb.Lease_LeaseKeepAlive_FullMethodName}})
+		m.registry.add(&call{method: &method{fullName: pb.Watch_Watch_FullMethodName}})
+	}
+	m.moveStreams(time.Now(), routing.Decision{Mode: routing.ModeUnavailable}, 0)
+	for index := range 2 * watchCount {
+		if isWatch := m.departures.streams[index].isWatch(); isWatch != (index < watchCount) {
+			t.Errorf("index=%d: isWatch=%t, expected the watch streams first", index, isWatch)
 		}
 	}
 }

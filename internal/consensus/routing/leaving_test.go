@@ -69,3 +69,13 @@ func TestOnlyASlowMemberWithLittleWorkIsLightlyLoaded(t *testing.T) {
 		}
 	}
 }
+
+func TestLossOfProbesAndOfClientPacketsDrainsSooner(t *testing.T) {
+	checkProperty(t, func(output Output) bool { return output.Decision.IsDrained }, map[bool]map[string][]phase{
+		true: {"both": {runFor(200*millisecond, addLoss, addLossyClient, addLossyClient)}},
+		false: {
+			"only clients": {runFor(200*millisecond, addLossyClient, addLossyClient)},
+			"only probes":  {runFor(time.Second, addLoss)},
+		},
+	})
+}

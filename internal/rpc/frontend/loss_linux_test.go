@@ -120,3 +120,20 @@ func TestSecondSlowServerExcludesNoCallInTransit(t *testing.T) {
 		}
 	}
 }
+
+func TestAcceptedSocketHasAShortRetransmissionTimeout(t *testing.T) {
+	t.Parallel()
+	_, conn := newDrainFixture(t, false).connectRawClient()
+	var microseconds int
+	var err error
+	_ = conn.socket.raw.Control(func(descriptor uintptr) {
+		microseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMinTimeoutMicroseconds)
+	})
+	if err != nil {
+		t.Skipf("read TCP_RTO_MIN_US: %v", err)
+	}
+	// The kernel rounds up to its tick of at most 10 ms.
+	if timeout := time.Duration(microseconds) * time.Microsecond; timeout > minRetransmissionTimeout+10*time.Millisecond {
+		t.Errorf("timeout=%v, expected %v", timeout, minRetransmissionTimeout)
+	}
+}

@@ -16,9 +16,10 @@ const maxUnsentBytes = 128 << 10
 // an acknowledgement. A socket's timeout follows it only over many round trips, so it cannot wait for the first loss.
 const minRetransmissionTimeout = 45 * time.Millisecond
 
+const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
+
 // configureListener sets the options that accepted TCP sockets inherit. They are optimizations, so errors are ignored.
 func configureListener(_, _ string, raw syscall.RawConn) error {
-	const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
 	return raw.Control(func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, optionMinTimeoutMicroseconds, int(minRetransmissionTimeout.Microseconds()))
