@@ -43,7 +43,7 @@ func computeBudget(s *Signals, own condition) budget {
 		if isAbsent || report.RequestsDrain && peer.ID < s.Self.ID {
 			drainedCount++
 		}
-		if peer.ID < s.Self.ID && maySoonDrain(peer) {
+		if (peer.ID < s.Self.ID || report.RequestsDrain) && maySoonDrain(peer) {
 			mayReject = false
 		}
 		if isAbsent {

@@ -31,6 +31,8 @@ func TestDrainIsExpectedOnlyForARecentSymptomThatPeersLack(t *testing.T) {
 
 func TestOnlyTheFirstSlowMemberMayRejectCalls(t *testing.T) {
 	latePeer, deadPeer, pausedPeer := healthyPeer, absentPeer, healthyPeer
+	drainedPeer := redirectingPeer
+	drainedPeer.Report.RequestsDrain = true
 	latePeer.Inactivity, deadPeer.Inactivity, pausedPeer.SlowShare = 100*millisecond, time.Minute, 0.1
 	for name, test := range map[string]struct {
 		signals  Signals
@@ -39,6 +41,7 @@ func TestOnlyTheFirstSlowMemberMayRejectCalls(t *testing.T) {
 		"only slow member": {newView(1, healthyPeer, redirectingPeer, healthyPeer), true},
 		"first of two":     {newView(0, redirectingPeer, redirectingPeer, healthyPeer), true},
 		"second of two":    {newView(1, redirectingPeer, redirectingPeer, healthyPeer), false},
+		"after a drain":    {newView(0, redirectingPeer, drainedPeer, healthyPeer), false},
 		"late probes":      {newView(1, latePeer, redirectingPeer, healthyPeer), false},
 		"paused peer":      {newView(1, pausedPeer, redirectingPeer, healthyPeer), false},
 		"dead peer":        {newView(1, deadPeer, redirectingPeer, healthyPeer), true},

@@ -49,6 +49,8 @@ type resources struct {
 	transport    *transport.Transport
 	cpuMonitor   *processors.Monitor
 	priorityGate processors.Gate
+	// applyGate is priorityGate for the applier, except that it stays open for the writes that a drained member has accepted.
+	applyGate processors.Gate
 	// requestGate delays reading from clients. The consensus loop owns it too.
 	requestGate processors.Gate
 	ctx         context.Context

@@ -164,7 +164,7 @@ func (n *node) runApplier(ctx context.Context) error {
 	applier, store := n.replica.Applier(), n.machine.Store()
 	var dispatchedAt time.Time
 	for ctx.Err() == nil {
-		n.priorityGate.WaitUntilOpen(ctx.Done())
+		n.applyGate.WaitUntilOpen(ctx.Done())
 		startedAt, previousRevision := time.Now(), store.Revision()
 		entry, outcome, err := applier.ApplyNext()
 		if errors.Is(err, state.ErrValueNeeded) {

@@ -10,7 +10,7 @@ import (
 // A loaded member that lacks CPU time spends the rest on leaving, in this order; see journal/leaving-quickly.md.
 //  1. It accepts no more requests, because a client repeats an unread one elsewhere.
 //  2. It suspends replication while it confirms that its peers are faster, and for its first GOAWAYs.
-//  3. It replicates until its accepted writes are answered.
+//  3. It replicates until its accepted writes are committed in its log, and applies until they are answered.
 //  4. It suspends replication again for the remaining GOAWAYs.
 
 const (
@@ -106,12 +106,20 @@ func (n *node) suspendWhileStarved() {
 		s.isThrottled = isThrottled
 		processors.SetThrottled(isThrottled)
 	}
+	// New entries can take the whole quota, so the applier must not depend on the time for which they are accepted.
+	openGates := func(deadline time.Time) {
+		n.priorityGate.OpenUntil(deadline)
+		if isLeaving && decision.IsDrained && n.replica.HasSentProposals() {
+			deadline = time.Time{}
+		}
+		n.applyGate.OpenUntil(deadline)
+	}
 	input := starvationInput{
 		isConfirming: n.replica.IsConfirmingSlowness() && !decision.IsLightlyLoaded, isDrainedFollower: isLeaving && decision.IsDrained && n.replica.GetLeader() != n.identity.ID,
-		hasSentWrites: isLeaving && n.replica.HasSentProposals(), isSendingGoAways: n.requestGate.IsHeld,
+		hasSentWrites: isLeaving && n.replica.HasUncommittedProposals(), isSendingGoAways: n.requestGate.IsHeld,
 	}
 	openUntil := s.suspendReplication(now, input, func() time.Duration {
-		n.priorityGate.OpenUntil(time.Now())
+		openGates(time.Now())
 		// A process that runs for less than a tick between two stops can have CPU time left too.
 		time.Sleep(replica.TickInterval / 5)
 		if !processors.IsIdle() {
@@ -119,12 +127,13 @@ func (n *node) suspendWhileStarved() {
 		}
 		return n.getTime()
 	})
-	n.priorityGate.OpenUntil(n.startedAt.Add(openUntil))
+	openGates(n.startedAt.Add(openUntil))
 }
 
 // endStarvation runs when the consensus loop ends.
 func (n *node) endStarvation() {
 	n.priorityGate.OpenUntil(time.Time{})
+	n.applyGate.OpenUntil(time.Time{})
 	n.requestGate.OpenUntil(time.Time{})
 	if n.starvation.isThrottled {
 		processors.SetThrottled(false)

@@ -8,7 +8,7 @@ const idleBatchSize = 32
 // drainStarvedConnections runs while the priority gate is held. It prefers the connections on which a call waits, oldest
 // first, and then those with streams. Its work for each connection must not grow with their number.
 func (d *drain) drainStarvedConnections(selected []*Connection) {
-	// gRPC repeats an excluded call only once, and its next server may be starved too. A fleet has few calls on each
+	// gRPC repeats an excluded call only once, so without mayReject none is excluded. A fleet has few calls on each
 	// connection, which are redirected in the packet of the GOAWAY. A second packet would outlast their timeouts.
 	var pingTimeout time.Duration
 	isFleet := len(selected) > maxBurstConnections
@@ -29,7 +29,7 @@ func (d *drain) drainStarvedConnections(selected []*Connection) {
 		for _, conn := range readable {
 			if isSelected[conn] && d.expectReconnection(conn) {
 				conn.grpc.DrainStarved(pingTimeout, func() {
-					if isFleet {
+					if isFleet && !d.mayReject {
 						conn.readWaitingInput()
 					}
 				})
