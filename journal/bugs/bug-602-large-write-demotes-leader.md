@@ -41,5 +41,6 @@ now announces it in its probes for 30 ms, and all members give the leader the 60
 the links for a third of the time and the committed rate is 1.5 times its earlier value (`routing/large_write_load.go`). A fault raises no rate, so it still ends in a handoff, unless it begins during such a load and leaves that much of it.
 The tests are `TestLargePutsThatSaturateSlowLinksKeepTheLeader` and `routing.TestLargeWritesThatSaturateSlowLinksCauseNoHandoffUntilTheirRateFalls`. The leader sees only the first link of a relayed route.
 
-**Open.** With links of 16 MiB/s and a loop of 1 MiB puts, 30% loss on the leader's links lowered the rate from 4.1 to 3.2 puts/s and caused no handoff in 30 s. Release 0.4.0 handed off after 1.4 s.
-A cap of 2 MiB/s and a delay of 60 ms caused one within 4 s. Each figure is one run. The test is `routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`.
+**Loss during such a load.** With links of 16 MiB/s and a loop of 1 MiB puts, 30% loss on the leader's links lowered the rate only from 4.1 to 3.2 puts/s, and caused no handoff in 30 s. Release 0.4.0 handed off after 1.4 s.
+No load now excuses a loss of 20% of the probes that lasts for 0.7 s. In ten simulated seeds the handoff follows within 1.8 s, and a loss of 10% causes none (`routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`).
+Lighter loss under such a load still causes no handoff, because a full queue drops probes too.
