@@ -15,6 +15,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
 )
 
 const (
@@ -92,17 +94,30 @@ func Start(ctx context.Context, minCount int) {
 	go p.run(ctx)
 }
 
+var burstSignal = make(chan struct{}, 1)
+
+// PrepareBurst precedes work for several processors, and gives the process all of them before goroutines queue.
+func PrepareBurst() { wait.Notify(burstSignal) }
+
 func (p *policy) run(ctx context.Context) {
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
 	for meter := NewMeter(); ; {
+		expectsBurst := false
 		select {
 		case <-ticker.C:
+		case <-burstSignal:
+			expectsBurst = true
 		case <-ctx.Done():
 			return
 		}
+		if expectsBurst && p.count == min(maxCount, p.limit) {
+			continue
+		}
+		sample := meter.TakeSample()
+		sample.IsCongested = sample.IsCongested || expectsBurst
 		// A change stops the world for some tens of microseconds.
-		count := p.selectCount(meter.TakeSample())
+		count := p.selectCount(sample)
 		quiet.applyCount(time.Now(), count, p.isQuiet())
 	}
 }

@@ -133,7 +133,11 @@ type revisionStart struct {
 // collect reads the index. It returns with the store locked.
 func (r *changeReader) collect(query *ChangeQuery) (err error) {
 	buffer := r.buffer
-	r.session, err = r.beginSession(modeRead)
+	if query.MaxRangeKeys > 0 { // Resumed watches make thousands of such short reads.
+		r.session, err = r.beginIdleRead()
+	} else {
+		r.session, err = r.beginSession(modeRead)
+	}
 	if err != nil {
 		return err
 	}

@@ -12,13 +12,15 @@ const (
 	UnknownRevision = math.MaxInt64
 	// maxProbedKeys bounds the keys that FindLastChanges visits in one range.
 	maxProbedKeys = 32
+	// maxIdleReadHolds bounds the applier's holds of the lock for which beginIdleRead waits, to about 5 ms.
+	maxIdleReadHolds = 32
 )
 
 // FindLastChanges returns for each of at most PrefetchGroupKeys ranges a revision after which the range has no change
 // up to the current revision, and after which ReadChanges with IncludesCompacted could read it. Most resumed watches have missed nothing.
 // This shows that with one hold of the lock for all of them, and with overlapping cache misses.
 func (s *Store) FindLastChanges(ranges []keyrange.Range) (revisions [PrefetchGroupKeys]int64) {
-	x, err := s.beginSession(modeRead)
+	x, err := s.beginIdleRead()
 	defer x.end()
 	if err != nil || x.keyIndex.count == 0 || !s.transfer.hasChangesFrom(max(x.baseCompactRevision, 1)) {
 		for i := range ranges {
@@ -42,6 +44,20 @@ func (s *Store) FindLastChanges(ranges []keyrange.Range) (revisions [PrefetchGro
 		revisions[i] = x.findLastChange(keys, firstRevision-1)
 	}
 	return revisions
+}
+
+// beginIdleRead is beginSession(modeRead) for a reader that should use the time between the applier's holds of the lock.
+// A reader that waits for the lock owns it before it is scheduled, and so delays each entry of an applier that has a backlog.
+func (s *Store) beginIdleRead() (session, error) {
+	for range maxIdleReadHolds {
+		if s.mutex.TryRLock() {
+			x := session{Store: s, mode: modeRead, isLocked: true}
+			err := x.captureBase()
+			return x, err
+		}
+		s.mutex.runShortRead(func() {})
+	}
+	return s.beginSession(modeRead)
 }
 
 // findFirstReadable returns the lowest revision from which the store has all changes, compacted or not, if it has those

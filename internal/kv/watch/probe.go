@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
+	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
@@ -103,6 +104,7 @@ func (h *Hub) runProbeStep() (didWork bool) {
 		remainingCount -= s.moveUnprobed(p, min(remainingCount, maxStreamShare))
 	}
 	if remainingCount == 0 {
+		processors.PrepareBurst()
 		wait.Notify(h.probeBacklog)
 	}
 	if len(p.watchers) > 0 {
