@@ -13,6 +13,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/hugeheap"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/node/member"
@@ -22,6 +23,7 @@ import (
 func runServer(ctx context.Context, settings *config.Config, runMember func(context.Context, *config.Config, *slog.Logger, func(state string)) error) error {
 	limits := admission.ReadLimits()
 	defer runtime.KeepAlive(tuneRuntime(ctx, limits, computeHeapHeadroom(uint64(limits.TotalBytes)), processors.MemberMinCount))
+	go hugeheap.Run(ctx)
 	return runService(ctx, settings, func(logger *slog.Logger, notify func(state string)) error {
 		logger.Info("starting steadykv", "version", version.Release, "name", settings.Name, "data_dir", settings.DataDirectory,
 			"client_urls", config.FormatURLs(settings.ListenClientURLs), "peer_urls", config.FormatURLs(settings.ListenPeerURLs))
