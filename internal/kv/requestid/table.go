@@ -54,6 +54,7 @@ type Table struct {
 	sessions, evictionOrder *btree.BTreeG[tableRow]
 	slotCount               int
 	owner                   *byte
+	cache                   sessionCache
 }
 
 // CountSlots returns the slots of all sessions.
@@ -65,7 +66,7 @@ func (t *Table) Clone() Table {
 		return Table{}
 	}
 	t.owner = new(byte)
-	return Table{t.sessions.Copy(), t.evictionOrder.Copy(), t.slotCount, new(byte)}
+	return Table{t.sessions.Copy(), t.evictionOrder.Copy(), t.slotCount, new(byte), nil}
 }
 
 // HasSession reports whether session is open.
@@ -102,6 +103,9 @@ func (t *Table) Open(session Session, slotCount, maxSlots int) {
 		} else {
 			t.sessions.Delete(tableRow{Session: row.Session})
 			t.slotCount -= state.slotCount
+			if entry := t.cache.findEntry(row.Session); entry != nil {
+				*entry = cacheEntry{}
+			}
 		}
 	}
 	t.addState(session, &sessionState{slotCount: slotCount, lastIndex: session.Index})
@@ -125,13 +129,15 @@ func (t *Table) Admit(id ID, digest, index uint64) (record *Record, isRepeated b
 
 // useSlot returns a Record that the entry at index may change, or nil if session is not open or has no such slot.
 func (t *Table) useSlot(session Session, slot uint32, index uint64) *Record {
-	state := t.findState(session)
-	if state == nil || slot >= uint32(state.slotCount) {
+	entry := t.loadEntry(session)
+	if entry == nil || slot >= uint32(entry.state.slotCount) {
 		return nil
 	}
+	state := entry.state
 	if state.owner != t.owner {
 		state = &sessionState{state.slotCount, slices.Clone(state.records), state.lastIndex, t.owner}
 		t.sessions.Set(tableRow{Session: session, state: state})
+		entry.state = state
 	}
 	if missingCount := int(slot) + 1 - len(state.records); missingCount > 0 {
 		state.records = append(state.records, make([]Record, missingCount)...)

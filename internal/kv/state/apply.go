@@ -139,11 +139,17 @@ func (m *Machine) prefetchCommands(reader wire.Reader, commandCount int) {
 		return
 	}
 	transactions := make([][]byte, 0, mvcc.PrefetchGroupTxns)
+	ids := make([]requestid.ID, 0, requestid.MaxPrefetchedIDs)
 	for range commandCount {
-		if encoded := Command(reader.Bytes()).getTxn(); encoded != nil {
+		command := Command(reader.Bytes())
+		if encoded := command.getTxn(); encoded != nil {
 			transactions = append(transactions, encoded)
 		}
+		if write, isIdentified, _ := readIdentity(wire.NewReader(command)); isIdentified {
+			ids = append(ids, write.id)
+		}
 	}
+	m.requests.Prefetch(ids)
 	m.store.PrefetchTxns(transactions)
 }
 

@@ -36,6 +36,8 @@ type scaleMachine struct {
 	*Machine
 	b         *testing.B
 	lastIndex uint64
+	// startCommand, unless nil, returns the request ID and the fence of the next put.
+	startCommand func() []byte
 }
 
 func newScaleMachine(b *testing.B) *scaleMachine {
@@ -54,6 +56,9 @@ func (m *scaleMachine) makeEntries(putCount int, chooseKey func() uint64) (entri
 			hashed := chooseKey() * 0x9E3779B97F4A7C15
 			key := fmt.Appendf(nil, "/registry/pods/namespace-%04d/pod-%016x", hashed>>40%1000, hashed)
 			commands[i] = NewPutCommand(&pb.PutRequest{Key: key, Value: value})
+			if m.startCommand != nil {
+				commands[i] = append(m.startCommand(), commands[i]...)
+			}
 		}
 		m.lastIndex++
 		data := AppendBatch(nil, BatchHeader{Member: 1, Incarnation: 1, Sequence: m.lastIndex, Floor: m.lastIndex}, commands)
