@@ -28,22 +28,56 @@ func (s *Store) FindLastChanges(ranges []keyrange.Range) (revisions [PrefetchGro
 		}
 		return revisions
 	}
-	singleKeys, startKeys := make([][]byte, 0, PrefetchGroupKeys), make([][]byte, 0, PrefetchGroupKeys)
+	singleKeys, wideRanges := make([][]byte, 0, PrefetchGroupKeys), make([]keyrange.Range, 0, PrefetchGroupKeys)
 	for _, keys := range ranges {
 		if keys.IsSingleKey() {
 			singleKeys = append(singleKeys, keys.Key)
 		} else {
-			startKeys = append(startKeys, keys.Key)
+			wideRanges = append(wideRanges, keys)
 		}
 	}
 	x.prefetchKeyLookups(singleKeys)
-	x.prefetchSearches(startKeys)
+	x.prefetchRanges(wideRanges)
 	firstRevision := x.findFirstReadable()
 	for i, keys := range ranges {
 		// A key whose tombstone is below firstRevision may be gone.
 		revisions[i] = x.findLastChange(keys, firstRevision-1)
 	}
 	return revisions
+}
+
+// prefetchRanges loads the keys of ranges and their latest versions, up to the end of each first leaf. It scans the ranges in lockstep.
+//
+//go:noinline
+func (x *index) prefetchRanges(ranges []keyrange.Range) (sum uint32) {
+	var tails [PrefetchGroupKeys][]treeEntry
+	startKeys, keyIDs := make([][]byte, 0, PrefetchGroupKeys), make([]uint32, 0, PrefetchGroupKeys)
+	for _, keys := range ranges {
+		startKeys = append(startKeys, keys.Key)
+	}
+	sum = x.prefetchSearches(startKeys, tails[:])
+	for range maxProbedKeys {
+		keyIDs = keyIDs[:0]
+		for _, tail := range tails[:len(ranges)] {
+			if len(tail) > 0 {
+				keyIDs = append(keyIDs, tail[0].keyID)
+			}
+		}
+		if len(keyIDs) <= 1 {
+			break
+		}
+		sum += prefetchKeyRecords(&x.keys, keyIDs) + x.prefetchKeyBytes(keyIDs)
+		for _, keyID := range keyIDs {
+			sum += x.getLatest(keyID).prefetch()
+		}
+		for i, tail := range tails[:len(ranges)] {
+			tails[i] = nil
+			if len(tail) > 0 && bytes.Compare(x.getKey(tail[0].keyID), ranges[i].End) < 0 {
+				tails[i] = tail[1:]
+			}
+		}
+	}
+	return sum
 }
 
 // beginIdleRead is beginSession(modeRead) for a reader that should use the time between the applier's holds of the lock.

@@ -57,3 +57,22 @@ func TestFindLastChangesAgreesWithReadChanges(t *testing.T) {
 		t.Errorf("%d ranges had a result, expected at least 2000", knownCount)
 	}
 }
+
+// BenchmarkFindLastChanges probes ranges of seven keys, which were written in random order.
+func BenchmarkFindLastChanges(b *testing.B) {
+	const keyCount, rangeKeyCount = 3_000_000, 7
+	store, random := newTestStore(b, Config{}), rand.New(rand.NewPCG(1, 0))
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "/registry/objects/%09d", index) }
+	for _, index := range random.Perm(keyCount) {
+		store.mustApply(b, makePut(string(formatKey(index)), ""))
+	}
+	ranges := make([]keyrange.Range, PrefetchGroupKeys)
+	for b.Loop() {
+		for i := range ranges {
+			index := random.IntN(keyCount)
+			ranges[i] = keyrange.Range{Key: formatKey(index), End: formatKey(index + rangeKeyCount)}
+		}
+		store.FindLastChanges(ranges)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(ranges)), "ns/range")
+}

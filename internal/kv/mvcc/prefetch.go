@@ -90,7 +90,7 @@ func (x *index) prefetchPuts(keys [][]byte, copiesPrevious bool) (sum uint32) {
 		}
 	}
 	if len(absentKeys) > 1 {
-		sum += x.prefetchSplitKeys(len(absentKeys)) + x.prefetchSearches(absentKeys)
+		sum += x.prefetchSplitKeys(len(absentKeys)) + x.prefetchSearches(absentKeys, nil)
 	}
 	return sum
 }
@@ -154,17 +154,20 @@ type treeSearch struct {
 	key       []byte
 	node      *treeNode
 	low, high int
+	// keyIndex is the position of key among the arguments of prefetchSearches.
+	keyIndex int
 }
 
 func (s *treeSearch) getMiddle() int { return (s.low + s.high) / 2 }
 
 // prefetchSearches loads the keys that keyTree.search compares on the way to each of keys. It runs the searches in lockstep.
+// Unless leafTails is nil, it sets each element to the entries of that key's leaf from the key on.
 //
 //go:noinline
-func (x *index) prefetchSearches(keys [][]byte) (sum uint32) {
+func (x *index) prefetchSearches(keys [][]byte, leafTails [][]treeEntry) (sum uint32) {
 	searches, keyIDs := make([]treeSearch, 0, PrefetchGroupTxns), make([]uint32, 0, PrefetchGroupTxns)
-	for _, key := range keys {
-		searches = append(searches, treeSearch{key, &x.tree.root, 0, len(x.tree.root.entries)})
+	for i, key := range keys {
+		searches = append(searches, treeSearch{key, &x.tree.root, 0, len(x.tree.root.entries), i})
 	}
 	for len(searches) > 0 {
 		keyIDs = keyIDs[:0]
@@ -181,6 +184,8 @@ func (x *index) prefetchSearches(keys [][]byte) (sum uint32) {
 			}
 			if search.low < search.high || search.node.children != nil {
 				unfinished = append(unfinished, search)
+			} else if leafTails != nil {
+				leafTails[search.keyIndex] = search.node.entries[search.low:]
 			}
 		}
 		searches = unfinished
