@@ -1,9 +1,11 @@
 package auth_test
 
 import (
+	"context"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/test/harness"
 )
@@ -53,12 +55,11 @@ func TestResumedWatchesOnALaggingMemberGetNoEventAfterARevocation(t *testing.T) 
 	}
 }
 
-func TestEachResumedWatchOnALaggingMemberGetsItsEvent(t *testing.T) {
-	t.Parallel()
-	const watchCount = 100
-	agent, root, leader, follower := startLaggingCluster(t)
-	expectError(t, nil, invoke(root, leader, "KV/Put", &pb.PutRequest{Key: []byte("agent/key")}))
-	stream, err := pb.NewWatchClient(follower).Watch(agent)
+// resumeWatches creates watchCount watches of one event on a new stream, one after another as clientv3 does, and waits for their events.
+func resumeWatches(ctx context.Context, t *testing.T, conn *grpc.ClientConn, watchCount int) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	harness.RequireNoError(t, err)
 	request := newWatchRequest("agent/key", "")
 	request.GetCreateRequest().StartRevision = 1
@@ -76,4 +77,11 @@ func TestEachResumedWatchOnALaggingMemberGetsItsEvent(t *testing.T) {
 			harness.RequireNoError(t, stream.Send(request))
 		}
 	}
+}
+
+func TestEachResumedWatchOnALaggingMemberGetsItsEvent(t *testing.T) {
+	t.Parallel()
+	agent, root, leader, follower := startLaggingCluster(t)
+	expectError(t, nil, invoke(root, leader, "KV/Put", &pb.PutRequest{Key: []byte("agent/key")}))
+	resumeWatches(agent, t, follower, 100)
 }
