@@ -163,7 +163,8 @@ func Start(settings *config.Config, options Options) (_ *Server, err error) {
 	s.endLoading = endLoading
 	s.clientServer.HandleGet(serving.NewProbeOnlyHandler(s.registerProbes))
 	s.frontend = frontend.New(frontend.Config{
-		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion, Batcher: s.member.GetBatcher(),
+		Logger: s.logger, Descriptors: descriptors, IsCongested: s.overload.checkCongestion,
+		Batcher:       resumptionBatcher{s.member.GetBatcher(), &s.watches.resumptions},
 		ListEndpoints: s.listEndpoints, Started: loading.Done(), PriorityGate: s.member.GetPriorityGate(),
 		GRPCServer: s.clientServer, ReusesPorts: settings.ReusesPorts, NewContext: s.newConnectionContext,
 	})

@@ -59,6 +59,7 @@ type watchService struct {
 	// A token of requestLimiter pays for a watch with a start revision. Other requests take resumptionProcessors tokens.
 	requestLimiter       *rate.Limiter
 	resumptionProcessors int
+	resumptions          resumptionTracker
 }
 
 func newWatchService(fillHeader func(*pb.ResponseHeader), progressInterval time.Duration) *watchService {

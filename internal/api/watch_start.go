@@ -97,6 +97,7 @@ func (w *watchSession) handleCreation(request *pb.WatchCreateRequest) error {
 		c.waitForWatchMemory(w.stream, request)
 	}
 	w.series.lastTime = time.Now()
+	w.service.resumptions.recordWatch(&w.series)
 	return nil
 }
 
