@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,9 +38,12 @@ type Flood struct {
 	// Prefix is that of the flood's keys. With a PrefixCount above 1, the flood invents that many top-level prefixes instead.
 	Prefix      string
 	PrefixCount int
-	// Factor times the capacity is offered. Unless Capacity is positive, that is what a closed loop gets beside the workload,
+	// Factor times the capacity is offered. Unless Capacities has one for each of Kinds, that is what a closed loop gets beside the workload,
 	// on another new cluster and for as long, so that both figures include the same compactions, checkpoints and expiries.
-	Factor, Capacity float64
+	Factor     float64
+	Capacities []float64
+	// SharesCluster runs all floods on one cluster, which saves the preparation of each. They then inherit each other's data.
+	SharesCluster bool
 	// PeerBytesPerSecond, if positive, limits what each member sends to its peers.
 	PeerBytesPerSecond int64
 }
@@ -68,30 +72,60 @@ func (f Flood) Validate() error {
 			return fmt.Errorf("flood kind %q, expected one of %v", kind, ListFloodKinds())
 		}
 	}
+	if len(f.Capacities) > 0 && (len(f.Capacities) != len(f.Kinds) || slices.Min(f.Capacities) <= 0) {
+		return fmt.Errorf("capacities=%v, expected a positive one for each of %d kinds", f.Capacities, len(f.Kinds))
+	}
 	if f.PrefixCount < 1 || f.Factor <= 0 {
 		return fmt.Errorf("prefix count=%d, factor=%g, expected positive values", f.PrefixCount, f.Factor)
 	}
 	return nil
 }
 
-// Run starts a session of target for each flood, so that none inherits the data of another.
+// Run measures each kind of flood over each number of connections.
 func (f Flood) Run(ctx context.Context, target Target, addResult func(FloodResult) error) error {
-	for _, kind := range f.Kinds {
+	var results []*FloodResult
+	for index, kind := range f.Kinds {
 		for _, connectionCount := range f.ConnectionCounts {
-			result := FloodResult{Server: target.Label, Kind: kind, ConnectionCount: connectionCount, Capacity: f.Capacity}
-			var err error
-			if result.Capacity <= 0 {
-				err = f.runSession(ctx, target, &result, f.measureCapacity)
+			result := &FloodResult{Server: target.Label, Kind: kind, ConnectionCount: connectionCount}
+			if len(f.Capacities) > 0 {
+				result.Capacity = f.Capacities[index]
 			}
-			if err == nil {
-				err = f.runSession(ctx, target, &result, f.measureFlood)
+			results = append(results, result)
+		}
+	}
+	groupLength := 1
+	if f.SharesCluster {
+		groupLength = max(len(results), 1)
+	}
+	for group := range slices.Chunk(results, groupLength) {
+		if err := f.measureCapacities(ctx, target, group); err != nil {
+			return err
+		}
+		err := f.runSession(ctx, target, group, func(ctx context.Context, session *Session, traffic *floodTraffic, result *FloodResult) error {
+			if err := f.measureFlood(ctx, session, traffic, result); err != nil {
+				return err
 			}
-			if err == nil {
-				err = addResult(result)
-			}
-			if err != nil {
-				return fmt.Errorf("%s over %d connections: %w", kind, connectionCount, err)
-			}
+			return addResult(*result)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// measureCapacities measures each kind in results once, with its first number of connections, unless its capacity is given.
+func (f Flood) measureCapacities(ctx context.Context, target Target, results []*FloodResult) error {
+	if len(f.Capacities) > 0 {
+		return nil
+	}
+	hasSameKind := func(a, b *FloodResult) bool { return a.Kind == b.Kind }
+	if err := f.runSession(ctx, target, slices.CompactFunc(slices.Clone(results), hasSameKind), f.measureCapacity); err != nil {
+		return err
+	}
+	for index, result := range results[1:] {
+		if previous := results[index]; hasSameKind(previous, result) {
+			result.Capacity, result.ClosedLoopWrites = previous.Capacity, previous.ClosedLoopWrites
 		}
 	}
 	return nil
@@ -108,25 +142,37 @@ func (f Flood) listPrefixes() []string {
 	return prefixes
 }
 
-// runSession calls measure with a new cluster and the idle connections of the flood of result.
-func (f Flood) runSession(ctx context.Context, target Target, result *FloodResult, measure func(context.Context, *Session, *floodTraffic, *FloodResult) error) error {
+// floodMeasurement gets the idle connections of the flood of result.
+type floodMeasurement func(ctx context.Context, session *Session, traffic *floodTraffic, result *FloodResult) error
+
+// runSession calls measure for each of results, on one new cluster.
+func (f Flood) runSession(ctx context.Context, target Target, results []*FloodResult, measure floodMeasurement) error {
 	return RunSession(ctx, target, func(ctx context.Context, session *Session) error {
-		if err := load.CheckDescriptorLimit(result.ConnectionCount); err != nil {
-			return err
-		}
-		generator := session.Generator
-		traffic, err := startFloodTraffic(ctx, generator.GetClient(), floodKinds[result.Kind], f.listPrefixes(), generator.GetLoadEndpoints(), result.ConnectionCount)
-		if err != nil {
-			return err
-		}
-		defer traffic.close()
 		if f.PeerBytesPerSecond > 0 {
 			if err := session.setFaults(ctx, session.getAllMembers(), testbed.Fault{Link: transport.LinkFault{BytesPerSecond: f.PeerBytesPerSecond}}); err != nil {
 				return err
 			}
 		}
-		return measure(ctx, session, traffic, result)
+		for _, result := range results {
+			if err := f.connectAndMeasure(ctx, session, result, measure); err != nil {
+				return fmt.Errorf("%s over %d connections: %w", result.Kind, result.ConnectionCount, err)
+			}
+		}
+		return nil
 	})
+}
+
+func (f Flood) connectAndMeasure(ctx context.Context, session *Session, result *FloodResult, measure floodMeasurement) error {
+	if err := load.CheckDescriptorLimit(result.ConnectionCount); err != nil {
+		return err
+	}
+	generator := session.Generator
+	traffic, err := startFloodTraffic(ctx, generator.GetClient(), floodKinds[result.Kind], f.listPrefixes(), generator.GetLoadEndpoints(), result.ConnectionCount)
+	if err != nil {
+		return err
+	}
+	defer traffic.close()
+	return measure(ctx, session, traffic, result)
 }
 
 func (f Flood) measureCapacity(ctx context.Context, session *Session, traffic *floodTraffic, result *FloodResult) error {

@@ -23,6 +23,8 @@ const (
 	maxFloodCalls    = 1 << 17
 	floodTimeout     = 5 * time.Second
 	floodReopenDelay = 100 * time.Millisecond
+	// maxFloodWritesPerTick bounds the connections that an open loop uses in one tick. With a system call for each request, it would miss its rate.
+	maxFloodWritesPerTick = 32
 	// floodLeaseTTL is in seconds.
 	floodLeaseTTL = 3600
 )
@@ -122,9 +124,13 @@ func (f *floodTraffic) setLoad(maxCallCount int, rate float64) {
 func (s *floodSender) sendDue(now time.Time) (continues bool) {
 	// A generator that falls behind omits calls, and reports a lower offered rate.
 	s.credit, s.creditTime = min(s.credit+s.rate*now.Sub(s.creditTime).Seconds(), s.rate/50+1), now
-	for !s.kind.isStreamed && s.takeCredit() {
+	var client *leanclient.Client
+	for index, runLength := 0, 1+int(s.credit)/maxFloodWritesPerTick; !s.kind.isStreamed && s.takeCredit(); index++ {
+		if runLength <= 1 || index%runLength == 0 {
+			client = s.clients[rand.N(len(s.clients))]
+		}
 		request := &s.requests[s.sentCount%len(s.requests)]
-		s.clients[rand.N(len(s.clients))].StartCall(leanclient.Request{
+		client.StartCall(leanclient.Request{
 			Method: request.method, SharedMessage: request.encoded, Deadline: now.Add(floodTimeout), Handler: s,
 		})
 	}
