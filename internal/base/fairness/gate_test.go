@@ -427,3 +427,20 @@ func BenchmarkUncongestedCall(b *testing.B) {
 		gate.Leave(call, true)
 	}
 }
+
+// A call that began before the disks slowed down can end the first round, before a whole sync is known.
+func TestWindowFollowsSlowSyncsOnlyInTheFirstRoundsOfABurst(t *testing.T) {
+	now := time.Now()
+	w := newWindow(now)
+	for round, isFollowed := range []bool{true, true, false} {
+		syncDuration := time.Duration(round+1) * 100 * time.Millisecond
+		w.bases[0], w.isFull = time.Millisecond, true
+		w.followSlowSyncs(now, syncDuration)
+		if (w.bases[0] == 2*syncDuration) != isFollowed {
+			t.Errorf("round=%d: base=%v with syncDuration=%v, expected isFollowed=%t", round, w.bases[0], syncDuration, isFollowed)
+		}
+		now = now.Add(syncDuration)
+		w.addSample(now, 0, time.Millisecond, 0)
+		w.endRound(now, Delays{})
+	}
+}

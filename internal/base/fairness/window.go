@@ -1,7 +1,6 @@
 package fairness
 
 import (
-	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -36,6 +35,9 @@ const (
 	slowCommitLatency = 90 * time.Millisecond
 	// maxBurstBase bounds the base that syncs in progress set, which may hang.
 	maxBurstBase = time.Second
+	// followedRoundCount rounds of a burst follow them. The first can end before the probes have reported a whole sync.
+	// The syncs of a third could be slow because of the window that the second has opened.
+	followedRoundCount = 2
 
 	// A probe quarters the window for probeRounds, in a period of at least probePeriodRounds and minProbePeriod.
 	probeRounds       = 4
@@ -84,8 +86,9 @@ type window struct {
 	// isFull is set once the limit has held back a call in this round. wasFull is that of the previous
 	// round, in which this round's samples began.
 	isFull, wasFull bool
-	// fullTime is the end of the last round with isFull.
-	fullTime time.Time
+	// fullTime is the end of the last round with isFull. burstRoundCount counts such rounds since a gap of minProbePeriod.
+	fullTime        time.Time
+	burstRoundCount int
 	// peakCost is the most that was in the window during this round.
 	peakCost int64
 	// smallRoundCount counts the consecutive rounds with a limit of up to smallWindowCost.
@@ -160,21 +163,31 @@ func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
 	w.isProbing = base > minDelayTarget/2 && isProbeTime(now, base+w.target)
 	w.roundStart, w.sums, w.lagSum = now, [latencyClassCount]latencySum{}, latencySum{}
 	if w.isFull {
-		w.fullTime = now
+		w.fullTime, w.burstRoundCount = now, w.countBurstRounds(now)+1
 	}
 	w.wasFull, w.isFull, w.peakCost = w.isFull, false, 0
 	return isOverrun
 }
 
-// followSlowSyncs opens the window in the first round of a burst, before any call has ended. No earlier
+func (w *window) countBurstRounds(now time.Time) int {
+	if now.Sub(w.fullTime) >= minProbePeriod {
+		return 0
+	}
+	return w.burstRoundCount
+}
+
+// followSlowSyncs opens the window in the first rounds of a burst. No earlier
 // queue can have caused syncDuration, and the rounds would need several slow commits to take it for the base.
 func (w *window) followSlowSyncs(now time.Time, syncDuration time.Duration) {
-	if syncDuration < idleWindowLatency || now.Sub(w.fullTime) < minProbePeriod {
+	if syncDuration < idleWindowLatency || w.countBurstRounds(now) >= followedRoundCount {
 		return
 	}
 	base := min(2*syncDuration, maxBurstBase) // A call also waits for the sync in progress.
-	if measured := cmp.Or(w.bases[:readClass]...); measured != 0 && measured < base {
-		w.raiseBases(measured, base-measured)
+	for class, measured := range w.bases[:readClass] {
+		if measured != 0 && measured < base {
+			w.bases[class], w.means[class] = base, max(w.means[class], base)
+			w.setTarget(base)
+		}
 	}
 	w.limit = max(w.limit, w.getIdleLimit(base))
 }
