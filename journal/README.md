@@ -20,6 +20,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Wakeups and CPU per write](wakeups.md)
 - [The CPU time of a write, second round](write-cpu.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Stalls during garbage collections](collection-stalls.md)
 - [The lease clock](lease-clock.md)
 - [Lease grace](lease-grace.md)
 - [Lease checkpoints](lease-checkpoints.md)

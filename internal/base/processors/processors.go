@@ -12,7 +12,6 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,7 +89,8 @@ func Start(ctx context.Context, minCount int) {
 	p := &policy{count: min(limit, initialCount), minCount: minCount, limit: limit}
 	p.demands[windowLength-1] = p.count
 	sizingCount.Store(int64(p.count))
-	runtime.GOMAXPROCS(p.count)
+	setCount(p.count)
+	setter.apply()
 	go p.run(ctx)
 }
 
@@ -102,6 +102,7 @@ func PrepareBurst() { wait.Notify(burstSignal) }
 func (p *policy) run(ctx context.Context) {
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
+	collector := newCollector()
 	for meter := NewMeter(); ; {
 		expectsBurst := false
 		select {
@@ -119,41 +120,6 @@ func (p *policy) run(ctx context.Context) {
 		// A change stops the world for some tens of microseconds.
 		count := p.selectCount(sample)
 		quiet.applyCount(time.Now(), count, p.isQuiet())
+		collector.startIfDue(count, min(maxCount, p.limit))
 	}
-}
-
-// throttling has the state of SetThrottled. count is the GOMAXPROCS to restore, or 0 while the process is not throttled.
-var throttling struct {
-	mutex sync.Mutex
-	count int
-}
-
-func setCount(count int) {
-	throttling.mutex.Lock()
-	defer throttling.mutex.Unlock()
-	if throttling.count != 0 {
-		throttling.count = count
-	} else {
-		runtime.GOMAXPROCS(count)
-	}
-}
-
-// SetThrottled keeps the process on one processor while isThrottled is true. It then
-// spends no CPU quota on waking threads, and overdraws it by one kernel tick at most.
-func SetThrottled(isThrottled bool) {
-	throttling.mutex.Lock()
-	defer throttling.mutex.Unlock()
-	if isThrottled && throttling.count == 0 {
-		throttling.count = runtime.GOMAXPROCS(1)
-	} else if !isThrottled && throttling.count != 0 {
-		runtime.GOMAXPROCS(throttling.count)
-		throttling.count = 0
-	}
-}
-
-// IsThrottled returns the argument of the last SetThrottled.
-func IsThrottled() bool {
-	throttling.mutex.Lock()
-	defer throttling.mutex.Unlock()
-	return throttling.count != 0
 }

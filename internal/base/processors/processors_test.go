@@ -41,8 +41,10 @@ func TestThrottledProcessHasOneProcessorUntilItRecovers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	SetThrottled(true)
 	setCount(5)
+	setter.apply()
 	throttledCount := runtime.GOMAXPROCS(0)
 	SetThrottled(false)
+	setter.apply()
 	if count := runtime.GOMAXPROCS(0); throttledCount != 1 || count != 5 {
 		t.Errorf("GOMAXPROCS was %d and then %d, expected 1 and 5", throttledCount, count)
 	}

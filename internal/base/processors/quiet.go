@@ -1,6 +1,7 @@
 package processors
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -15,6 +16,7 @@ const stallHoldDuration = 5 * time.Second
 
 // quietState decides whether the process runs on one processor. It is safe for concurrent use.
 type quietState struct {
+	// setCount must not block.
 	setCount func(int)
 
 	mutex sync.Mutex
@@ -51,7 +53,13 @@ func (q *quietState) requireParallelUntil(end time.Time) {
 
 // PrepareLongWork precedes a computation of a millisecond or more, and gives a quiet process its other processors.
 // The next sample keeps them if the work continues.
-func PrepareLongWork() { quiet.requireParallelUntil(time.Now().Add(samplePeriod)) }
+func PrepareLongWork() {
+	quiet.requireParallelUntil(time.Now().Add(samplePeriod))
+	// The goroutine that changes the count needs the only processor.
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
+	}
+}
 
 // ReportStall follows a delay of several milliseconds in which an urgent goroutine did not run.
 func ReportStall() { quiet.requireParallelUntil(time.Now().Add(stallHoldDuration)) }

@@ -54,6 +54,7 @@ func TestSizingCountIgnoresTheQuietState(t *testing.T) {
 	cancel()
 	Start(ctx, MemberMinCount)
 	setCount(1)
+	setter.apply()
 	if count := GetSizingCount(); count != limit {
 		t.Errorf("GetSizingCount()=%d on one processor, expected %d", count, limit)
 	}
