@@ -9,13 +9,6 @@ import (
 // batchDelayDivisor limits the delay to this fraction of the commit latency.
 const batchDelayDivisor = 4
 
-// A leader sends its next batch with the next commit, so that all disks begin their syncs together.
-// It waits for roundTimeoutFactor times the commit latency at most, and for maxRoundTimeout.
-const (
-	roundTimeoutFactor = 3
-	maxRoundTimeout    = 8 * time.Millisecond
-)
-
 // batching spaces a member's messages while earlier writes are uncommitted, so that requests share
 // messages and wake-ups. New requests wait for the deadline.
 // Acknowledgements and commits never wait, and take the waiting requests along. A lone client is never
@@ -65,9 +58,6 @@ func (b *batching) startDelay(step *stepState) {
 	}
 	delay := min(b.commitLatency/batchDelayDivisor, step.config.MaxBatchDelay)
 	b.deadline = step.now + delay
-	if step.isLeader() {
-		b.deadline = step.now + min(roundTimeoutFactor*b.commitLatency, maxRoundTimeout)
-	}
 	b.delay.Store(int64(delay))
 }
 
