@@ -129,3 +129,15 @@ steadykv-bench run --data-root /dev/shm --scale 5 --value-size 256 --duration 30
 
 A collection ended in 29% of all seconds, and in 40 of the 45 with a p99 over 40 ms. Where a member logged slow writes, they mostly finished within 50 ms of the end of its collection. Steal and compactions do not explain them.
 Each member wrote 45 or 46 checkpoints, and no more than two members finished one in the same 10 s.
+
+[Stalls during garbage collections](collection-stalls.md) has the cause and the fix.
+
+## What stands in the way
+
+- **The sync in progress** is the largest single gap, 1.8 ms. With measured syncs, a majority needs 2.6 / 5.6 for its own and 4.4 / 8.6 with that wait. [Overlapping syncs](log-syncs.md) would remove only 0.6 / 1.0 of it
+  in [a simulation](batching.md#one-batch-for-each-commit-rejected), because syncs must be reported in order, and it takes 65% more syncs. On ext4 they did not overlap in new files, so the gain would be mostly one of the injection. They were not restored.
+- **Batches and polls** take 3.0 ms in four steps. Each is a trade against CPU time: 0.4 ms less costs 12% more, and 10% less CPU time costs 0.8 ms at p50 and up to 4 ms at p99.
+- **The p99 at the target** is set by waits for a CPU on the shared machine. With the target's rates and 500,000 keys on an idle one, a write took 8.0 / 14.3. At 1,000 writes/s it took 5.9 / 9.3, against a limit of 4.2 / 7.5 without a fault.
+- **CPU per write** is 0.162 ms at the full target (0.228 in the run with 2% steal), 0.43-0.45 ms at the reference load and 1.3-1.7 ms at 1,000 writes/s. The goals are 0.15, 0.25 and 1.2 ms.
+  No function has over 2% at the target, apart from the kernel's context switch and wake-up. The kernel's sockets take 25%, and their number of calls follows from the clients' 1,200 connections and streams.
+  All allocation is 3%, and channels 3%. At 1,000 writes/s, Go's scheduler takes 23% and the consensus steps with their messages 25%.
