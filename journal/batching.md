@@ -28,7 +28,7 @@ Only new requests wait, only while earlier writes are uncommitted, and for a six
 
 ## One batch for each commit (rejected)
 
-[The breakdown](where-the-time-goes.md) shows 1.8 ms of waiting for the sync in progress, and 2.8 ms for batches and polls before it. An event simulation of five disks with syncs of p50 2 ms and p99 8 ms,
+[The breakdown](where-the-time-goes.md) shows 1.8 ms of waiting for the sync in progress, and 3.0 ms for batches and polls before it. An event simulation of five disks with syncs of p50 2 ms and p99 8 ms,
 and hops of 0.15 ms, gave the time from a request's arrival at the leader to its commit:
 
 | Rule of the leader | p50 / p99, ms | Batches/s | Syncs/s on each disk |

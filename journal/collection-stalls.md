@@ -14,7 +14,7 @@ In [30 minutes at the target load](where-the-time-goes.md#thirty-minutes), five 
 
 - **A goroutine of its own changes the count** (`processors/setter.go`). No caller waits for it, nor does `SetThrottled`, which the consensus loop calls too.
 - **The policy starts each collection itself** (`processors/collector.go`), at 85% of the heap's growth, after it has doubled the processors, to at least eight. They return when the collection ends.
-  If a burst makes the runtime start first, or the member already has all its processors, the collection runs as before. The cost is up to 15% more collections, which take about 1% of the CPU time.
+  If a burst makes the runtime start first, or the member is throttled or already has all its processors, the collection runs as before. The cost is up to 15% more collections, which take about 1% of the CPU time.
 
 A lower utilization at all times was not tried again: 70% instead of 85% costs a tenth more CPU time.
 

@@ -140,4 +140,4 @@ Each member wrote 45 or 46 checkpoints, and no more than two members finished on
 - **The p99 at the target** is set by waits for a CPU on the shared machine. With the target's rates and 500,000 keys on an idle one, a write took 8.0 / 14.3. At 1,000 writes/s it took 5.9 / 9.3, against a limit of 4.2 / 7.5 without a fault.
 - **CPU per write** is 0.162 ms at the full target (0.228 in the run with 2% steal), 0.43-0.45 ms at the reference load and 1.3-1.7 ms at 1,000 writes/s. The goals are 0.15, 0.25 and 1.2 ms.
   No function has over 2% at the target, apart from the kernel's context switch and wake-up. The kernel's sockets take 25%, and their number of calls follows from the clients' 1,200 connections and streams.
-  All allocation is 3%, and channels 3%. At 1,000 writes/s, Go's scheduler takes 23% and the consensus steps with their messages 25%.
+  All allocation is 3%, and channels 3%. At 1,000 writes/s on a busy machine, Go's scheduler takes 23% and the consensus steps with their messages 25%.

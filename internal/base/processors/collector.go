@@ -50,7 +50,7 @@ func (c *collector) startIfDue(count, limit int) {
 	growthBytes := float64(heap.allocatedBytes - c.cycleStart.allocatedBytes)
 	isDue := growthBytes >= collectionGrowthShare*(float64(heap.goalBytes)-float64(heap.liveBytes))
 	// Without further processors, or with no room to grow, the runtime's own schedule is best.
-	if isDue && count < limit && heap.goalBytes > heap.liveBytes && c.isRunning.CompareAndSwap(false, true) {
+	if isDue && count < limit && !c.setter.getThrottled() && heap.goalBytes > heap.liveBytes && c.isRunning.CompareAndSwap(false, true) {
 		go c.runCollection(heap.cycleCount, min(max(2*count, minCollectionCount), limit))
 	}
 }

@@ -74,8 +74,10 @@ func SetThrottled(isThrottled bool) {
 }
 
 // IsThrottled returns the argument of the last SetThrottled.
-func IsThrottled() bool {
-	setter.mutex.Lock()
-	defer setter.mutex.Unlock()
-	return setter.isThrottled
+func IsThrottled() bool { return setter.getThrottled() }
+
+func (s *countSetter) getThrottled() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isThrottled
 }

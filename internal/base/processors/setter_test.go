@@ -36,15 +36,18 @@ func TestCollectionIsDueNearTheGoal(t *testing.T) {
 		allocatedBytes uint64
 		goalBytes      uint64
 		count          int
+		isThrottled    bool
 		isExpected     bool
 	}{
-		{"far from the goal", 5800, 3000, 3, false},
-		{"near the goal", 5900, 3000, 3, true},
-		{"no further processor", 5900, 3000, 16, false},
-		{"at the memory limit", 5900, 1900, 3, false},
+		{"far from the goal", 5800, 3000, 3, false, false},
+		{"near the goal", 5900, 3000, 3, false, true},
+		{"no further processor", 5900, 3000, 16, false, false},
+		{"throttled", 5900, 3000, 3, true, false},
+		{"at the memory limit", 5900, 1900, 3, false, false},
 	} {
 		heap := heapState{cycleCount: 1, allocatedBytes: 5000, liveBytes: 2000, goalBytes: test.goalBytes}
 		s, started, finish := newBlockingSetter()
+		s.isThrottled = test.isThrottled
 		c := collector{setter: s, readHeap: func() heapState { return heap }, collect: func() {}}
 		c.startIfDue(test.count, 16)
 		heap.allocatedBytes = test.allocatedBytes
