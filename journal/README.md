@@ -92,6 +92,8 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Streams and tokens behind the proxy](proxy-streams.md)
 - [The Go package, replicas and probes](go-package.md)
 - [The clients of a slow zone](slow-zone-clients.md)
+- [The fault matrix of the Go package and the proxy](package-matrix.md)
+- [Why members do not forward through the proxy's client](member-forwarding.md)
 
 ## Calls and watches
 
