@@ -62,6 +62,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Readiness includes the history](readiness-and-history.md)
 - [Backup format and restore](backup-format.md)
 - [Backups in etcd's format](etcd-format.md)
+- [The serial stages of backup, restore and catch-up](bulk-transfer.md)
 - [Continuous backup](continuous-backup.md)
 - [Exporting the last copy](read-only-export.md)
 

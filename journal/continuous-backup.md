@@ -48,3 +48,16 @@ The load was the reference load with 8 GB of values, from `steadykv-bench load -
 - Storing values as they arrive would need no compressor, but twice the space: the load's values compress 1.95 times alone, and about four times in a stream.
 
 From that full backup and 46 increments, 3.4 GB in all, `extract` took 69 s and `snapshot restore` 32 s, once each on 12 processors.
+
+## A full backup's effect, alternated
+
+Five members and the generator had 28 vCPUs of an idle machine, at the reference load and commit c4305615. Windows of 10 s without and with the start of a full backup alternated. Each figure is a p99 in ms, without and then with it.
+
+| Run | Writer on the same 28 processors: writes | Generator's lag | Writer on four others: writes | Generator's lag |
+|---|---|---|---|---|
+| 1 | 14.2, 16.6 | 1.5, 3.1 | 14.0, 15.6 | 1.5, 1.9 |
+| 2, with 326 s of waiting for the host's processors | 16.9, 22.8 | 2.2, 4.1 | 197, 27.9 | 73, 4.7 |
+| 3, with 130 s | 11.4, 12.7 | 1.3, 2.4 | 11.6, 12.8 | 1.3, 1.6 |
+
+The writer used 3 to 3.4 processors with its increments. Beside the generator, it delays the requests by 1.1 to 1.9 ms before they are sent. **On its own processors it added 1.6 and 1.2 ms, within the goal,** and run 2 allows no comparison.
+The member's scan now [prefetches and batches its disk reads](bulk-transfer.md). The earlier commit did not run here, so the effect of that is unknown.

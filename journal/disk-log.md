@@ -71,4 +71,4 @@ four chunks at once and reads old values on four goroutines. The receiver prefet
 
 An empty member was ready with 2.9 million versions after 10.7 s at ce72930, 9.8 s before these changes and 7.0 s after the first four of them.
 Those are single runs on a busy machine. **The goal of three times is missed.** The history phase gained least (3.2 to 2.7 s), and has no profile yet.
-The current state of 10 million keys took 20 s on the machine above. The catch-up over a capped link was not measured again.
+The current state of 10 million keys took 20 s on the machine above. [Later changes](bulk-transfer.md) reached 2.6 times.

@@ -49,6 +49,6 @@ Three alternating runs on a busy machine, from a file in etcd's format on tmpfs,
 | 4 million versions of 32 B | 13.2, 13.5, 13.6 | 8.9, 8.5, 8.8 |
 | 400,000 versions of 4 KB | 7.8, 7.6, 8.3 | 3.2, 3.8, 4.1 |
 
-**The goal of three times is missed.** With small values three quarters of the time is indexing, and more than half of that is the ordered tree.
+**That missed the goal of three times,** which [a later change](bulk-transfer.md) met. With small values three quarters of the time is indexing, and more than half of that is the ordered tree.
 Sorting the key IDs at the end, and appending them as the checkpoint loader does, would remove most of it. With large values a third is the SHA-256,
 which precedes the restore because bbolt can recurse without end in a corrupt file.

@@ -68,3 +68,16 @@ On the disk of an idle machine, with 1.5 million keys, a compaction every 10 s a
 
 The stalls of 380 to 530 ms that an earlier study saw did not recur. Every sync over 10 ms was in the first 15 s after the preload of about 20 GB, and later checkpoints and cleaning caused none.
 Before, all five members ended each checkpoint in the same second. Now they are spread over 4 to 9 s. How far the directory grows in a long run with the new cleaner was not measured.
+
+## Five-minute compaction
+
+In a run of 30 minutes at the target with one-minute compaction, each member wrote a checkpoint about every 44 s, and the five kept a fixed rotation. The counters were sampled every 10 s, and no log line recorded a turn.
+So that run shows staggering, but cannot exclude an overlap, and says nothing about trims. Each turn now has a debug line with its wait and duration.
+
+With five-minute compaction a store has up to 55 million versions. In `BenchmarkCheckpointOfLongHistory`, with 11 million, half of the scan was the dependent cache misses in the chains of popular keys.
+The scan now divides a long chain at its skip links, and prefetches the sections in lockstep. Three alternating runs on a busy machine took 204, 168 and 167 ns a version before, and 127, 104 and 138 after.
+
+**Checkpoints probably still overlap at that size.** Five must fit into the 50 s after which one is overdue. By calculation the scan alone takes 7 s instead of 10, and under load a checkpoint has taken twice its CPU time.
+A longer period would break the goal for a restart, so only incremental checkpoints remove the conflict. Letting an overdue member proceed only while a minority is busy was considered, and not built.
+
+A run of the target's writes on one member with five-minute compaction failed. The member and the generator shared six processors with other work, got four, and served under 11,000 writes/s from the start.
