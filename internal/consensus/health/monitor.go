@@ -72,6 +72,8 @@ type Report struct {
 	HasLargeProposal bool `json:"-"`
 	// StandbyID is the follower that may take over from this leader if it becomes slow, or 0. It too is sent only with AcceptsDeadlines.
 	StandbyID uint64 `json:"-"`
+	// StealDelay is the latency that CPU steal adds to a write through this member. It too is sent only with AcceptsDeadlines.
+	StealDelay time.Duration `json:"-"`
 }
 
 // HistoryGap is the range of revisions that a pending backfill lacks. It is zero if there is none or it is unknown.

@@ -31,8 +31,8 @@ import (
 //	          connections, time round trip
 //	gap       after clients, during a backfill or before features: v first revision, v last revision
 //	features  boolean accepts deadlines, optional booleans claims maintenance and
-//	          has large proposal, optional u64 standby, then any
-//	          later fields, which a reader ignores
+//	          has large proposal, optional u64 standby, optional time steal delay,
+//	          then any later fields, which a reader ignores
 //
 // Only the echo differs between the receivers of one round, except on the links of sparse.go.
 const probeVersion = 1
@@ -155,17 +155,28 @@ func appendProbeTrailer(data []byte, report *Report) []byte {
 	if gap := report.HistoryGap; report.Clients.IsKnown && (gap != (HistoryGap{}) || report.AcceptsDeadlines) {
 		data = binary.AppendVarint(binary.AppendVarint(data, gap.First), gap.Last)
 		if report.AcceptsDeadlines {
-			data = wire.AppendBool(data, true)
+			data = appendFeatures(data, report)
 		}
-		if report.AcceptsDeadlines && (report.ClaimsMaintenance || report.HasLargeProposal || report.StandbyID != 0) {
-			data = wire.AppendBool(data, report.ClaimsMaintenance)
-		}
-		if report.AcceptsDeadlines && (report.HasLargeProposal || report.StandbyID != 0) {
-			data = wire.AppendBool(data, report.HasLargeProposal)
-		}
-		if report.AcceptsDeadlines && report.StandbyID != 0 {
-			data = binary.LittleEndian.AppendUint64(data, report.StandbyID)
-		}
+	}
+	return data
+}
+
+// appendFeatures omits the optional fields after the last one that is not zero.
+func appendFeatures(data []byte, report *Report) []byte {
+	needsStandby := report.StandbyID != 0 || report.StealDelay > 0
+	needsLargeProposal := report.HasLargeProposal || needsStandby
+	data = wire.AppendBool(data, true)
+	if report.ClaimsMaintenance || needsLargeProposal {
+		data = wire.AppendBool(data, report.ClaimsMaintenance)
+	}
+	if needsLargeProposal {
+		data = wire.AppendBool(data, report.HasLargeProposal)
+	}
+	if needsStandby {
+		data = binary.LittleEndian.AppendUint64(data, report.StandbyID)
+	}
+	if report.StealDelay > 0 {
+		data = appendDuration(data, report.StealDelay)
 	}
 	return data
 }
@@ -248,6 +259,9 @@ func decodeProbe(data []byte, p *probe) error {
 	p.row.report.HasLargeProposal = p.row.report.AcceptsDeadlines && reader.Remaining() > 0 && reader.Bool()
 	if p.row.report.AcceptsDeadlines && reader.Remaining() > 0 {
 		p.row.report.StandbyID = reader.Uint64()
+	}
+	if p.row.report.AcceptsDeadlines && reader.Remaining() > 0 {
+		p.row.report.StealDelay = readDuration(reader)
 	}
 	return reader.Err()
 }

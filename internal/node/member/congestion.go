@@ -38,7 +38,7 @@ func (n *node) reportCongestion(ctx context.Context) error {
 		}
 		hasSteal := n.replica.GetDelays().Steal >= minLinkStealDelay
 		n.replica.VisitPeerReports(func(id uint64, report health.Report) {
-			n.transport.SetCPUCongested(id, isCongested || hasSteal || report.IsCPUCongested)
+			n.transport.SetCPUCongested(id, isCongested || hasSteal || report.IsCPUCongested || report.StealDelay >= minLinkStealDelay)
 		})
 	}
 	return nil

@@ -18,6 +18,8 @@ type trailingMeter struct {
 	samples []lagSample
 	// These are the fields of fairness.Delays.
 	lag, commitLatency, syncDuration atomic.Int64
+	// upstreamSteal is the last result of measureUpstreamSteal.
+	upstreamSteal atomic.Int64
 }
 
 func servesWithoutFault(member *health.MemberStatus) bool {
@@ -52,11 +54,41 @@ func (m *trailingMeter) update(runningTime, quorumSyncDuration, quorumPendingAge
 	m.syncDuration.Store(int64(max(quorumSyncDuration, quorumPendingAge)))
 }
 
+// measureUpstreamSteal returns the delay that CPU steal on other machines adds to the writes of a fed learner with sourceID, or 0 without one.
+// The learner's load is a small part of all, so a smaller window would reject its calls without lowering that delay.
+func measureUpstreamSteal(peers []health.MemberStatus, sourceID, leaderID uint64) (delay time.Duration) {
+	if sourceID == 0 {
+		return 0
+	}
+	var buffer [8]time.Duration
+	followerDelays := buffer[:0]
+	for i := range peers {
+		peer := &peers[i]
+		if peer.ID == sourceID || peer.ID == leaderID {
+			delay = max(delay, peer.Report.StealDelay)
+		}
+		if peer.IsReachable && !peer.IsLearner && peer.ID != leaderID {
+			followerDelays = append(followerDelays, peer.Report.StealDelay)
+		}
+	}
+	if len(followerDelays) > 0 {
+		// A commit waits for the faster half of the followers.
+		slices.Sort(followerDelays)
+		delay = max(delay, followerDelays[(len(followerDelays)-1)/2])
+	}
+	return min(delay, maxStealDelay)
+}
+
+// getStealDelay takes no lock. A learner reports it, so that its subscribers know the steal of their whole path.
+func (r *Replica) getStealDelay() time.Duration {
+	return max(r.steal.getDelay(), time.Duration(r.serving.trailing.upstreamSteal.Load()))
+}
+
 // GetDelays takes no lock.
 func (r *Replica) GetDelays() fairness.Delays {
 	m := &r.serving.trailing
 	return fairness.Delays{
 		Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load()), Sync: time.Duration(m.syncDuration.Load()),
-		Steal: r.steal.getDelay(),
+		Steal: r.getStealDelay(),
 	}
 }

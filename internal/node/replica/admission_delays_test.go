@@ -32,3 +32,29 @@ func TestOnlyAHealthyVoterTrails(t *testing.T) {
 		}
 	}
 }
+
+func TestLearnerCountsTheStealOfItsPath(t *testing.T) {
+	const leaderID, sourceID, otherLearnerID, delay = 1, 6, 7, 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		starvedIDs []uint64
+		sourceID   uint64
+		expected   time.Duration
+	}{
+		"leader":              {[]uint64{leaderID}, sourceID, delay},
+		"source":              {[]uint64{sourceID}, sourceID, delay},
+		"three followers":     {[]uint64{2, 3, 4}, sourceID, delay},
+		"outside the path":    {[]uint64{2, 3, otherLearnerID}, sourceID, 0},
+		"the member is voter": {[]uint64{leaderID}, 0, 0},
+	} {
+		peers := make([]health.MemberStatus, otherLearnerID)
+		for index := range peers {
+			peers[index].ID, peers[index].IsLearner, peers[index].IsReachable = uint64(index+1), index+1 >= sourceID, true
+		}
+		for _, id := range test.starvedIDs {
+			peers[id-1].Report.StealDelay = delay
+		}
+		if actual := measureUpstreamSteal(peers, test.sourceID, leaderID); actual != test.expected {
+			t.Errorf("%s: delay=%v, expected %v", name, actual, test.expected)
+		}
+	}
+}

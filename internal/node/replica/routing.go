@@ -98,6 +98,7 @@ func (r *Replica) collectSignals() {
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), r.monitor.MeasureQuorumPendingAge(r.now), s)
 	r.steal.update(s.Now, s.Delay)
+	r.serving.trailing.upstreamSteal.Store(int64(measureUpstreamSteal(s.Peers, r.status.FeedSource, r.status.Leader)))
 	s.LeaderUnacknowledgedAge = 0
 	if r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
@@ -121,6 +122,7 @@ func (r *Replica) buildReport() health.Report {
 		RequestsDrain: r.serving.output.RequestsDrain, HistoryGap: environment.historyGap, AcceptsDeadlines: true,
 		IsDiskFull: environment.IsDiskFull, CatchUp: environment.CatchUp, IsCPUCongested: environment.IsCPUCongested,
 		ClaimsMaintenance: environment.ClaimsMaintenance, HasLargeProposal: r.proposals.hasLargeBatch(), StandbyID: r.serving.output.StandbyID,
+		StealDelay: r.getStealDelay().Truncate(time.Millisecond),
 		Clients: health.ClientReport{
 			IsKnown:         true,
 			ConnectionCount: environment.Clients.ConnectionCount, StreamCount: environment.Clients.WatchStreamCount,
