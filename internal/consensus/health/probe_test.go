@@ -17,7 +17,7 @@ func buildLargestProbe() *probe {
 		incarnation: large, sequence: large, sentAt: math.MaxInt64, echoIncarnation: large, echoTime: math.MinInt64,
 		handoff: HandoffRecord{large, 255, 255, long},
 		row: row{
-			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}, true, ClientReport{true, math.MaxInt32, math.MaxInt32, 1, long}, HistoryGap{math.MaxInt64, math.MaxInt64}, true, true, true, large},
+			report: Report{large, large, large, large, math.MaxInt64, 1, 255, true, true, true, true, true, CatchUp{255, large, large, large}, true, ClientReport{true, math.MaxInt32, math.MaxInt32, 1, long}, HistoryGap{math.MaxInt64, math.MaxInt64}, true, true, true, large, long},
 			disk:   Disk{long, long, long}, slowShare: 1, healthStatus: HealthStatus{codeCount - 1, long, 1.5, 0.5, 1<<codeCount - 1},
 		},
 	}
@@ -36,10 +36,11 @@ func TestLargestProbeFitsAndDecodes(t *testing.T) {
 		t.Errorf("length=%d err=%v decoded=%+v", len(data), err, actual)
 	}
 	expected.row.report.HistoryGap, expected.row.report.AcceptsDeadlines, expected.row.report.ClaimsMaintenance = HistoryGap{}, false, false
-	lengthWithoutGap, lengthWithoutFeatures := len(encodeProbe(expected)), len(data)-3-8
+	lengthWithoutSteal := len(data) - len(appendDuration(nil, maxEncodedDuration))
+	lengthWithoutGap, lengthWithoutFeatures := len(encodeProbe(expected)), lengthWithoutSteal-3-8
 	expected.row.report.Clients = ClientReport{}
 	for length := range data {
-		if err := decodeProbe(data[:length], &actual); (err == nil) != (length == len(encodeProbe(expected)) || length == lengthWithoutGap || length >= lengthWithoutFeatures && length <= len(data)-8) {
+		if err := decodeProbe(data[:length], &actual); (err == nil) != (length == len(encodeProbe(expected)) || length == lengthWithoutGap || length >= lengthWithoutFeatures && length <= lengthWithoutSteal-8 || length == lengthWithoutSteal) {
 			t.Fatalf("err=%v for a probe truncated to %d bytes", err, length)
 		}
 	}
