@@ -39,7 +39,7 @@ const probeVersion = 1
 
 const (
 	// MaxProbeBytes bounds a probe, and leaves room for the headers of a datagram.
-	MaxProbeBytes = 1120
+	MaxProbeBytes = 1128
 	// maxProbeLinks bounds the links in a probe. Voters come first.
 	maxProbeLinks = 32
 	// maxEncodedDuration is the value at which encoded durations saturate.
