@@ -116,6 +116,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The change ring, and back pressure from watches](change-ring.md)
 - [Evicting expensive watches, and back pressure from the dispatcher](watch-back-pressure.md)
 - [Resuming idle watches of clientv3](idle-watches.md)
+- [Resuming the watches of a dead member](watch-resumption.md)
 - [GOMAXPROCS and the collector after the fleet's rewrite](runtime-defaults.md)
 
 ## Security
