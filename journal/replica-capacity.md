@@ -38,13 +38,15 @@ A watch has its own connection and ten events a second, so that a replica can me
 | The same | Deliveries/s | 189,000 | 431,000 | 2.29 |
 | 24 CPUs, 6 for the generators; five voters | Deliveries/s | 160,000 | 431,000 | 2.70 |
 | Each generator on the CPU of its replica; five voters | Deliveries/s | 94,000 | 357,000 | 3.81 |
+| `9b7d9343`; three voters and the generators share 16 CPUs, beside tests of low priority | Deliveries/s | 169,000 | 588,000, unconfirmed | 3.47 |
 
 **The goal of 3.2 is met for reads in one run, and is not established for deliveries.** Each row is one run.
 
 - The first run gave a generator four times the writes with 4 replicas as with 16, so its hot keys merged more events. Now each has the same. Its two repetitions timed out without a result.
 - A generator needs 80-90% of its replica's CPU time for deliveries. In the second run the 16 filled their six CPUs, with a schedule lag of 25 ms, while the replicas were 71% busy.
-- The last layout has no such limit, but flatters the ratio: 4 replicas passed a step at 122,000 and failed two confirmations, and against that step the growth is 2.93.
+- A generator on its replica's CPU has no such limit, but flatters the ratio: 4 replicas passed a step at 122,000 and failed two confirmations, and against that step the growth is 2.93.
   A repetition, which did not finish, passed 106,000 and failed 128,000. Near the limit a generator starves its replica, which then drains, and p99 is 5 s.
+- In the last row, 16 replicas passed steps of 3 s at 531,000 and 588,000 and failed at 647,000, with 0.82 CPUs each and a schedule lag of 5 ms. The run's time limit came before the confirmation.
 - An event with over 256 watches on a replica is [paced](watch-fleet.md), and then takes up to 400 ms at any load.
 - One CPU serves about 20,000 reads/s. At three times that, it answered 8,600 and refused the rest.
 

@@ -74,3 +74,38 @@ Instead a watch in a series is answered at once and held until a later read inde
 The cost is that such a watch is created and then canceled, where it was rejected. The first watch of a stream still waits.
 
 ## Result
+
+    steadykv-bench run --network namespaces --data-root /dev/shm --scale 5 --value-size 256 --duration 10s --warmup 3s --cooldown 0s --baseline-fsync \
+        --lean-client --compaction-interval 20s --fresh-clusters=false --faults disk-stall:leader+dead,loss:leader+dead
+
+**These are single runs, not three alternating pairs,** on 32 CPUs that tests of low priority shared. All used the corrected generator. Times are in ms.
+The rows of one commit shared a cluster. A run of 6 or 10 s has a higher p99 than one of 60 s, because the first second sets it.
+
+| Server, slow leader | First stream ends | Longest creation | No watch lags | Watch p99, worst second | Write p99 | Failed: all, on survivors | Other writes over 100 ms | Generator's lag p99, steal |
+|---|---|---|---|---|---|---|---|---|
+| Before these changes, loss | 277 | 582 | 1,451-1,844 | 133, 1,081 | 44.5 | 4,384, 0 | 0 | 3.4, 0% |
+| `adef0b72`, stalls, 6 s | 268 | 274 | | 524, 680 | 385 | 4,221, 0 | 38,003 | 4.7, 1% |
+| The same, loss | 399 | 324 | | 1,343, 1,393 | fail | 127,383, 121,135 | 165,954 | 5.9, 1% |
+| As `2f148cac`, stalls, 6 s, with a trace | 94 | 348 | 694-871 | 118, 442 | 101 | 1,615, 0 | 2,988 | 29, 2% |
+| The same, loss | 228 | 295 | | 209, 705 | 199 | 3,523, 0 | 14,178 | 7.4, 0% |
+| `97c3550e`, stalls | 111 | 274 | 632-934 | 95, 549 | 69.6 | 1,871, 0 | 343 | 7.9, 0% |
+| The same, loss | 191 | 231 | | 90, 414 | 68.6 | 2,968, 0 | 171 | 5.4, 0% |
+
+No run lost a lease or gave a wrong answer. Most of the earlier 2.3 s was the generator's choice of one survivor. After the first second, the last two rows had a write p99 of 15 to 23 ms.
+
+**The goals are missed.** Resumption takes 0.5 to 0.8 s after the detection, which is three to five times the limit, and the writes of that second are slower than before.
+
+- Creation ends after about 0.25 s. Meanwhile the probes hardly advance, probably because the applier has priority and a backlog. Afterwards they pass 200,000 watches/s on each member, against 75,000 before.
+  A probe takes 8 µs, not 2, and it waits for the scheduler after each hold of the applier.
+- Detection takes 0.1 to 0.2 s, which alone exceeds the goal. The slower figures are from second kills, whose victims were not examined.
+
+Not built: a record of the keys that changed in the last second would find the few changed watches without the store, so that they need not wait behind the unchanged ones.
+
+## The peak, and one key for many streams
+
+With `--value-size 256 --write-rate 200000 --duration 8s --baseline-fsync --lean-client` and 300,000 watches, one run of `9b7d9343` had a write p99 of 26 ms and a watch p99 of 25 ms.
+The server from before these changes had 31 and 31 ms just before it. So the 54 ms of `0eccbd84` did not recur in either. Events follow the writes' answers within 1 ms.
+
+A delivery to a stream with its own connection took 19 µs in one profile, of which 11 were the write to the socket, including the receiver's side of the loopback interface.
+No function had more than a tenth of the rest. Only fewer writes would gain more than a third, and [pacing](watch-fleet.md#pacing) already merges them, so nothing was changed.
+[The growth with replicas](replica-capacity.md#growth-from-4-to-16-replicas) has a new run.

@@ -76,7 +76,7 @@ These were run-time switches of prototypes that are not in the history. The base
 | Option | Outcome |
 |---|---|
 | Profile-guided optimization | 0.191-0.195 ms against 0.187-0.198 at the target, and 2% at the reference load. A cold build takes five times the CPU time. The guess was 7%, because the profile is flat. |
-| Huge pages for the Go heap | 3% at the target and 4% at the reference load. **Rejected:** with `MADV_HUGEPAGE`, a page fault in the consensus loop can wait for the kernel to compact memory. |
+| Huge pages for the Go heap | 3% at the target and 4% at the reference load. **Rejected:** with `MADV_HUGEPAGE`, a page fault in the consensus loop can wait for the kernel to compact memory. [A background collapse](watch-resumption.md#huge-pages) came later. |
 | Huge pages for the executable | Nothing |
 | A poll period and a batch delay of 2 ms | 0.165-0.176 ms at the target, 0.36-0.38 at the reference load and 1.30-1.48 at 1,000 writes/s. **Rejected:** p50 rose by 0.5-1.5 ms, and p99 by 2 ms at the reference load. |
 | `GOMAXPROCS=4` instead of 6 at the target | 0.169-0.177 ms, with the same latency. The adaptive count takes part of this; a fixed count turns it off. |
