@@ -134,4 +134,4 @@ fb592dd5 and ce72930 alternated at the target load for 60 s, with zones 2 ms apa
 | 2 | 708 (15% steal in the measurement) and 1,494 | 1,245,222 of 4.5 million writes rejected; no lost lease or wrong response | 39,000-71,000 writes/s; ended at its time limit |
 | 3 | 5 and 2 | p99 23.8 ms, worst second 94 ms, watch p99 25 ms, no failure | 28.7 ms, 49 ms, 4,260 ms, no failure |
 
-In pair 2 the members used 12.4 cores, against 14.2 in pair 3, and rejected 28% of the writes at 15% steal. That is more than the steal explains. Whether admission or the adaptive processor count overreacts is not known.
+In pair 2 the members used 12.4 cores, against 14.2 in pair 3, and rejected 28% of the writes at 15% steal. That is more than the steal explains. [cpu-steal.md](cpu-steal.md) has the causes.
