@@ -88,6 +88,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [CPU steal on all members](cpu-steal.md)
 - [Stock clients leave a lossy or starved member](leaving-quickly.md)
 - [A follower takes over from a slow leader](takeover.md)
+- [The fault matrix with stock clients](stock-matrix.md)
 - [Clients other than clientv3 with all endpoints](other-clients.md)
 - [A proxy's choice of members and copies](hedging.md)
 - [Streams and tokens behind the proxy](proxy-streams.md)

@@ -58,8 +58,8 @@ type batch struct {
 	header            state.BatchHeader
 	frameBytes        int
 	createdAt, sentAt time.Duration
-	// appendedIndex is that of the latest entry of this batch in the local log, and appendedTerm the last term
-	// whose leader is known to have that entry, or 0. Only a change of term can lose it.
+	// appendedIndex and appendedTerm are those of the latest entry of this batch in the local log, or 0.
+	// Only a change of term can lose that entry.
 	appendedIndex, appendedTerm uint64
 	// isExpiry is set for the leader's expiry of leases, which is never shed and waits for no window. One is pending at a time.
 	isExpiry bool
@@ -90,10 +90,6 @@ type proposals struct {
 	leaderSeenAt   time.Duration
 	leaderSeenTerm uint64
 	resumeQuery    resumeQuery
-	// isResendDue keeps resendsAll for up to resendInterval while the log lacks an entry of the leader's term, if hadFullLinks.
-	// That entry shows which batches the leader has. lastEntryTerm is the term of the log's last entry. They belong to Step too.
-	isResendDue, hadFullLinks bool
-	lastEntryTerm             uint64
 
 	// mutex guards sent, which the applier shares. It is in order of sequence.
 	mutex sync.Mutex
@@ -187,8 +183,7 @@ func (p *proposals) send(isImporting bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.isResendDue = p.isResendDue || p.resendsAll
-	if awaitsLog := p.hadFullLinks && p.lastEntryTerm != p.status.Term && p.now-p.leaderChangedAt < resendInterval; !awaitsLog {
+	if len(p.sent) > 0 && p.route.needsResend(p.sent[0].sentAt) {
 		p.resendBatches()
 	}
 	// The outcome of a batch that enters a stalled link may never be known. One
@@ -227,11 +222,7 @@ func (p *proposals) mayNeedImport() bool {
 // resendBatches repeats the batches that the current leader may not have. The
 // others only await slow disks, and their copies would fill the leader's links.
 func (p *proposals) resendBatches() {
-	isDue := p.isResendDue
-	p.isResendDue = false
-	if !isDue && (len(p.sent) == 0 || !p.route.needsResend(p.sent[0].sentAt)) {
-		return
-	}
+	isDue := false
 	for _, pending := range p.sent {
 		if pending.appendedTerm == p.status.Term {
 			continue
@@ -244,32 +235,17 @@ func (p *proposals) resendBatches() {
 	}
 }
 
-// markAppended records which of entries are batches of incarnation. They replace the log from their first index on.
+// markAppended records which of entries are batches of incarnation.
 func (p *proposals) markAppended(entries []*raft.Entry, incarnation uint64) {
-	if len(entries) == 0 {
-		return
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// The leader that created an entry has all entries before it. Only the entries of another term replace any.
-	lastTerm := entries[len(entries)-1].Term
-	if lastTerm != p.lastEntryTerm || entries[0].Term != lastTerm {
-		p.lastEntryTerm = lastTerm
-		for _, pending := range p.sent {
-			if pending.appendedTerm != 0 && pending.appendedIndex < entries[0].Index {
-				pending.appendedTerm = lastTerm
-			} else {
-				pending.appendedTerm = 0
-			}
-		}
-	}
 	for _, entry := range entries {
 		header, err := state.DecodeBatchHeader(entry.Data)
 		if entry.Type != raft.EntryCommand || err != nil || header.Incarnation != incarnation {
 			continue
 		}
 		if index, isPending := p.findSent(header.Sequence); isPending {
-			p.sent[index].appendedIndex, p.sent[index].appendedTerm = entry.Index, lastTerm
+			p.sent[index].appendedIndex, p.sent[index].appendedTerm = entry.Index, entry.Term
 		}
 	}
 }

@@ -28,35 +28,33 @@ func (n *proposalRecorder) Send(_ uint64, frames ...[]byte) bool {
 	return true
 }
 
-// expectSent checks the sequences of the batches that r sends next.
-func (n *proposalRecorder) expectSent(t *testing.T, r *Replica, expected ...uint64) {
-	t.Helper()
-	n.sequences = nil
-	r.proposals.send(r.importState.isActive)
-	r.outbox.flush()
-	if !slices.Equal(n.sequences, expected) {
-		t.Fatalf("sent the batches %v, expected %v", n.sequences, expected)
-	}
-}
-
 func TestBatchInTheLogIsSentAgainOnlyInANewTerm(t *testing.T) {
 	network := new(proposalRecorder)
 	r := newFollower(t, network)
 	r.serving.mode, r.status.Leader, r.status.Term, r.resendsAll = routing.ModeServe, 2, 1, false
+	checkSent := func(expected ...uint64) {
+		t.Helper()
+		network.sequences = nil
+		r.proposals.send(r.importState.isActive)
+		r.outbox.flush()
+		if !slices.Equal(network.sequences, expected) {
+			t.Fatalf("sent the batches %v, expected %v", network.sequences, expected)
+		}
+	}
 	for range 2 {
 		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
 	}
-	network.expectSent(t, r, 1, 2)
+	checkSent(1, 2)
 
 	first := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, r.proposals.sent[0].header, nil)}
 	mismatched := &raft.Entry{Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 3, Sequence: 2}, nil)}
 	r.proposals.markAppended([]*raft.Entry{first, mismatched}, r.config.Raft.Incarnation)
 	r.now += resendInterval
-	network.expectSent(t, r, 2)
-	network.expectSent(t, r)
+	checkSent(2)
+	checkSent()
 
 	r.status.Term, r.resendsAll = 2, true
-	network.expectSent(t, r, 1, 2)
+	checkSent(1, 2)
 }
 
 // diskLoad describes writes to one member, and the disks that commit them in order.
@@ -262,32 +260,4 @@ func TestWriteAfterHandoffWaitsForNoReadIndex(t *testing.T) {
 			t.Errorf("term=%d: hasSent=%v, expected %v", term, !expected, expected)
 		}
 	}
-}
-
-func TestProposerOnFullLinksRepeatsOnlyTheBatchesThatTheNewLeaderLacks(t *testing.T) {
-	network := new(proposalRecorder)
-	r := newFollower(t, network)
-	r.serving.mode, r.status.Leader, r.status.Term, r.resendsAll = routing.ModeServe, 2, 1, false
-	for range 4 {
-		r.proposals.accept([]proposal{{command: state.NewCompactCommand(1)}})
-	}
-	network.expectSent(t, r, 1, 2, 3, 4)
-	newEntry := func(index uint64, batchIndex int) *raft.Entry {
-		return &raft.Entry{Index: index, Term: 1, Type: raft.EntryCommand, Data: state.AppendBatch(nil, r.proposals.sent[batchIndex].header, nil)}
-	}
-	r.proposals.markAppended([]*raft.Entry{newEntry(10, 0), newEntry(11, 1)}, r.config.Raft.Incarnation)
-
-	r.status.Term, r.resendsAll, r.leaderChangedAt, r.proposals.hadFullLinks = 3, true, r.now, true
-	network.expectSent(t, r)
-	r.resendsAll = false
-	// The leader has the first batch, and has replaced the second.
-	r.proposals.markAppended([]*raft.Entry{{Index: 11, Term: 2}, {Index: 12, Term: 3}}, r.config.Raft.Incarnation)
-	network.expectSent(t, r, 2, 3, 4)
-	network.expectSent(t, r)
-
-	// The entries of the next leader do not arrive.
-	r.status.Term, r.resendsAll = 4, true
-	network.expectSent(t, r)
-	r.now, r.resendsAll = r.now+resendInterval, false
-	network.expectSent(t, r, 1, 2, 3, 4)
 }

@@ -356,8 +356,7 @@ func (r *Replica) refreshStatus() {
 	r.links.discardObsoleteMessages(previous.Leader)
 	r.links.isCommitPathStalled = r.links.detectCommitPathStall()
 	r.leader.leadership, r.leases.leaseTerm = leadership{}, leaseTerm{}
-	r.proposals.hadFullLinks = r.resolver.hasLastingReferences()
-	r.planner.startTerm(r.proposals.hadFullLinks)
+	r.planner.startTerm(r.resolver.hasLastingReferences())
 	r.resendsAll, r.leaderChangedAt = true, r.now
 	if r.status.Leader != 0 && r.status.Term != r.counters.lastLeaderTerm {
 		r.counters.lastLeaderTerm = r.status.Term

@@ -14,6 +14,6 @@ func (r *Replica) HasUncommittedProposals() bool {
 	r.proposals.mutex.Lock()
 	defer r.proposals.mutex.Unlock()
 	return slices.ContainsFunc(r.proposals.sent, func(pending *batch) bool {
-		return pending.appendedTerm == 0 || pending.appendedIndex > r.status.CommitIndex
+		return pending.appendedTerm == 0 || pending.appendedIndex > r.status.CommitIndex || r.core.FindEntry(pending.appendedIndex, pending.appendedTerm) == nil
 	})
 }
