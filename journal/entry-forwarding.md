@@ -59,7 +59,7 @@ Those runs preceded the last two rules of the next section. With the final code 
 | The same | 5,000, 8 s | 16, 166, 18 | 37, 463, 41 |
 
 **A lossy leader misses the promise at three times the rate.** No write fails, and from the fifth second on each second is under 72 ms. A change of leader leaves a backlog of 0.2-0.4 s, which four members drain with a third of their links, beside the retransmissions to the fifth. Proposers also repeat the batches that the new leader has.
-Not repeating them is the next thing to try. Faster links and separate machines were not measured.
+[Not repeating them](stock-matrix.md#a-lossy-leader-on-full-links) gained nothing. Faster links and separate machines were not measured.
 
 ## What failed
 

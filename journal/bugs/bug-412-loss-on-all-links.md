@@ -116,3 +116,5 @@ and it is sent once: a client that misses it waits until it sends something itse
 | 64c1e05 | Follower | 12, 12, 12 | 1, 2, 0 | 2, 1, 3 |
 
 **Fourth fix.** Events stay out of a lossy socket, and `stalls.go` is gone; see [leaving quickly](../leaving-quickly.md). `TestDrainFindsFewEventsInALossySocket` covers it.
+
+**Fifth fix.** The drain begins sooner, and every socket has a short retransmission timeout; see [the matrix](../stock-matrix.md#loss). About one busy stream in a run is still late.
