@@ -47,3 +47,5 @@ Two runs of ce72930 reached the script's timeout before their catch-up ended. It
 - A backup has at most four encoders, to protect the member's clients, and one goroutine both scans and sends. Neither a larger limit nor a second goroutine was tried.
 - etcd's format sends nothing until its plan is complete. A restored member also lacks the lengths of superseded values, so it read 1.4 million of them twice, in an order unlike the disk's.
 - The receiver of a catch-up is one goroutine. Decoding chunks ahead and writing checkpoints beside it would remove two fifths of its time. The latter needs a view of an import in progress.
+
+Over a link of 5 MB/s, a tenth of the reference data was imported in 68 s with one kill, in two runs, as before. The member then [stayed behind the log](bugs/bug-1050-capped-member-stays-behind.md), as did that of 0.4.0.
