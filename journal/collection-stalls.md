@@ -30,3 +30,6 @@ Three members on 12 CPUs of a busy machine, each with the target's calls and wat
 | Before | 20.2, 24.3 | 26, 73 | 0.134, 0.133 | 1, 1 |
 | The goroutine alone | 18.9, 20.0 | 68, 77 | 0.137, 0.130 | 2, 0 |
 | Both (one run) | 18.7 | 23 | 0.132 | 0 |
+
+A time limit ended the sixth run, and no machine was free for more. **One run is weak evidence,** because one of the two old runs had no slow second either. The target load has not been compared before and after.
+With 1,500 writes/s, a member's collection began at 2,001 of 2,066 MB on eight processors, as intended.
