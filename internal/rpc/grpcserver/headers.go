@@ -42,8 +42,9 @@ type requestHeaders struct {
 	hasTimeout            bool
 	// compressor is nil for the identity encoding.
 	compressor encoding.Compressor
-	// metadata is set by admitCall.
-	metadata Metadata
+	// metadata and startsWhenIdle are set by admitCall.
+	metadata       Metadata
+	startsWhenIdle bool
 	// err is the status error for a field that is malformed or not supported.
 	err error
 
@@ -187,7 +188,9 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 		}
 	}
 	if config.Admit != nil {
-		if err := config.Admit(ctx, h.method.fullName, h.metadata); err != nil {
+		err := config.Admit(ctx, h.method.fullName, h.metadata)
+		h.startsWhenIdle = errors.Is(err, ErrStartWhenIdle)
+		if err != nil && !h.startsWhenIdle {
 			memory.Close()
 			return err
 		}
@@ -267,7 +270,11 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		c.unaryCallCount++
 	}
 	c.server.tasks.Add(1)
-	c.server.workers.start(&s.call)
+	if headers.startsWhenIdle {
+		c.server.startWhenIdle(&s.call)
+	} else {
+		c.server.workers.start(&s.call)
+	}
 }
 
 func (c *Connection) rejectCall(f grpcwire.Frame, err error) {

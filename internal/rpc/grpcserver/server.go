@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/processors"
 )
 
 // Config holds the parameters of New.
@@ -70,7 +71,8 @@ type Server struct {
 	// getMethod is nil before HandleGet.
 	getMethod *method
 
-	workers workerPool
+	workers   workerPool
+	idleQueue processors.IdleQueue
 	// pauses is nil without Config.IsRepeatable.
 	pauses *pauseDetector
 	// tasks counts the open connections and the unfinished calls.
