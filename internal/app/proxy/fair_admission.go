@@ -51,10 +51,10 @@ func (c *remoteCluster) recordOwnDelay(now time.Time) {
 
 // admitCall implements grpcserver.Config.Admit.
 func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcserver.Metadata) error {
-	now, pressure := time.Now(), fairness.PressureNone
-	if !s.gate.IsOverloaded(now) {
+	if s.gate.CountWaiting() == 0 {
 		return nil
 	}
+	now, pressure := time.Now(), fairness.PressureNone
 	congestion := s.monitor.GetCongestion(now)
 	if congestion.IsCurrent {
 		s.remote.recordOwnDelay(now)
@@ -64,19 +64,13 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
 	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCost.Load() >= minGatedReadCost
-	if class != admission.CallWorking || !isGated {
-		return nil
-	}
-	if s.gate.ShouldReject(&account.Source, now, pressure) {
+	if class == admission.CallWorking && isGated && s.gate.ShouldReject(&account.Source, now, pressure) {
 		from := s.getCaller(ctx)
 		s.countRejections(from, 1)
 		return &grpcserver.FloodRejection{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
 			account.Source.CountRejections(callCount)
 			s.countRejections(from, callCount)
 		}}
-	}
-	if s.gate.IsFlooding(&account.Source, now) {
-		return grpcserver.ErrStartWhenIdle
 	}
 	return nil
 }

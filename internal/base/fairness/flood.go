@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"steadykv.example/steadykv/internal/base/processors"
 )
 
 const (
@@ -92,11 +90,6 @@ func (g *Gate) IsInLastingFlood(source *Source, now time.Time) bool {
 	return g.isRecent(source.lastingFloodAt.Load(), now) && !g.isRecent(source.mixedAt.Load(), now)
 }
 
-// IsFlooding reports whether the gate is overloaded, and source has recently caused that without any usual load. It takes no lock.
-func (g *Gate) IsFlooding(source *Source, now time.Time) bool {
-	return g.isRecent(source.floodedAt.Load(), now) && !g.isRecent(source.mixedAt.Load(), now) && g.IsOverloaded(now)
-}
-
 // Pressure is the state of the CPU before a Gate.
 type Pressure uint8
 
@@ -149,8 +142,7 @@ func (g *Gate) ShouldReject(source *Source, now time.Time, pressure Pressure) bo
 	if !g.isRecent(source.floodedAt.Load(), now) {
 		return false
 	}
-	queueLength := g.waitingCount.Load() + max(g.unqueuedCount.Load(), processors.CountDeferredJobs())
-	isOverflowing := queueLength >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
+	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
 	if !isOverflowing && pressure != PressureExcessive || !g.hasMuchOfTheQueue(source, now) {
 		g.unqueuedCount.Add(1)
 		source.unqueuedCount.Add(1)

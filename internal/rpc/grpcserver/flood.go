@@ -16,16 +16,13 @@ import (
 // One FloodRejection therefore answers all calls of its method in an input, without decoding their headers,
 // and a delay of the next read makes that input long.
 //
-//   - Every frame is still handled, in order. Streams and other methods of the connection wait for ReadDelay and for the idle queue.
-//   - A call that may have waited in the socket has that wait deducted from its timeout, so the delay extends no deadline.
+//   - Every frame is still handled, in order. Streams and other methods of the connection wait for ReadDelay at most.
+//   - A call that may have waited in the socket has ReadDelay deducted from its timeout, so the delay extends no deadline.
 
 // maxDelayedInputBytes is the longest input after which a read is delayed. After a longer one the socket may have more.
 const maxDelayedInputBytes = 16 << 10
 
 var floodTrailers = appendStatus(appendResponseHeaders(nil, "200", nil), rpctypes.ErrGRPCRequestTooManyRequests)
-
-// ErrStartWhenIdle is a result of Config.Admit that admits the call. Its handler starts through a processors.IdleQueue.
-var ErrStartWhenIdle = errors.New("the call is admitted with a low priority")
 
 // FloodRejection is an error of Config.Admit that means `too many requests`. It also
 // rejects the later calls of the same method in the same input.
@@ -126,16 +123,4 @@ func (p *parser) finishFloodInput(byteCount int) (readDelay time.Duration) {
 	}
 	flood.rejections = slices.Delete(flood.rejections, 0, len(flood.rejections))
 	return readDelay
-}
-
-func (s *Server) startWhenIdle(next job) { s.idleQueue.StartWhenIdle(func() { s.workers.start(next) }) }
-
-// endReadDelay includes the wait for an idle processor in the delay.
-func (c *Connection) endReadDelay() {
-	c.parserMutex.Lock()
-	if flood := c.parser.flood; flood != nil {
-		flood.readDelay = time.Since(flood.delayStartTime)
-	}
-	c.parserMutex.Unlock()
-	c.resumeReading()
 }

@@ -120,26 +120,6 @@ func TestFloodRejectionAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 	})
 }
 
-func TestCallThatStartsWhenIdleIsServed(t *testing.T) {
-	const callCount = 100
-	timeouts := make(chan time.Duration, callCount)
-	server := newTestServer(Config{Admit: func(context.Context, string, Metadata) error { return ErrStartWhenIdle }}, nil, func(call grpc.ServerStream) error {
-		deadline, _ := call.Context().Deadline()
-		timeouts <- time.Until(deadline)
-		return nil
-	})
-	defer server.Stop()
-	c, _ := openRecordedConnection(server)
-	var input floodInput
-	input.addCalls(callCount, streamPath, time.Minute)
-	c.Receive(input.take())
-	for range callCount {
-		if timeout := <-timeouts; timeout <= 0 || timeout > time.Minute {
-			t.Fatalf("a call has the timeout %v, expected the rest of a minute", timeout)
-		}
-	}
-}
-
 func BenchmarkFloodRejection(b *testing.B) {
 	const inputBytes = 40 << 10
 	rejection := &FloodRejection{CountRepetitions: func(int) {}}

@@ -54,7 +54,7 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 	p.unparsed.KeepSuffix(rest)
 	if readDelay := p.finishFloodInput(len(data)); readDelay > 0 && !isPaused {
 		isPaused = true
-		time.AfterFunc(readDelay, func() { c.server.startWhenIdle(functionJob(c.endReadDelay)) })
+		time.AfterFunc(readDelay, c.resumeReading)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -42,9 +42,8 @@ type requestHeaders struct {
 	hasTimeout            bool
 	// compressor is nil for the identity encoding.
 	compressor encoding.Compressor
-	// metadata and startsWhenIdle are set by admitCall.
-	metadata       Metadata
-	startsWhenIdle bool
+	// metadata is set by admitCall.
+	metadata Metadata
 	// err is the status error for a field that is malformed or not supported.
 	err error
 
@@ -188,9 +187,7 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 		}
 	}
 	if config.Admit != nil {
-		err := config.Admit(ctx, h.method.fullName, h.metadata)
-		h.startsWhenIdle = errors.Is(err, ErrStartWhenIdle)
-		if err != nil && !h.startsWhenIdle {
+		if err := config.Admit(ctx, h.method.fullName, h.metadata); err != nil {
 			memory.Close()
 			return err
 		}
@@ -270,11 +267,7 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		c.unaryCallCount++
 	}
 	c.server.tasks.Add(1)
-	if headers.startsWhenIdle {
-		c.server.startWhenIdle(&s.call)
-	} else {
-		c.server.workers.start(&s.call)
-	}
+	c.server.workers.start(&s.call)
 }
 
 func (c *Connection) rejectCall(f grpcwire.Frame, err error) {

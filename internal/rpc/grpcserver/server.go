@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"steadykv.example/steadykv/internal/base/admission"
-	"steadykv.example/steadykv/internal/base/processors"
 )
 
 // Config holds the parameters of New.
@@ -71,8 +70,7 @@ type Server struct {
 	// getMethod is nil before HandleGet.
 	getMethod *method
 
-	workers   workerPool
-	idleQueue processors.IdleQueue
+	workers workerPool
 	// pauses is nil without Config.IsRepeatable.
 	pauses *pauseDetector
 	// tasks counts the open connections and the unfinished calls.
