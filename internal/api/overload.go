@@ -175,6 +175,9 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 	isRejected := isFlooding && !s.isServing() || s.overload.shouldShedFrom(account, now) && (!s.overload.hasUsualBacklog(now) || !s.isServing())
 	if !isRejected {
 		s.overload.callCount.Add(1)
+		if gate.ShouldPause(&account.Source, now) {
+			return grpcserver.ErrPauseInput
+		}
 		return nil
 	}
 	if s.isLeader() && gate.IsOverloaded(now) && s.overload.monitor.GetCongestion(now).IsCurrent {

@@ -64,13 +64,19 @@ func (s *service) admitCall(ctx context.Context, fullMethodName string, _ grpcse
 	}
 	account, class := s.getCallAccount(ctx, fullMethodName)
 	isGated := fairness.MayWrite(fullMethodName) || fairness.Classify(fullMethodName, nil).Kind == fairness.KindRead && s.readCost.Load() >= minGatedReadCost
-	if class == admission.CallWorking && isGated && s.gate.ShouldReject(&account.Source, now, pressure) {
+	if class != admission.CallWorking || !isGated {
+		return nil
+	}
+	if s.gate.ShouldReject(&account.Source, now, pressure) {
 		from := s.getCaller(ctx)
 		s.countRejections(from, 1)
 		return &grpcserver.FloodRejection{ReadDelay: s.gate.GetReadDelay(&account.Source, now), CountRepetitions: func(callCount int) {
 			account.Source.CountRejections(callCount)
 			s.countRejections(from, callCount)
 		}}
+	}
+	if s.gate.ShouldPause(&account.Source, now) {
+		return grpcserver.ErrPauseInput
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ type Source struct {
 	rejectedCount atomic.Int32
 	// mixedAt is when a usual call last overtook a waiting one, and floodedAt the last evidence of a flood.
 	mixedAt, floodedAt atomic.Int64
+	// pausedAt is when ShouldPause last returned true.
+	pausedAt atomic.Int64
 	// lastingFloodAt is the last rejection in a series that has lasted for minLastingFloodDuration.
 	lastingFloodAt atomic.Int64
 }
@@ -154,6 +156,17 @@ func (g *Gate) ShouldReject(source *Source, now time.Time, pressure Pressure) bo
 	return true
 }
 
+// ShouldPause follows a call that ShouldReject has passed, and reports whether the next call of source should stay unread
+// until this one has reached the gate. That applies beside a long queue, unless source is known as a flood, and once in 3 s.
+// Otherwise the first read of each of 2,000 connections would pass whole, and those reads grow while the earlier ones are served.
+func (g *Gate) ShouldPause(source *Source, now time.Time) bool {
+	if 2*g.waitingCount.Load() < maxOverflowCalls || g.isRecent(source.floodedAt.Load(), now) || g.isRecent(source.pausedAt.Load(), now) {
+		return false
+	}
+	source.pausedAt.Store(int64(now.Sub(g.startTime)))
+	return true
+}
+
 // waitForEntrants lets the calls that have been read join the queue before more are read, which takes about a millisecond.
 // Several readers are faster than the one mutex, and a source is known as a flood only once its calls have passed that.
 func (g *Gate) waitForEntrants() {
@@ -163,11 +176,12 @@ func (g *Gate) waitForEntrants() {
 	}
 }
 
-// hasMuchOfTheQueue reports whether source has at least half as many waiting calls as the mean Source
-// that has any, and has had no usual load beside them, as the connection of a proxy may.
+// hasMuchOfTheQueue reports whether source has at least half as many waiting calls as the mean Source that has any would in a queue
+// that does not overflow, and has had no usual load beside them, as the connection of a proxy may.
 func (g *Gate) hasMuchOfTheQueue(source *Source, now time.Time) bool {
 	count := int64(source.waitingCount.Load() + source.unqueuedCount.Load())
-	return count > 0 && 2*count*g.waitingSourceCount.Load() >= g.waitingCount.Load() && !g.isRecent(source.mixedAt.Load(), now)
+	queueLength := min(g.waitingCount.Load(), maxOverflowCalls)
+	return count > 0 && 2*count*g.waitingSourceCount.Load() >= queueLength && !g.isRecent(source.mixedAt.Load(), now)
 }
 
 // GetReadDelay returns the time for which to leave a connection unread after ShouldReject, so that

@@ -166,6 +166,26 @@ func TestUsualCallEndsTheSuspicionOfAFlood(t *testing.T) {
 	}
 }
 
+func TestFurtherConnectionOfAFloodIsKnownAfterOneCall(t *testing.T) {
+	gate, _ := startFloodBesideUsualLoad(t)
+	const connectionCount = 2000
+	sources := make([]Source, connectionCount)
+	for index := range sources {
+		source := &sources[index]
+		if gate.ShouldReject(source, time.Now(), PressureCongested) || !gate.ShouldPause(source, time.Now()) {
+			t.Fatalf("the first call of connection %d was rejected, or its input was not paused", index)
+		}
+		call := &Call{Class: Class{Key: []byte("/flood/key"), Connection: uint64(1 + index), Cost: CallCost}, Source: source}
+		gate.admitOrQueue(call, new(NewFlow(call.Class)), time.Now())
+	}
+	if !gate.ShouldReject(&sources[connectionCount-1], time.Now(), PressureCongested) {
+		t.Error("the second call of the last connection was not rejected")
+	}
+	if other, now := new(Source), time.Now(); !gate.ShouldPause(other, now) || gate.ShouldPause(other, now) {
+		t.Error("expected exactly one pause of another connection")
+	}
+}
+
 func TestBacklogAfterAStallIsNoFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for callCount, expected := range map[int]bool{3000: false, 8000: true} {

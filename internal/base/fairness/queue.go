@@ -177,9 +177,14 @@ func (n *node) getWeight() float64 {
 }
 
 // isLight reports whether n or an ancestor has under half of its part of its parent's backlog. That part is equal among siblings, or from the history.
+// A leaf has only the latter, or a connection would not count as part of a flood until it had caught up with the others.
 func (n *node) isLight() bool {
 	for ; n.parent != nil; n = n.parent {
-		if part := max(float64(n.share), 1/float64(len(n.parent.children))); 2*float64(n.waitingCost) < part*float64(n.parent.waitingCost) {
+		part := float64(n.share)
+		if len(n.children) > 0 {
+			part = max(part, 1/float64(len(n.parent.children)))
+		}
+		if 2*float64(n.waitingCost) < part*float64(n.parent.waitingCost) {
 			return true
 		}
 	}

@@ -24,6 +24,10 @@ const maxDelayedInputBytes = 16 << 10
 
 var floodTrailers = appendStatus(appendResponseHeaders(nil, "200", nil), rpctypes.ErrGRPCRequestTooManyRequests)
 
+// ErrPauseInput is a result of Config.Admit that admits the call. No later call of its
+// connection is read until the handlers of all calls so far have begun.
+var ErrPauseInput = errors.New("the call is admitted, and the input pauses")
+
 // FloodRejection is an error of Config.Admit that means `too many requests`. It also
 // rejects the later calls of the same method in the same input.
 type FloodRejection struct {

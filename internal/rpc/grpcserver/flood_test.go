@@ -120,6 +120,35 @@ func TestFloodRejectionAnswersTheCallsOfItsMethodInOneInput(t *testing.T) {
 	})
 }
 
+func TestPausedInputContinuesAfterTheCallHasBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 20
+		var admitCount, receivedCount atomic.Int64
+		server := newTestServer(Config{Admit: func(context.Context, string, Metadata) error {
+			admitCount.Add(1)
+			return ErrPauseInput
+		}}, nil, func(call grpc.ServerStream) error {
+			_, err := call.(*Call).Receive()
+			if err == nil {
+				receivedCount.Add(1)
+			}
+			return err
+		})
+		defer server.Stop()
+		c, transport := openRecordedConnection(server)
+		var input floodInput
+		input.addCalls(callCount, streamPath, time.Minute)
+		c.parserMutex.Lock()
+		isPaused, firstCount := c.parseInput(input.take()), admitCount.Load()
+		c.parserMutex.Unlock()
+		synctest.Wait()
+		if !isPaused || firstCount != 1 || receivedCount.Load() != callCount || transport.isPaused.Load() {
+			t.Errorf("isPaused=%t after %d calls, and isPaused=%t after %d requests, expected true after 1 and false after %d",
+				isPaused, firstCount, transport.isPaused.Load(), receivedCount.Load(), callCount)
+		}
+	})
+}
+
 func BenchmarkFloodRejection(b *testing.B) {
 	const inputBytes = 40 << 10
 	rejection := &FloodRejection{CountRepetitions: func(int) {}}

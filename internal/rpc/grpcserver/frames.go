@@ -16,6 +16,8 @@ type parser struct {
 	hasPreface, hasFailed bool
 	// hasLargerWindows is set by a SETTINGS frame until the streams are signaled.
 	hasLargerWindows bool
+	// pausesBeforeCall is set by ErrPauseInput, until the next call or the end of the input.
+	pausesBeforeCall bool
 	// unparsed holds an incomplete frame, or the input that arrived during a pause.
 	unparsed grpcwire.Input
 	joiner   grpcwire.HeaderJoiner
@@ -88,7 +90,12 @@ func (c *Connection) parseFrames(data []byte) (rest []byte, isPaused bool, err e
 		case err != nil:
 			return nil, false, err
 		case length == 0:
+			c.parser.pausesBeforeCall = false
 			return data, false, nil
+		case c.parser.pausesBeforeCall && f.Kind == http2.FrameHeaders:
+			c.parser.pausesBeforeCall = false
+			c.server.RunAfterStartedCalls(c.resumeReading)
+			return data, true, nil
 		case c.pauseIfOutputIsFull():
 			return data, true, nil
 		}

@@ -42,8 +42,9 @@ type requestHeaders struct {
 	hasTimeout            bool
 	// compressor is nil for the identity encoding.
 	compressor encoding.Compressor
-	// metadata is set by admitCall.
-	metadata Metadata
+	// metadata and pausesInput are set by admitCall.
+	metadata    Metadata
+	pausesInput bool
 	// err is the status error for a field that is malformed or not supported.
 	err error
 
@@ -187,7 +188,9 @@ func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memor
 		}
 	}
 	if config.Admit != nil {
-		if err := config.Admit(ctx, h.method.fullName, h.metadata); err != nil {
+		err := config.Admit(ctx, h.method.fullName, h.metadata)
+		h.pausesInput = errors.Is(err, ErrPauseInput)
+		if err != nil && !h.pausesInput {
 			memory.Close()
 			return err
 		}
@@ -250,7 +253,7 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	headers.timeout -= c.parser.getReadDelay()
 	s := &stream{connection: c, id: f.StreamID, isRequestComplete: f.EndsStream()}
 	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
-	c.parser.metadata = headers.metadata
+	c.parser.metadata, c.parser.pausesBeforeCall = headers.metadata, headers.pausesInput
 	if err != nil {
 		c.parser.recordRejection(headers, err)
 		c.rejectCall(f, err)
