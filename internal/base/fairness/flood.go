@@ -63,6 +63,9 @@ func (g *Gate) recordUnqueuedCall(source *Source, now time.Time) {
 func (g *Gate) detectFlood(added *waiter, now time.Time) {
 	if 2*g.waitingCount.Load() >= g.overflowCount.Load() && !added.leaf.isLight() {
 		added.call.Source.floodedAt.Store(int64(now.Sub(g.startTime)))
+	} else if added.leaf.isDisplaced() {
+		// Each rejection renews the suspicion, and the rejections themselves can keep a call from being usual.
+		added.call.Source.floodedAt.Store(0)
 	}
 }
 

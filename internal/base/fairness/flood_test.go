@@ -186,6 +186,21 @@ func TestFurtherConnectionOfAFloodIsKnownAfterOneCall(t *testing.T) {
 	}
 }
 
+func TestQueuedCallOfADisplacedPrefixEndsTheSuspicionOfAFlood(t *testing.T) {
+	gate, addProtectedCall := startFloodBesideUsualLoad(t)
+	suspected := new(Source)
+	gate.recordRejection(suspected, time.Now())
+	suspected.CountRejections(100_000)
+	if !addProtectedCall(suspected) {
+		t.Fatal("the call was usual despite its rejections, expected it to wait")
+	}
+	for index := range 2 * maxOverflowCalls {
+		if gate.ShouldReject(suspected, time.Now(), PressureCongested) {
+			t.Fatalf("call %d of the next read was rejected", index)
+		}
+	}
+}
+
 func TestBacklogAfterAStallIsNoFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for callCount, expected := range map[int]bool{3000: false, 8000: true} {

@@ -191,6 +191,16 @@ func (n *node) isLight() bool {
 	return false
 }
 
+// isDisplaced reports whether an ancestor of n had most of its parent's load before the overload, and has under a quarter of its backlog.
+func (n *node) isDisplaced() bool {
+	for ancestor := n.parent; ancestor.parent != nil; ancestor = ancestor.parent {
+		if ancestor.share > 0.5 && 4*ancestor.waitingCost < ancestor.parent.waitingCost {
+			return true
+		}
+	}
+	return false
+}
+
 // nodeHeap implements heap.Interface, in the order of finish.
 type nodeHeap []*node
 
