@@ -107,6 +107,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Overload](overload.md)
 - [Fairness in an overload](fairness.md)
 - [Floods of small calls and of lists](floods.md)
+- [Floods beside the full reference load](floods-full-size.md)
 - [Naming the source of load, and members with too little memory](top.md)
 - [The memory of a request](request-memory.md)
 - [Mass expiry and large deletes](mass-expiry.md)

@@ -95,10 +95,4 @@ each expiry was under 0.4 s late, and the first row of `top` named the flood aft
 These were not repeated, and have the earlier method. With 5 connections, the write p99 was 41 ms beside lists, 97 ms beside puts and deletes, 110 ms beside a mix of all calls,
 76 ms beside renewals, and 56 ms beside creations of watches. The throughput was 0.92, 0.31, 2.29, 1.62 and 0.97 of the capacity.
 
-## Open
-
-- **Throughput** with small calls. The refusals take about 13% of a member's CPU, so 0.9 needs cheaper ones. A call that has waited in the gate also costs twice as much as one of a closed loop, partly for new stacks.
-- **The first second** has a p99 of 150-300 ms with 2,000 connections. A burst is not refused, so each call gets a goroutine until the congestion has lasted for 100 ms.
-- **Large puts** reach the gate only with their whole request, so many of an open loop time out before it.
-- A proxy does not gate scans, and it has no `top` for the calls that it refuses.
-- The reference load at full size and 15,000 agents have not been run beside a flood.
+The work continues in [floods-full-size.md](floods-full-size.md), which also lists what is open.
