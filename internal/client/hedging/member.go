@@ -141,6 +141,7 @@ func (p *Policy) scheduleProbe(m *Member, now time.Time) {
 	if m.hasFailed() {
 		interval = failedProbeInterval
 	}
+	interval *= p.getFleetSlowdown(now)
 	m.probeTime = now.Add(interval/2 + p.drawDuration(interval))
 	p.wakeAt(now)
 }
@@ -180,7 +181,7 @@ func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members [
 // RecordPing records the response to a ping.
 func (p *Policy) RecordPing(m *Member, now time.Time) {
 	if m.isUnresponsive && m.hasFailed() {
-		m.probeTime = now.Add(p.drawDuration(probeInterval))
+		m.probeTime = now.Add(p.drawDuration(probeInterval * p.getFleetSlowdown(now)))
 		p.wakeAt(now)
 	}
 	m.isPingPending, m.isUnresponsive, m.hasBacklog, m.roundTrip = false, false, false, now.Sub(m.pingTime)

@@ -31,7 +31,9 @@ type urgentDials struct {
 	isDue              bool
 	nextTime, callTime time.Time
 	meanCallGap        time.Duration
-	isInSmallFleet     bool
+	// quietInterval is the argument of RecordQuietInterval, or 0.
+	quietInterval  time.Duration
+	isInSmallFleet bool
 }
 
 func (u *urgentDials) recordCall(now time.Time) {
@@ -39,9 +41,13 @@ func (u *urgentDials) recordCall(now time.Time) {
 	u.callTime = now
 }
 
+func (u *urgentDials) isBusy(now time.Time) bool {
+	return max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
+}
+
 // RecordQuietInterval takes the limit that IdleProbe.Advance does, which grows with the member's streams.
 func (p *Policy) RecordQuietInterval(interval time.Duration) {
-	p.urgent.isInSmallFleet = interval <= maxSmallFleetInterval
+	p.urgent.quietInterval, p.urgent.isInSmallFleet = interval, interval <= maxSmallFleetInterval
 }
 
 // checkStrandedCall dials if c is very late, and each member has been slow or has redirected since c began.
@@ -69,8 +75,7 @@ func (p *Policy) checkStrandedStreams(now time.Time) {
 
 func (p *Policy) dialUnlessAny(now time.Time, seemsHealthy func(*Member) bool) {
 	u := &p.urgent
-	isBusy := max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
-	if !isBusy && !u.isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
+	if !u.isBusy(now) && !u.isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
 		return
 	}
 	for _, m := range p.members {
