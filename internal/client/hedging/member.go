@@ -141,7 +141,6 @@ func (p *Policy) scheduleProbe(m *Member, now time.Time) {
 	if m.hasFailed() {
 		interval = failedProbeInterval
 	}
-	interval *= p.getFleetSlowdown(now)
 	m.probeTime = now.Add(interval/2 + p.drawDuration(interval))
 	p.wakeAt(now)
 }
@@ -181,7 +180,7 @@ func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members [
 // RecordPing records the response to a ping.
 func (p *Policy) RecordPing(m *Member, now time.Time) {
 	if m.isUnresponsive && m.hasFailed() {
-		m.probeTime = now.Add(p.drawDuration(probeInterval * p.getFleetSlowdown(now)))
+		m.probeTime = now.Add(p.drawDuration(probeInterval))
 		p.wakeAt(now)
 	}
 	m.isPingPending, m.isUnresponsive, m.hasBacklog, m.roundTrip = false, false, false, now.Sub(m.pingTime)

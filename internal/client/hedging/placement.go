@@ -99,14 +99,14 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		return
 	}
 	var candidate *Endpoint
-	fixedDelay, spread, slowdown := time.Duration(0), dialSpread, p.getFleetSlowdown(now)
+	fixedDelay, spread := time.Duration(0), dialSpread
 	switch {
 	case len(p.members) == maxMembers:
 	case !p.IsReady():
-		candidate, spread = p.selectEndpoint(outageBackoff, nil, now), slowdown*outageDialSpread
+		candidate, spread = p.selectEndpoint(outageBackoff, nil, now), outageDialSpread
 	case !slices.ContainsFunc(p.members, func(m *Member) bool { return m.penalty < suspectPenalty }):
 		// Two failed probes of each would outlast a short lease.
-		candidate, fixedDelay, spread = p.selectEndpoint(outageBackoff, nil, now), slowdown*suspicionDelay, (2*slowdown-1)*outageDialSpread
+		candidate, fixedDelay, spread = p.selectEndpoint(outageBackoff, nil, now), suspicionDelay, outageDialSpread
 	case respondingCount < targetMembers:
 		candidate = p.selectEndpoint(deficitBackoff, nil, now)
 	case p.countUsableMembers() < targetMembers:
@@ -194,15 +194,13 @@ func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
 // selectEndpoint returns the best unused endpoint whose backoff has passed, and that outranks rival unless that is nil.
 // Those in their hold-down come last, and take turns.
 func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) (best *Endpoint) {
-	// The voters could not take a large fleet, and its handshakes would stop the commits.
-	sparesVoters := p.urgent.quietInterval >= minLargeFleetInterval
 	compare := func(a, b *Endpoint) int {
 		isHeldA, isHeldB := now.Before(p.getDialTime(a, holdDown)), now.Before(p.getDialTime(b, holdDown))
 		if isHeldA && isHeldB {
 			return a.lastFailureTime.Compare(b.lastFailureTime)
 		}
-		return cmp.Or(compareBools(isHeldA, isHeldB), compareBools(a.isFallback, b.isFallback), compareBools(sparesVoters && a.isSpared, sparesVoters && b.isSpared),
-			cmp.Compare(p.countFaultsBeside(a), p.countFaultsBeside(b)), compareRoles(a, b), p.getTurnTime(a).Compare(p.getTurnTime(b)), compareConnectionRanks(a, b))
+		return cmp.Or(compareBools(isHeldA, isHeldB), compareBools(a.isFallback, b.isFallback), cmp.Compare(p.countFaultsBeside(a), p.countFaultsBeside(b)),
+			compareRoles(a, b), p.getTurnTime(a).Compare(p.getTurnTime(b)), compareConnectionRanks(a, b))
 	}
 	for _, e := range p.endpoints {
 		isUsed := e.isInUse() || e.isAdvertised && p.isMemberConnected(e.memberID)

@@ -31,9 +31,7 @@ type urgentDials struct {
 	isDue              bool
 	nextTime, callTime time.Time
 	meanCallGap        time.Duration
-	// quietInterval is the argument of RecordQuietInterval, or 0.
-	quietInterval  time.Duration
-	isInSmallFleet bool
+	isInSmallFleet     bool
 }
 
 func (u *urgentDials) recordCall(now time.Time) {
@@ -41,13 +39,9 @@ func (u *urgentDials) recordCall(now time.Time) {
 	u.callTime = now
 }
 
-func (u *urgentDials) isBusy(now time.Time) bool {
-	return max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
-}
-
 // RecordQuietInterval takes the limit that IdleProbe.Advance does, which grows with the member's streams.
 func (p *Policy) RecordQuietInterval(interval time.Duration) {
-	p.urgent.quietInterval, p.urgent.isInSmallFleet = interval, interval <= maxSmallFleetInterval
+	p.urgent.isInSmallFleet = interval <= maxSmallFleetInterval
 }
 
 // checkStrandedCall dials if c is very late, and each member has been slow or has redirected since c began.
@@ -75,7 +69,8 @@ func (p *Policy) checkStrandedStreams(now time.Time) {
 
 func (p *Policy) dialUnlessAny(now time.Time, seemsHealthy func(*Member) bool) {
 	u := &p.urgent
-	if !u.isBusy(now) && !u.isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
+	isBusy := max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
+	if !isBusy && !u.isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
 		return
 	}
 	for _, m := range p.members {
