@@ -12,7 +12,7 @@ Cells are the worst second's p99 in ms; slow writes in s; the latest watch event
 ## Half the reference rates
 
 7,500 writes/s on 12 reserved CPUs of a busy machine, with 30,000 keys and 15,000 watches. The caps are half the goal's, and a quota of 10% stands for 20%.
-No call failed, and no lease was lost. Steal was 0-6% unless stated, and the p99 of the generator's lag 2-36 ms.
+No lease was lost, and no call failed unless stated. Steal was 0-6% unless stated, and the p99 of the generator's lag 2-36 ms.
 
     steadykv-bench faults --scale 0.5 --keys 30000 --watches 15000 --leases 10000 --agents 200 --data-root /dev/shm \
       --warmup 4s --duration 3s --cooldown 0s --fresh-clusters --roles leader,leader+follower --faults FAULTS --proxies 8
@@ -30,7 +30,21 @@ No call failed, and no lease was lost. Steal was 0-6% unless stated, and the p99
 | Black hole | 133; 0.13; 158 | 152; 0.17; 231 |
 | Peer cut | 166; 0.20; 532 | Not finished |
 
-With `--package`, 30,000 watches and windows of 4 s:
+| Fault, with `--package` at `4c04bb9b` | Leader | Leader and follower |
+|---|---|---|
+| 50 Mbit/s | 236; 0.35; 1,016 | **1,819**; **1.69**; **2,785** |
+| 5 Mbit/s | 248; 0.35; 680 | **17,373 calls failed**; **3.0**; **5,898** |
+| 10% quota | **324**; 0.49; 418 | **729**; **0.96**; 1,769 |
+| 5% quota | 215; 0.28; 655 | 145; 0.15; 434 |
+| 200 ms of delay | 203; 0.21; 606 | 184; 0.25; 1,851 |
+| 30% loss | 47; 0.05; 369 | 85; 0.12; 623 |
+| Freeze | 129; 0.14; 311 | 133; 0.13; 352 |
+| Kill | 184; 0.22; 227 | 141; 0.15; 184 |
+| Black hole | 223; 0.34; 463 | Not finished, nor were the peer cuts |
+
+In both capped pairs the other victim became the leader ([bug 1090](bugs/bug-1090-capped-successor.md)).
+
+Earlier runs with `--package` had 30,000 watches and windows of 4 s:
 
 | Fault | At `140f4a63` | At `c4305615`, with a trace of the slow calls |
 |---|---|---|
@@ -83,8 +97,9 @@ So the table shows faults on a nearly saturated machine. Cells are the worst sec
 | Peer cut | 121 | 73 | 240 | 246 | 31 | 150 |
 
 Watches were over 2 s late in 6 of the package's cells and 7 of the proxies', by up to 6.5 s. The two cells with 100 Mbit/s on the leader ran first, and never recovered in their 5 s.
-They were not repeated, so a collapse of the product is not excluded.
+The package's cell was repeated twice at `4c04bb9b`, at the reference rates with 15,000 watches on 12 reserved CPUs. It gave 190; 0.32; 770 and 186; 0.29; 745, and no call failed.
+The proxies' cell was not repeated.
 
 ## Not done
 
-Three runs of each cell, windows of 60 s, the reference load with spare CPUs, and 15,000 agents.
+Three runs of each cell, windows of 60 s, the full reference load with spare CPUs, and 15,000 agents.
