@@ -34,7 +34,7 @@ At `17ae62a8`, before these changes, with a warm-up of 11 s. The reference cells
 | 100 Mbit/s | Fleet | 4,330; 0; 0 | | 24,883; 40; 0 |
 | 20% quota | Fleet | 12,442; 0; 9,090 | | 21,205; 2,756; 964 |
 
-Several cells are worse, and none of them is explained yet. The fleet's capped leader may suffer from the shorter retransmission timeout. Its starved leader was replaced only after 717 ms, against 295 ms.
+Several cells are worse, and none of them is explained yet. The fleet's capped leader may suffer from the shorter retransmission timeout. With 3,000 agents on a busy machine it had 2,839, 2,381 and 9,928 slow writes against 1,637 and 987, but the generator's lag was 122-729 ms against 12-40 ms. Its starved leader was replaced only after 717 ms, against 295 ms.
 The second capped member at the reference load drained after 2.6 s, against 0.9 s.
 
 ## Loss
