@@ -31,7 +31,7 @@ No lease was lost, no expiry was over 0.8 s late, and the leader stayed. The clo
 | All of a proxy's responses share one socket, and nothing bounded the lists among them | Long scans take turns for 8 MiB of predicted responses. Short ones pass the gate | The last row above became 51 and 61 ms, at 1.01 of the capacity, in one run. The old proxy served more, because it spilled over to other members |
 | `top` counted a rejected call with a sixteenth of its cost and no key, and a proxy's not at all | It counts like the connection's last queued call. A proxy reports its rejections in a header of the next call | `top` named the flood in every later scaled run, with 85-93% directly and 67-76% through the proxy |
 | A connection is known as a flood only once one of its calls has queued. So the first read of each of 2,000 passed whole, and those reads grew while earlier ones were served. A proxy's queue reached its bound of 32,768 calls | Beside a long queue, an unknown connection is left unread after one call, until that has begun. That happens once in 3 s. A short queue of its own no longer exempts it | In alternating scaled runs through a proxy, 0, 3,789 and 424 protected calls failed, against 12,831, 7,726 and 7,220 |
-| Each rejection renews the suspicion of a connection, and counts against its usual rate. The remaining failures lasted for seconds at a low median, which fits that | A queued call ends the suspicion if its prefix had most of the load and has little of the queue | Only a unit test shows it |
+| Each rejection renews the suspicion of a connection, and counts against its usual rate. The remaining failures lasted for seconds at a low median, which fits that | A queued call ends the suspicion if its prefix had most of the load and has little of the queue | At full size, 7,759 failed calls became none, in one run each |
 
 ## Through proxies, after all but the last change
 
@@ -59,7 +59,20 @@ taskset -c 23-31 steadykv-bench flood --member-cpus 0-2,3-5,6-8,9-11,12-14 --pro
 | Small puts, beside 15,000 agents | 2,000 | 0.26 | Failed | 860 | **7,209** | Right |
 | Transactions, beside 15,000 agents | 2,000 | 0.86 | 178 | 176 | 0 | Right |
 
-No lease was lost, no expiry was over 0.3 s late, and the leader stayed. The other cells of the goal have not been run at full size.
+No lease was lost, no expiry was over 0.3 s late, and the leader stayed.
+
+## After all changes
+
+The same method at 1dce88da, with 0-1% steal and a lag p99 of 2-10 ms. No call failed, no lease was lost, no expiry was over 0.4 s late, the leader stayed, and `top` was right.
+The other cells of the goal, including all with agents, have not been run with this code.
+
+| Flood | Connections | Path | Offered / capacity | Served / capacity | Write p99 | Watch p99 |
+|---|---|---|---|---|---|---|
+| Small puts | 5 | Direct | 4.2 | 0.75 | 94 | 89 |
+| Small puts | 2,000 | Direct | 4.5 | 0.82 | 85 | 81 |
+| Transactions | 5 | Direct | 5.0 | 0.82 | 60 | 72 |
+| Transactions | 2,000 | Direct | 5.0 | 0.71 | 81 | 81 |
+| Small puts | 2,000 | Proxy | 4.9 | 0.30 | 762 | 770 |
 ## Why an open loop cannot be left unread
 
 A limit of streams, flow control and unread sockets all move the queue into the client, where it is FIFO and calls leave at their deadlines.
@@ -77,7 +90,7 @@ Scaled runs of small puts over 2,000 connections. Each figure is the write p99, 
 | Attempt | With it | Without it |
 |---|---|---|
 | Starting a flood's handlers only while the CPU is idle | 79 (0.76), 86 (0.68), 77 (0.74) | 83 (0.76), 73 (0.88), 80 (0.84) |
-| Also resuming its delayed reads only then (the commit "Start and read the calls of a flood only while the CPU is idle") | 89 (0.77), 79 (0.86), 85 (0.75) | 90 (0.80), 109 (0.42) |
+| Also resuming its delayed reads only then (e879fe17) | 89 (0.77), 79 (0.86), 85 (0.75) | 90 (0.80), 109 (0.42) |
 | The same through a proxy | 381 (0.88), 688 (0.60), 1,343 (0.55) | 631 (0.55), 1,130 (0.60), and 8,991 failed calls (0.37) |
 | A delay target of 35 ms | 126 (0.65) | 99 (0.67) |
 | Ignoring the leader's congestion, beside the first attempt | 83 (0.77), 170 (0.66), 67 (0.78) | As with the first attempt |
@@ -89,7 +102,7 @@ The gate, the classification, the sample of `top`, the request log and the limit
 ## Open
 
 - **The first second** over 2,000 connections. Until the gate has a queue, the flood waits in the sockets, where the poller serves protected ones no sooner.
-- **Throughput** over 2,000 connections, and with large puts, which reach the gate only with their whole request.
-- **Failed calls through a proxy** beside small puts over 2,000 connections, until a run shows that the last change ends them.
+- **Throughput** is 0.7-0.8 of the capacity directly. Large puts reach the gate only with their whole request.
+- **Proxies** miss the latency and the throughput beside every flood of writes. That has not been profiled. Only one run shows that their protected calls no longer fail.
 - `top` misses large puts through a proxy, probably because most of them time out there before their keys are read.
 - A proxy does not bound `RangeStream` calls.
