@@ -85,6 +85,11 @@ No run changed the leader, drained a member or lost a lease. The members used 98
 
 The last row misses 0.9. Its CPUs also rejected 105,000 writes and 21,000 reads a second, whose [cost](floods.md#open) is the likely limit.
 
+## The peak
+
+One run of `4c04bb9b` offered 300,000 plain writes/s on 2 million keys for 10 s, with `--baseline-fsync`, on 32 CPUs that other work shared at a lower priority. **It rejected 297,152 writes, or 10%.**
+The members used 18.1 cores and the generator 4.6, with 1% steal and a generator's lag of 11 ms at p99. The run was not profiled, nor alternated with `0eccbd84`, which had passed.
+
 ## Two lossy members
 
 With `loss:leader+follower` at 40,000 writes/s on 200,000 keys, five runs of 5 s on 12 CPUs had a worst second of 34-37 ms, with 0-3% steal. They did not reproduce the 127 ms of the target load.
@@ -92,4 +97,5 @@ With `loss:leader+follower` at 40,000 writes/s on 200,000 keys, five runs of 5 s
 ## Open
 
 - The first long pause of a leader can cause an election, because the failure detector has learned a timeout of 70 ms. One of two runs with `cpu-steal` had that.
+- Apart from that of the window, the changes were measured only together.
 - Real steal stops single threads, and was not measured again.
