@@ -25,6 +25,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Lease grace](lease-grace.md)
 - [Lease checkpoints](lease-checkpoints.md)
 - [Learners as the serving tier](replica-feed.md)
+- [Bounds of the feed](replica-feed-bounds.md)
 - [Joins, growth and failures of replicas](replica-capacity.md)
 - [200,000 agents on replicas](replica-fleet.md)
 - [State machine: deduplication, lease deadlines and hash checks](state-machine.md)

@@ -64,3 +64,17 @@ No window lost a lease or an event, or gave a wrong answer.
 
 Nearly all failures are `too many requests` from a saturated survivor. In the third row the generators were saturated too, and up to 3.9 s late, so they sent bursts.
 The package does not repeat a refused call beyond its budget, because all agents would. So the survivors need the capacity for the whole load, and for the handshakes and resumed watches of the first seconds.
+
+## With the bounded feed
+
+One run each at 8d1bfe49, on 12 reserved CPUs of a machine that other work kept busy, without steal.
+
+| `replicas`, 5,000 writes/s of 256 B, plain links, six CPUs for all replicas | No replica | 16 join | 32 replicas |
+|---|---|---|---|
+| Leader's bytes and CPU per write | 1, 1 | 1.02, 0.96 | 0.92, 0.98 |
+| Write p99 in ms | 23 | 36 | 87 |
+
+Even the first p99 is eight times that of the earlier run, and the cause of the last was not examined.
+
+With three voters, six replicas, 2,400 agents and 3,000 writes/s, two kills and two freezes of a third lost no write, event or lease. A survivor's CPU share rose from 0.45 to 0.52-0.60.
+Write p99 was 1,442 and 223 ms with kills, 152 and 96 with freezes, and 117 without a fault. In the first kill the generator was itself 1.3 s late. Survivors near their limit were not measured again.

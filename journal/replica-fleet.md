@@ -8,7 +8,74 @@ and a slow zone? The goals are a write p99 under 100 ms, the shared key everywhe
 The second series asks two more questions, for which 44 members that each apply 75,000 writes/s need more CPUs than one machine has.
 Does the [bounded feed](replica-feed-bounds.md) end the collapse of bug 931? And do the small batches of 39 proposers saturate the leader or the appliers?
 
-## Result
+## Second series
+
+**No. 200,000 agents collapsed in two runs. 100,000 completed, with a write p99 of 114-295 ms, and failed 13% of their writes beside a slow zone. No count met every goal on these machines.**
+75,000 writes/s through 36 replicas [hold](replica-feed-bounds.md#on-separate-machines) with 9,000 agents. A model ran and read all of this, in 394 core-hours.
+
+The machines are like those of the first series. There were five voters, 36 replicas and 32 or 48 generators, all with 8 CPUs and mutual TLS to the clients. The voters were the quietest of 47 machines
+in a test of 8 s, and the noisiest 6 of those, and up to 22 of 54 generators, were left out. Steal under load still reached 37% on a voter and 70% on a replica. The stores had 1 to 5 million keys: 10 million exceeded the quota of the first disks.
+Each row is one window of 15 s. Times are in ms, and the build is 8d1bfe49 unless noted. Each build preceded the last rebase of its commit.
+
+| Agents, writes/s | Fault | Write p50, p99 | Failed writes | Shared key p99, max | Echo p99 | Worst generator's steal, schedule lag p99 |
+|---|---|---|---|---|---|---|
+| 200,000, 75,000 | None; 5cc25bc4, another set | fail | All after 10 s | | | 63% |
+| 200,000, 75,000 | None; 39fc6b40 | fail | Two thirds on one generator | | | 61% |
+| 100,000, 37,500 | None | 40, 295 | 9 | 430, 2,949 | 74 | 38%, 1,819 |
+| | None | 29, 114 | 0 | 311, 5,767 | 47 | 40%, 67 |
+| | The leader's zone delays all that it sends by 200 ms | 229, fail | 74,849 | 6,291, 19,137 | 852 | 47%, 5,177 |
+| 100,000, 37,500; 39fc6b40 | None | 39, 745; 49, 3,441 | 37; 3,209 | 614, 3,047; 2,556, 8,651 | 66; 97 | 56%, 5,112 |
+| | The same delay, two windows | 117, fail; 246, fail | 58,743; 61,979 | 6,226, 22,807; 2,359, 12,321 | 1,491; 2,884 | 56%, 7,143 |
+| 50,000, 18,750 | None | 32, 2,949 | 817 | 1,114, 7,078 | 58 | 63%, 5,439 |
+| | A followers' zone is delayed | 33, 500 | 32 | 1,475, 6,816 | 291 | 54%, 47 |
+
+**All nine completed windows ended their checks of watches and leases, and the three runs read every key back with the delay still active. No event or lease was lost, and no answer was wrong.**
+In the second healthy window of 100,000, 31 of the 32 generators had a write p99 of 58-100 ms and the shared key within 811 ms. The other one had 40% steal. One generator likewise had nearly all the slow writes of the healthy 50,000.
+
+### Where the time goes
+
+This is the largest run that completed: 100,000 agents, in the first window of 8d1bfe49. The limits count a round trip of 2.5 ms and a sync of 2 ms.
+
+| Phase | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| Connecting, by generator | About 5 s, estimated: 3,125 agents, 32 at a time, with three commits and eight round trips each | 33 s | 36 s | | 39 s |
+| The same with 200,000 agents (39fc6b40) | About 7 s | 51 s | 64 s | | 101 s |
+| A write, by request | 9.5 ms: round trips to a replica, to the leader and to a majority, and a sync | 40 ms | 75 ms | 295 ms | 9 failed |
+| The shared key, by agent and update | 60 ms: a write, and 2,778 packets from each replica at 55,000 a second | 152 ms | 262 ms | 430 ms | 2,949 ms |
+
+Shares of all CPU time, as means over the machines, up to about the 90%. Computing is the process's user time. Sending is the kernel and the tunnel, and includes the system calls for the disk.
+
+| | Computing | Sending | Waiting for the disk | Steal | Idle |
+|---|---|---|---|---|---|
+| Connecting: voters, replicas, generators | 7%, 10%, 12% | 15%, 19%, 18% | 1%, 1%, 0% | 11%, 20%, 18% | 66%, 51%, 53% |
+| Writes and the shared key: the same | 8%, 14%, 21% | 17%, 23%, 24% | 1%, 1%, 0% | 15%, 18%, 16% | 59%, 45%, 40% |
+
+So the machines mostly wait, for the network. Of the median write's 40 ms, by 3 s of the members' timelines:
+
+| Part | ms |
+|---|---|
+| Between the agent and its replica (the echo took 7.9) | 7.5 |
+| The replica's batch delay and its response | 3.7 |
+| Through one to three sources to the leader, and back | 19.1 |
+| From the leader's append to the commit, of which a sync is 3.2 | 8.9 |
+| Queued and applied on the replica | 0.8 |
+
+The shared key then waits for its turn: a replica [paces](watch-fleet.md#pacing) a fan-out at 16,000 streams a second, which is 174 ms for one round.
+
+**Why the last were last.** They had slower machines. The three last generators to connect had 34-37% steal, against a mean of 18%. The five with the highest write p99 had 25-38%, and were themselves up to 1.8 s late.
+The slowest replica needed 91 ms from a batch to its commit, against a median of 28, while the replicas' steal ranged from 1 to 57%.
+
+### What stands in the way
+
+- **The tunnel uses one CPU, and saturates at about 110,000 packets a second.** With 200,000 idle agents it took 34-38% of it on a replica, and 95-97% once the writes began, before any update of the shared key.
+  With 100,000 it took 66%. The server itself used 2-3.5 of 8 CPUs.
+- **The clients then multiply the load** ([bug 1080](bugs/bug-1080-fleet-sustains-overload.md)), as they do beside a delayed zone ([bug 1081](bugs/bug-1081-delayed-zone-of-a-large-fleet.md)). That is the product's fault, and not the network's.
+  Even the healthy windows had 41,000-48,000 dials each.
+- **Each source adds a round trip.** Sending proposals straight to the leader would save up to half of the median write, and cost the leader a message from each replica every 4 ms. It was not built.
+
+A wrong guess was that more CPUs help a replica: the 8-CPU machines had more steal than those with 4.
+
+## First series
 
 **No. The highest count that held is 100,000 agents with 37,500 writes/s, in one healthy window.** 150,000 and 200,000 collapsed. A model ran and read all of this.
 
@@ -42,8 +109,8 @@ At 100,000 agents a voter used 1.0-1.7 cores, a replica 1.5-2.8 and 2.2 GB, and 
 |---|---|---|
 | Nine overloaded members crashed | The gate read a refused call after it had woken its caller | [Bug 930](bugs/bug-930-crash-after-a-refusal.md) |
 | All 100,000 agents restarted at once, and every replica's descriptors stayed full for minutes. Reconnecting took 105 s. A third of the replicas were killed meanwhile, and the next window collapsed. | While handshakes queued, each client dialed another endpoint every 500 ms, up to half of them, and completed all | Reduced; see below |
-| With 35 or 42 replicas, 56,000 writes/s collapse within seconds | Probably the feed; see below | Open, [bug 931](bugs/bug-931-replicas-crowd-the-voters.md) |
-| Set D: the voters and replicas of the leader's zone delayed all that they sent by 200 ms. The agents of other zones had a p99 of 100-283 ms and no failure. Those of that zone failed up to a third of their writes, and the check of the watches had not ended 55 s after the onset. | Not found | Open, [bug 932](bugs/bug-932-clients-of-a-slow-zone.md) |
+| With 35 or 42 replicas, 56,000 writes/s collapse within seconds | The feed, the applier and the admission window | Fixed, [bug 931](bugs/bug-931-replicas-crowd-the-voters.md) |
+| Set D: the voters and replicas of the leader's zone delayed all that they sent by 200 ms. The agents of other zones had a p99 of 100-283 ms and no failure. Those of that zone failed up to a third of their writes, and the check of the watches had not ended 55 s after the onset. | Both connections were in one zone | Fixed, [bug 932](bugs/bug-932-clients-of-a-slow-zone.md) |
 | A generator with 60% steal had ten sockets for each agent, and hardly connected further ones | Probably both members seem silent when the client's own machine drops packets, and the dials sustain that. It occurred before and after the change of the dials. | Open, bug 932 |
 
 ### Dials

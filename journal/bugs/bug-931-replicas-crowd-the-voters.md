@@ -1,8 +1,6 @@
-# Bug 931: many replicas collapse at a high write rate (open)
+# Bug 931: many replicas collapse at a high write rate (fixed)
 
-- **Found by** a model, [on separate machines](../replica-fleet.md) with up to 60% CPU steal. 18 replicas carried 37,500 writes/s. With 35 or 42, writes failed at 56,000/s and more, in three runs of three, one with only 15,000 agents.
-- **Evidence.** The replicas changed their sources 30-50 times a second, mostly to voters. Several voters had 2-16 MB queued for the same replica. Some subscriptions ended within 10 ms, as when a source already has 16.
-- **Probable cause.** A starved replica blames its source, and a follower of its zone ranks before its group. A follower then sends up to 16 copies instead of 4, and each change of source sends a window again.
-  That delays the commits and the relayed writes, so further replicas change. The number of replicas and the write rate were not varied apart.
-- **Not measured.** `listSources` could rank the group first for a replica whose planned source is a replica. A source could also refuse unplanned subscribers earlier.
-- **Test.** None reproduces it on one machine yet.
+- **Found by** a model, [on separate machines](../replica-fleet.md) with up to 60% CPU steal. With 35 or 42 replicas, writes failed at 56,000/s and more, in three runs of three.
+- **Causes.** Starved replicas blamed their sources and moved to voters, which then sent up to 16 copies. A replica's applier needed 10 µs for a write with a request ID. Its admission window took the steal of other machines for its own queue.
+- **Fix.** [Bounds of the feed](../replica-feed-bounds.md). 36 replicas then carried 75,000 writes/s of 9,000 agents with 17 failures in 30 s. A fleet of 200,000 still [fails](bug-1080-fleet-sustains-overload.md).
+- **Test.** `sim.TestStarvedLearnersDelayNoCommit` fails without the fix.

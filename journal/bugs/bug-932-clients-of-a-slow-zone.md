@@ -5,6 +5,7 @@
 - **Cause.** Both connections of a client were in its zone, so no comparison showed the fault, and a quiet client of a large fleet makes no urgent dial.
   Why those writes failed, instead of only being slow, was not found.
 - **Fix.** [The second connection is in another zone](../slow-zone-clients.md), and a faulty zone has one backoff.
+- **Afterwards.** Three runs on separate machines ended their checks under the delay, and lost no event or lease. Writes [still fail](bug-1081-delayed-zone-of-a-large-fleet.md) with 100,000 agents.
 - **Perhaps related.** Thousands of clients on a machine with 60% steal kept it starved with their dials.
 - **Test.** `hedging.TestQuietClientsMaskAFaultyZoneAndReturn` and `failover.TestQuietClientLeavesADelayedZoneAndReturns` fail without the fix.
 

@@ -1,0 +1,6 @@
+# Bug 1082: replicas that join during a bulk load take minutes (open)
+
+- **Found by** a model, once, on separate machines with CPU steal. 39 replicas joined while a million keys were loaded, and 24 had to import 110 MB. The last served after 140 s.
+- **Evidence.** One import ran at 4.2-4.6 MB/s while the cluster was idle. The waiting replicas tried another source only every 10 s.
+- **Cause.** Not examined. The import's pacer [has stayed low](../fleet-separate-machines.md#what-the-machines-revealed) on this network before.
+- **Test.** None.
