@@ -57,8 +57,11 @@ func TestLargeDeleteReachesWatchesWithoutBeingQueued(t *testing.T) {
 	f.check(err)
 	f.dispatch()
 	requireQueueLimits := func(maxEventCount int64) {
-		if stats := f.hub.Stats(); stats.QueuedBytes > maxTotalBytes || stats.Events > maxEventCount {
-			t.Errorf("stats=%+v, expected at most %d queued events and %d bytes", stats, maxEventCount, maxTotalBytes)
+		// A stream can exceed its share by the events of one step.
+		const maxEventBytes = 2500
+		maxBytes := max(maxTotalBytes, maxEventCount*maxEventBytes)
+		if stats := f.hub.Stats(); stats.QueuedBytes > maxBytes || stats.Events > maxEventCount {
+			t.Errorf("stats=%+v, expected at most %d queued events and %d bytes", stats, maxEventCount, maxBytes)
 		}
 	}
 	requireQueueLimits(0)
