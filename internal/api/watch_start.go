@@ -40,8 +40,8 @@ func (c *call) delayWatchCreation() error { return wait.Sleep(c.ctx, watchCreati
 // as many round trips. In such a series a watch is answered at once and held, and the series shares its read indexes.
 //
 // Invariants:
-//   - A watch is released only after a read index that began after its request. takeResponse then checks the
-//     permissions again if they have changed. So no event reaches a user whose revocation preceded the request.
+//   - A watch is released only after a read index that began after its request, and another check of
+//     its permission. So no event and no progress reaches a user whose revocation preceded the request.
 //   - Only the answer can differ: such a watch is created and then canceled, instead of rejected.
 //     Neither happens to the first watch of a stream, or to one that is not in a series.
 const (
@@ -123,6 +123,7 @@ func (w *watchSession) releaseHeldWatches(c *call) {
 		if len(held) == 0 || c.waitForCurrentRevision() != nil || c.GetCause() != nil {
 			return
 		}
+		w.stream.CancelDenied(held, w.authorizer.recheckWatch)
 		w.stream.Release(held)
 	}
 }

@@ -85,3 +85,40 @@ func TestEachResumedWatchOnALaggingMemberGetsItsEvent(t *testing.T) {
 	expectError(t, nil, invoke(root, leader, "KV/Put", &pb.PutRequest{Key: []byte("agent/key")}))
 	resumeWatches(agent, t, follower, 100)
 }
+
+// The keys have no event, so nothing else makes the stream send.
+func TestIdleWatchThatFollowsARevocationEndsWithoutProgress(t *testing.T) {
+	t.Parallel()
+	agent, root, leader, follower := startLaggingCluster(t)
+	request := newWatchRequest("agent/idle", "")
+	request.GetCreateRequest().StartRevision = 1
+	openStream := func() pb.Watch_WatchClient {
+		stream, err := pb.NewWatchClient(follower).Watch(agent)
+		harness.RequireNoError(t, err)
+		// A long series continues across the revocation.
+		const permittedCount = 20
+		for range permittedCount {
+			harness.RequireNoError(t, stream.Send(request))
+			_, err = stream.Recv()
+			harness.RequireNoError(t, err)
+		}
+		return stream
+	}
+	progressStream, silentStream := openStream(), openStream()
+	revocation := &pb.AuthRoleRevokePermissionRequest{Role: "agent", Key: []byte("shared/"), RangeEnd: []byte("shared0")}
+	expectError(t, nil, invoke(root, leader, "Auth/RoleRevokePermission", revocation))
+	request.GetCreateRequest().Key = []byte("shared/idle")
+	harness.RequireNoError(t, silentStream.Send(request))
+	harness.RequireNoError(t, progressStream.Send(request))
+	harness.RequireNoError(t, progressStream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+	for _, stream := range []pb.Watch_WatchClient{progressStream, silentStream} {
+		for isCanceled := false; !isCanceled; {
+			response, err := stream.Recv()
+			harness.RequireNoError(t, err)
+			isCanceled = response.Canceled
+			if !response.Created && !isCanceled {
+				t.Fatalf("the response %v preceded the cancellation of the denied watch", response)
+			}
+		}
+	}
+}

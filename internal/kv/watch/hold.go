@@ -1,5 +1,7 @@
 package watch
 
+import "steadykv.example/steadykv/internal/base/keyrange"
+
 // A held watcher is created, but lags until Release, so it gets no event and its stream no progress.
 // That lets the owner of a stream answer a request before it has confirmed the permission for it.
 
@@ -26,6 +28,20 @@ func (s *Stream) TakeHeld() (held HeldWatchers) {
 	defer s.mutex.Unlock()
 	held, s.held = s.held, nil
 	return held
+}
+
+// CancelDenied cancels each of held for whose range check returns an error, with that error's text as the reason.
+// check runs under the stream's lock. Unlike Revoke, it may be concurrent with NextMessage.
+func (s *Stream) CancelDenied(held HeldWatchers, check func(keyrange.Range) error) {
+	for _, reference := range held {
+		s.mutex.Lock()
+		if w := s.resolveLagging(reference); w != nil {
+			if err := check(s.hub.buckets.getRange(w.bucket)); err != nil {
+				s.cancelWatcher(w, err.Error())
+			}
+		}
+		s.mutex.Unlock()
+	}
 }
 
 // Release starts the delivery to held.

@@ -225,7 +225,7 @@ func (s *Stream) listWatchers(include func(*watcher) bool) []*watcher {
 	return watchers
 }
 
-// cancelWatcher requires both locks.
+// cancelWatcher requires the locks of endWatcher.
 func (s *Stream) cancelWatcher(w *watcher, reason string) {
 	s.removeWatcher(w, reason)
 	s.respondToProgress()
