@@ -37,29 +37,34 @@ func (h *host) scheduleRisingDelay(end time.Duration) {
 	}
 }
 
+// scheduleQuotaPauses models a CPU quota. The first pause raises the followers' silence timeout above the later ones.
+func (h *host) scheduleQuotaPauses() {
+	h.pauseFor(55 * time.Millisecond)
+	for offset := 60 * time.Millisecond; offset < 3*time.Second; offset += 100 * time.Millisecond {
+		h.schedule(offset, func() { h.pauseFor(95 * time.Millisecond) })
+	}
+}
+
+// checkTakeover requires that the fault of the leader slow causes one prompt leader change.
+func (s *simulation) checkTakeover(slow *host, inject func(*host)) {
+	term := slow.process.status.Term
+	s.limitElections(1, func() {
+		inject(slow)
+		s.runFor(260 * time.Millisecond)
+		if leader := s.findLeader(); leader == nil || leader.status.Term == term {
+			s.fail("scenario", "no member has taken over from member %d within 260ms", slow.id)
+		}
+		s.runFor(3 * time.Second)
+	})
+}
+
 func TestStandbyTakesOverFromASlowLeader(t *testing.T) {
 	for name, inject := range map[string]func(*host){
 		"queue": func(h *host) { h.scheduleRisingDelay(h.now + 3*time.Second) },
-		// The first pause raises the followers' silence timeout above the later ones.
-		"quota": func(h *host) {
-			h.pauseFor(55 * time.Millisecond)
-			for offset := 60 * time.Millisecond; offset < 3*time.Second; offset += 100 * time.Millisecond {
-				h.schedule(offset, func() { h.pauseFor(95 * time.Millisecond) })
-			}
-		},
+		"quota": (*host).scheduleQuotaPauses,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithTakeovers(t, func(s *simulation, slow *host) {
-				term := slow.process.status.Term
-				s.limitElections(1, func() {
-					inject(slow)
-					s.runFor(260 * time.Millisecond)
-					if leader := s.findLeader(); leader == nil || leader.status.Term == term {
-						s.fail("scenario", "no member has taken over from member %d within 260ms", slow.id)
-					}
-					s.runFor(3 * time.Second)
-				})
-			})
+			runWithTakeovers(t, func(s *simulation, slow *host) { s.checkTakeover(slow, inject) })
 		})
 	}
 }
