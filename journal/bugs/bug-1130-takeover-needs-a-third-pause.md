@@ -4,5 +4,5 @@
 - **Effect.** With three voters, 21 of 100 seeds had a new leader after 300 to 460 ms instead of within 260 ms. With five, none of 11 did. Nothing is lost.
 - **Cause.** One silence counts for at most 50 ms, so the scenario's first three pauses sum to 80 to 105 ms. The threshold is 80 ms plus three times the peers' slow time.
   A few late probes on healthy links raise it to about 100 ms, and the standby then needs the next pause.
-- **Tried.** Without the peers' slow time, 1 of 40 seeds was late. That term prevents takeovers under shared CPU steal, so it stays.
+- **Tried.** Without the peers' slow time and the second standby's wait, 1 of 40 seeds was late. The former prevents takeovers under shared CPU steal, so it stays.
 - **Test.** `sim.TestStandbyTakesOverAfterTwoLongPausesWithAnySeed`. The `quota` case has the same bound, so any change of the simulator's schedule can make its seeds with three voters fail.
