@@ -271,3 +271,20 @@ The long check has not run on this release. These parts of it have:
 - A record of 116,203 calls at bd41254, to five members with TLS and two proxies under random faults, had no violation. Its checker is not in this repository.
   A model tester had changed it to renumber revisions across gaps, after which it still rejected its 15 planted errors.
 - Nine minutes of `test/chaos` with race-instrumented servers, before the change ring, had no race and no violation.
+
+## The write path under starvation, takeovers and entry forwarding
+
+A model tested `253ede3a` on a busy machine, and found no lost, repeated or reordered write and no data race. The small loads do not reach the new paths,
+so all builds but one had lowered thresholds: they forwarded every entry, and drained any starved member as if it had a fleet. The process tests are not in this repository.
+
+| Run | Result |
+|---|---|
+| 3,000 simulator seeds from 11,300,000, unchanged code | Passed |
+| 8 histories of five members with TLS, 100,393 operations. Pauses of 85%, caps, loss, isolation and kills hit one or two members. Three had the race detector, two had two members of 0.4.0, and three had simultaneous standbys | Passed. No entry was forwarded beside 0.4.0 |
+| 8 runs of 120 stock clients with 35,828 puts, while the leader and a follower were paused for 85% of the time | No put was lost or applied twice. 46 timed out, all with the race detector |
+| 80 quota scenarios and 500 seeds in the simulator, and `test/chaos` with five members and with the Go package, all with simultaneous standbys | Passed. The scenarios had 117 takeover attempts, and one leader change each |
+
+It found [bug 1130](bugs/bug-1130-takeover-needs-a-third-pause.md), and reproduced [bug 1090](bugs/bug-1090-capped-successor.md).
+The changed tests of proposals, saturation, the mover, GOAWAY and `Cluster.MoveLeader` are as strict as before, except that `test/failover` now repeats a failed transfer in its setup. The deleted test of bug 602 passes too.
+
+The shorter retransmission timeout and the rules for CPU steal were only read, apart from those pauses. Not reached: a real fleet, a cgroup quota, and loss on client links.
