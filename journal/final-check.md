@@ -288,3 +288,25 @@ It found [bug 1130](bugs/bug-1130-takeover-needs-a-third-pause.md), and reproduc
 The changed tests of proposals, saturation, the mover, GOAWAY and `Cluster.MoveLeader` are as strict as before, except that `test/failover` now repeats a failed transfer in its setup. The deleted test of bug 602 passes too.
 
 The shorter retransmission timeout and the rules for CPU steal were only read, apart from those pauses. Not reached: a real fleet, a cgroup quota, and loss on client links.
+
+## Resumed watches, huge pages, collections and the session cache
+
+A model that had not written them tested [probes, held watches and huge pages](watch-resumption.md), the [processors of a collection](collection-stalls.md) and the cache of request IDs, at 83bf1d5e.
+
+**One find, fixed in c8fe6064.** A held watch that followed a revocation and had no event stayed open until its stream next sent a response, and it got that response if it was progress.
+Its permission is now checked before its release. An older watch can still get one progress response before its cancellation.
+
+| Subject | What ran | Result |
+|---|---|---|
+| Probes | A real store with delayed probes, deletes, compactions, trimming, revision gaps, holds, cancellations and progress; 640,000 watches, a sixth with the race detector | No gap, duplicate or early progress |
+| Their tests | Six planted defects in `probe.go` | The package's tests reject each |
+| Held watches | Four clientv3 clients (a delayed follower, all members, a proxy, a replica), each with 150 permitted watches; 61 revocations, most during a resumption; the 48 after the fix with random kills, pauses and isolation, 21 of them with race-instrumented servers | No leaked event, lost watch, panic or deadlock |
+| Session cache | Two minutes each of `test/chaos` with proxies and with the Go package, seed 1110: 114,524 operations and 12 evictions | No violation |
+| Huge pages | A 400 MB heap, partly released; the same with `PR_SET_THP_DISABLE` | A collapse added at most 6.4% to the RSS; without huge pages the goroutine ends |
+| Collections | One member for 20 s each with the defaults, `GOMAXPROCS=4` and `GOMEMLIMIT=12MiB` | 29 collections against the runtime's 27; the user's count stays; no hang |
+
+The tests that these commits changed are as strict as before. `TestLargeDeleteReachesWatchesWithoutBeingQueued` failed once, and in 2 of 40 runs at abf05e5c:
+it permitted 801 queued events of 2 KB, but only 1 MiB. Its second check now permits 2 MB.
+
+Only read: the low-memory guard, which also needs an index far beyond its quota, and a probe during an import. Not reached: huge pages under a cgroup's limit or before Linux 6.1,
+collections on all members at once, and a cluster with members of 0.4.0.
