@@ -105,12 +105,21 @@ func (c *call) callBehindGate(gated *fairness.Call, request []byte, send func(re
 	if err := c.gate.Enter(c.Context(), gated, func() string { return gated.User }, func() {}); err != nil {
 		return nil, c.countRejection(err)
 	}
+	c.gated = gated
 	response, err := send(request)
-	c.gate.Leave(gated, err == nil)
+	c.leaveGate(err == nil)
 	if err == nil && gated.Kind == fairness.KindWrite && c.priority.IsCritical != gated.IsCritical {
 		c.service.priorities.recordPriority(gated.User, gated.Key, c.priority)
 	}
 	return response, err
+}
+
+// leaveGate does nothing unless the call is in the gate.
+func (c *call) leaveGate(hasSucceeded bool) {
+	if c.gated != nil {
+		c.gate.Leave(c.gated, hasSucceeded)
+		c.gated = nil
+	}
 }
 
 // identifyCaller completes gated.Class. The proxy cannot verify a token, so each is a user.

@@ -8,6 +8,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/client/upstream"
 )
@@ -17,6 +18,8 @@ import (
 type responseMemory struct {
 	reserved admission.Reservation
 	scan     scanReservation
+	// gated is nil unless the call is in the gate.
+	gated *fairness.Call
 }
 
 func (c *call) ReleaseResponse() {
@@ -62,13 +65,14 @@ func (c *call) ReserveResponse(byteCount int) (err error) {
 	return err
 }
 
-// waitForMemory ends the call's scanReservation before a wait, which a client that does not read can prolong.
+// waitForMemory ends the call's scanReservation and leaves the gate before a wait, which a client that does not read can prolong.
 func (c *call) waitForMemory(byteCount int64) (admission.Reservation, error) {
 	responses := c.service.clients.Responses
 	if reserved, isReserved := responses.TryReserve(c.account, byteCount); isReserved {
 		return reserved, nil
 	}
 	c.scan.release()
+	c.leaveGate(false)
 	return responses.Reserve(c.Context(), c.account, byteCount)
 }
 
