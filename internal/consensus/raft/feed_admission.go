@@ -16,7 +16,7 @@ type subscriptionPriority int
 const (
 	priorityUnplanned subscriptionPriority = iota
 	priorityPlanned
-	// priorityEssential is that of a learner that no member of its group can feed. A group has at most one at each source.
+	// priorityEssential is that of a learner that no member of its group can feed. A connected group has at most one at each source.
 	priorityEssential
 )
 
@@ -32,7 +32,7 @@ func (f *feedSource) findExcess() (excessIndex int) {
 	f.updatePlan()
 	minPriority := priorityEssential
 	for index, s := range f.subscriptions {
-		if priority := f.getPriority(s.id); priority <= minPriority {
+		if priority := f.getPriority(s); priority <= minPriority {
 			excessIndex, minPriority = index, priority
 		}
 	}
@@ -64,12 +64,12 @@ func (f *feedSource) updatePlan() {
 	}
 }
 
-func (f *feedSource) getPriority(learnerID uint64) subscriptionPriority {
-	isAlternative := func(mate Member) bool { return mate.ID < learnerID && f.isFeeding(mate.ID) }
+func (f *feedSource) getPriority(s *subscription) subscriptionPriority {
+	isAlternative := func(mate Member) bool { return mate.ID < s.id && f.isFeeding(mate.ID) }
 	switch {
-	case !slices.ContainsFunc(findGroup(f.plan.groups, learnerID), isAlternative):
+	case s.isIsolatedFromGroup, !slices.ContainsFunc(findGroup(f.plan.groups, s.id), isAlternative):
 		return priorityEssential
-	case f.plan.sourceIDs[learnerID] == f.config.ID:
+	case f.plan.sourceIDs[s.id] == f.config.ID:
 		return priorityPlanned
 	}
 	return priorityUnplanned

@@ -21,6 +21,8 @@ const (
 	slowPenaltyTimeouts    = 50
 	// busyPenaltyTimeouts is the time between two trials of one candidate.
 	busyPenaltyTimeouts = 5
+	// groupIsolationTimeouts is the time with probes of voters, but not of its group, after which a learner sets FlagIsolatedFromGroup.
+	groupIsolationTimeouts = 5
 	// symptomTimeouts is for how long a learner seeks another source after the current one was last slow.
 	symptomTimeouts = 0.15
 	// minQueueDelayTimeouts is the excess of a round trip over the lowest one that shows a starved source or a queue.
@@ -71,6 +73,8 @@ type sourceCandidate struct {
 	probe                             Probe
 	probeTime                         time.Duration
 	failedUntil, slowUntil, busyUntil time.Duration
+	// reachableTime is that of the last probe without IsOneWay, or before that of the candidate's addition.
+	reachableTime time.Duration
 	// faultShare is the moving average of isFaulty, which says that probe reported a fault or was delayed.
 	faultShare float64
 	isFaulty   bool
@@ -136,7 +140,7 @@ func (s *sourceSelector) updateCandidates(t *timing, configuration *Configuratio
 	}
 	var candidates []*sourceCandidate
 	for _, sourceID := range configuration.listSources(t.config.ID, leaderID) {
-		candidates = append(candidates, cmp.Or(s.findCandidate(sourceID), &sourceCandidate{id: sourceID}))
+		candidates = append(candidates, cmp.Or(s.findCandidate(sourceID), &sourceCandidate{id: sourceID, reachableTime: t.clock}))
 	}
 	s.configuration, s.leaderID, s.candidates, s.planTime = configuration, leaderID, candidates, t.clock
 	if !slices.Contains(candidates, s.current) {
@@ -180,6 +184,9 @@ func (s *sourceSelector) observeProbe(t *timing, term uint64, probe Probe) {
 func (c *sourceCandidate) recordProbe(t *timing, probe Probe) {
 	isDelayed := probe.RoundTrip-probe.MinRoundTrip > max(t.config.getMargin(minQueueDelayTimeouts), probe.MinRoundTrip)
 	c.probe, c.probeTime, c.isFaulty = probe, t.clock, probe.IsSlow || probe.IsOneWay || !probe.IsServing || isDelayed && probe.MinRoundTrip != 0
+	if !probe.IsOneWay {
+		c.reachableTime = t.clock
+	}
 	c.faultShare *= 1 - faultProbeWeight
 	if c.isFaulty {
 		c.faultShare += faultProbeWeight
@@ -188,6 +195,19 @@ func (c *sourceCandidate) recordProbe(t *timing, probe Probe) {
 
 func (c *sourceCandidate) isProbing(t *timing) bool {
 	return t.clock-c.probeTime < t.getDiskTimeout(sourceInactivityTimeouts)
+}
+
+// isIsolatedFromGroup compares the probes of learners with those of voters, because a starved learner misses both.
+func (s *sourceSelector) isIsolatedFromGroup(t *timing) bool {
+	var voterTime, learnerTime time.Duration
+	for _, candidate := range s.candidates {
+		if s.configuration.IsFedLearner(candidate.id) {
+			learnerTime = max(learnerTime, candidate.reachableTime)
+		} else {
+			voterTime = max(voterTime, candidate.reachableTime)
+		}
+	}
+	return voterTime-learnerTime > t.getDiskTimeout(groupIsolationTimeouts)
 }
 
 // getTimeout returns count margin units with the backoff, plus two round trips to the current source.

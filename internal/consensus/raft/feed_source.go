@@ -36,6 +36,8 @@ type subscription struct {
 	windowBytes              int
 	// isAdmitted is false while a trial gets no answer, because this source would be no faster than the learner's current one.
 	isAdmitted bool
+	// isIsolatedFromGroup is FlagIsolatedFromGroup of the latest request.
+	isIsolatedFromGroup bool
 	// creditBytes is what has committed during the subscription, and has not been sent.
 	creditBytes           int
 	requestTime, sendTime time.Duration
@@ -75,6 +77,7 @@ func (f *feedSource) updateSubscription(request *Message) {
 	}
 	s.receivedIndex, s.sentIndex = max(s.receivedIndex, request.Index), max(s.sentIndex, request.Index)
 	s.windowBytes, s.requestTime = int(request.WindowBytes), f.clock
+	s.isIsolatedFromGroup = request.Flags.has(FlagIsolatedFromGroup)
 }
 
 func (f *feedSource) removeExpired() {

@@ -79,8 +79,14 @@ func (f *feedSubscriber) updateTrial() {
 	}
 	f.trialID, f.trialEpoch = id, f.epoch
 	if id != 0 {
-		f.outbox.send(Message{Type: MessageFeedRequest, To: id, Epoch: f.epoch, Index: f.log.commitIndex})
+		f.outbox.send(f.newFeedRequest(id))
 	}
+}
+
+// newFeedRequest returns a request without a window.
+func (f *feedSubscriber) newFeedRequest(sourceID uint64) Message {
+	flags := FlagIsolatedFromGroup.selectIf(f.selector.isIsolatedFromGroup(&f.timing))
+	return Message{Type: MessageFeedRequest, To: sourceID, Epoch: f.epoch, Index: f.log.commitIndex, Flags: flags}
 }
 
 // handleTrialResponse ignores a message that does not belong to the trial.
@@ -135,7 +141,7 @@ func (f *feedSubscriber) sendFeedRequest() {
 	if f.sourceID == 0 || f.clock-f.requestTime < f.config.getFeedInterval() && f.unreportedBytes <= acknowledgementBytes {
 		return
 	}
-	request := Message{Type: MessageFeedRequest, To: f.sourceID, Epoch: f.epoch, Index: f.log.commitIndex}
+	request := f.newFeedRequest(f.sourceID)
 	// A learner that knows no leader may have selected it.
 	if !f.selector.isApplierFull && f.leaderID != 0 {
 		request.WindowBytes = f.log.getWindowBytes(&f.config)

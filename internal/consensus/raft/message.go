@@ -112,6 +112,8 @@ const (
 	FlagUnsyncedStatus MessageFlags = 1 << 18
 	// FlagFed says that the sender subscribes to a source, and needs no entries from the leader.
 	FlagFed MessageFlags = 1 << 19
+	// FlagIsolatedFromGroup marks a feed request of a learner that reaches voters, but no learner that may feed it.
+	FlagIsolatedFromGroup MessageFlags = 1 << 20
 
 	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted
 )
