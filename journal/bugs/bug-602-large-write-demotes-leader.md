@@ -42,5 +42,8 @@ the links for a third of the time and the committed rate is 1.5 times its earlie
 The tests are `TestLargePutsThatSaturateSlowLinksKeepTheLeader` and `routing.TestLargeWritesThatSaturateSlowLinksCauseNoHandoffUntilTheirRateFalls`. The leader sees only the first link of a relayed route.
 
 **Loss during such a load.** With links of 16 MiB/s and a loop of 1 MiB puts, 30% loss on the leader's links lowered the rate only from 4.1 to 3.2 puts/s, and caused no handoff in 30 s. Release 0.4.0 handed off after 1.4 s.
-No load now excuses a loss of 20% of the probes that lasts for 0.7 s. In ten simulated seeds the handoff follows within 1.8 s, and a loss of 10% causes none (`routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`).
-Lighter loss under such a load still causes no handoff, because a full queue drops probes too.
+The first fix let no load excuse a loss of 20% of the probes for 0.7 s. It was tested only in simulation, and its premise was wrong: on real processes, a full queue alone dropped 23-50% of the leader's probes.
+`faults.TestLargePutsThatSaturateSlowLinksKeepTheLeader` then failed in CI, and in 3 of 8 runs on a busy machine.
+The rule now also needs loss of the probes that the leader receives. In ten simulated seeds the handoff follows within 1.8 s (`routing.TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`).
+
+**Open.** Outbound loss alone, and lighter loss, still cause no handoff under such a load. The expected failure is `routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`.

@@ -230,7 +230,7 @@ func TestPacedFloodOfLargeWritesCausesNoHandoff(t *testing.T) {
 	c.expectHandoffs(0)
 }
 
-func TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
+func TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
 	for seed := range uint64(10) {
 		c := newCluster(t, seed, 5, 0)
 		c.byteRate = 0
@@ -238,7 +238,7 @@ func TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
 		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.1})
 		c.commitLargeWrites(500*millisecond, 20*time.Second)
 		c.expectHandoffs(0)
-		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.3})
+		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.3, receiveLoss: 0.3})
 		c.commitLargeWrites(600*millisecond, 1800*millisecond)
 		c.expectHandoffs(1)
 	}

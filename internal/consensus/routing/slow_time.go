@@ -27,9 +27,9 @@ const (
 	// Large writes explain a queue for up to largeWriteBudget, etcd's request timeout, and
 	// in the long run for half of the time.
 	largeWriteBudget = 7 * time.Second
-	// Links that load saturates lose less than maxSaturationLoss of their probes, apart from bursts below maxHeavyLossTime.
-	maxSaturationLoss = 0.2
-	maxHeavyLossTime  = 700 * time.Millisecond
+	// No load explains minHeavyLoss of the probes for maxHeavyLossTime, if both directions have loss.
+	minHeavyLoss     = 0.2
+	maxHeavyLossTime = 700 * time.Millisecond
 	// A member is slow above minSlowTime plus peerFactor times the slow time that a majority has.
 	minSlowTime = 200 * time.Millisecond
 	peerFactor  = 3
@@ -71,7 +71,7 @@ type slowTime struct {
 	largeWriteLoad                    largeWriteLoad
 	// largeWriteTime is the used part of largeWriteBudget, which largeWriteLoad does not use.
 	largeWriteTime, largeWriteUntil time.Duration
-	// heavyLossTime rises while the loss exceeds maxSaturationLoss, and falls otherwise.
+	// heavyLossTime rises while the loss exceeds minHeavyLoss, and falls otherwise.
 	heavyLossTime time.Duration
 	// isLoad means that the links carry more than they did before they became slow, or a large write.
 	isLoad bool
@@ -144,9 +144,11 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 	return t.largeWriteTime < largeWriteBudget
 }
 
-// updateHeavyLoss reports whether the links lose more probes than any load explains.
+// updateHeavyLoss reports whether the links lose more probes than any load explains. Large writes
+// that fill the leader's links can drop half of the probes that it sends, but not those that it receives.
 func (t *slowTime) updateHeavyLoss(s *Signals, elapsed time.Duration) bool {
-	if s.CurrentHealthStatus.GetLoss() < maxSaturationLoss {
+	status := s.CurrentHealthStatus
+	if status.GetLoss() < minHeavyLoss || !status.Has(health.CodeSendLoss) || !status.Has(health.CodeReceiveLoss) {
 		elapsed = -elapsed
 	}
 	t.heavyLossTime = min(max(t.heavyLossTime+elapsed, 0), 2*maxHeavyLossTime)
