@@ -38,6 +38,8 @@ type heldAddress struct {
 	expectedCounts            [probeKindCount]int
 	heldCount                 int
 	probeCount, strandedCount int
+	// abandonedCount is the part of expectedCounts[probeNone] that recordAbandonedHold has added.
+	abandonedCount int
 	// The last times at which a probe ended with a GOAWAY, redirected a call, and missed a waiting client.
 	probeTime, redirectTime, missTime time.Time
 	// moveTime is set by trackMovingStreams.
@@ -93,9 +95,23 @@ func (t *holdTable) expectConnection(key clientKey, kind probeKind) {
 	}
 }
 
+// recordAbandonedHold follows a connection that its client closed well before gRPC's connect timeout. That may have
+// begun during a pause of the listener, so the client is expected once more. A second such connection shows that the
+// expected client is gone, and that new ones with short timeouts are held instead, each of which would renew the hold.
+func (t *holdTable) recordAbandonedHold(key clientKey, held hold) {
+	if !held.wasAbandoned {
+		t.update(key, func(address *heldAddress) {
+			address.expectedCounts[probeNone]++
+			address.abandonedCount++
+		})
+	}
+}
+
 // hold describes one held connection.
 type hold struct {
 	lastProbe probeKind
+	// wasAbandoned means that recordAbandonedHold has caused this hold.
+	wasAbandoned bool
 	// The connection is not held beyond the closing of either channel.
 	released, inputEnded <-chan struct{}
 	// probeRequest is that of holdTable at the start of the hold.
@@ -118,7 +134,11 @@ func (t *holdTable) beginHold(key clientKey) (hold, bool) {
 		if count > 0 {
 			counts[kind]--
 			address.heldCount++
-			return hold{lastProbe: probeKind(kind), released: address.released, probeRequest: *t.probeRequest.Load()}, true
+			wasAbandoned := probeKind(kind) == probeNone && address.abandonedCount > 0
+			if wasAbandoned {
+				address.abandonedCount--
+			}
+			return hold{lastProbe: probeKind(kind), wasAbandoned: wasAbandoned, released: address.released, probeRequest: *t.probeRequest.Load()}, true
 		}
 	}
 	return hold{}, false
@@ -155,6 +175,7 @@ func (t *holdTable) recordProbe(key clientKey, isStranded bool) {
 		close(address.released)
 		address.released = make(chan struct{})
 		clear(address.expectedCounts[:])
+		address.abandonedCount = 0
 	}
 	if address.strandedCount == minStrandedCount || address.probeCount == minStrandedCount*strandedRatio {
 		address.probeCount, address.strandedCount = 0, 0
@@ -204,9 +225,13 @@ func (d *drain) holdConnection(conn *Connection) (*probe, error) {
 	defer d.frontend.heldCount.Add(-1)
 	inputEnded, stopWatching := conn.socket.watchInput()
 	held.inputEnded = inputEnded
+	startTime := time.Now()
 	next, isHeld := d.waitForProbe(key, held)
-	switch {
-	case stopWatching() != nil || isHeld && next == nil:
+	switch isClosed := stopWatching() != nil; {
+	case isClosed && time.Since(startTime) < d.timing.repeatedHold:
+		d.holds.recordAbandonedHold(key, held)
+		return nil, errHoldExpired
+	case isClosed || isHeld && next == nil:
 		d.holds.expectConnection(key, probeNone)
 		return nil, errHoldExpired
 	case isProxyInput(conn.socket.readAhead):

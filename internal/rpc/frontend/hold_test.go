@@ -70,3 +70,35 @@ func FuzzIsProxyInput(f *testing.F) {
 		}
 	})
 }
+
+// The client that got the GOAWAY has exited, or was served because another connection arrived first.
+func TestClientsWithShortTimeoutsAreNotHeldForever(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.drainRawClient()
+	for range 2 {
+		client := testhttp2.Dial(t, f.drained.address)
+		f.waitForHeld(1)
+		client.Conn.Close()
+		f.waitForHeld(0)
+	}
+	addedCount := f.drained.CountAddedConnections()
+	testhttp2.Dial(t, f.drained.address)
+	f.waitUntil("the third connection is served or held", func() bool {
+		return f.drained.CountAddedConnections() > addedCount || f.drained.CountHeldConnections() > 0
+	})
+	if f.drained.CountHeldConnections() > 0 {
+		t.Error("a third connection is held after two were closed early")
+	}
+}
+
+func TestClientIsHeldAgainAfterEachConnectTimeout(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.drained.timing.minHold, f.drained.timing.repeatedHold = time.Hour, 0
+	f.drainRawClient()
+	for range 4 {
+		client := testhttp2.Dial(t, f.drained.address)
+		f.waitForHeld(1)
+		client.Conn.Close()
+		f.waitForHeld(0)
+	}
+}
