@@ -37,6 +37,13 @@ At `17ae62a8`, before these changes, with a warm-up of 11 s. The reference cells
 Several cells are worse, and none of them is explained yet. The fleet's capped leader may suffer from the shorter retransmission timeout. With 3,000 agents on a busy machine it had 2,839, 2,381 and 9,928 slow writes against 1,637 and 987, but the generator's lag was 122-729 ms against 12-40 ms. Its starved leader was replaced only after 717 ms, against 295 ms.
 The second capped member at the reference load drained after 2.6 s, against 0.9 s.
 
+The suspicion about the retransmission timeout was not confirmed. The fleet's capped leader then ran three alternating pairs at `253ede3a`, with priority on a busy machine and no steal:
+
+| Sockets with the 45 ms timeout | Slow writes | Failed calls | Late streams |
+|---|---|---|---|
+| All | 4,672, 5,529, 2,916 | 0, 1, 2 | 0, 0, 0 |
+| Only lossy ones, as before | 4,273, 3,675, 5,231 | 1, 1, 3 | 0, 0, 6 |
+
 ## Loss
 
 A follower drained after 610-650 ms, although its probes had shown the loss after about 200 ms. Meanwhile its sockets filled and TCP backed off.
