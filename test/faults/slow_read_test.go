@@ -63,3 +63,20 @@ func TestCorruptedValueIsRepairedOverSlowLink(t *testing.T) {
 	c.NewClient(member).Watch(c.ctx, large.key, clientv3.WithRev(large.revision))
 	c.waitForRepair(member, 1)
 }
+
+func TestCorruptedValueThatAPeerSuppliedDuringAHangIsRepaired(t *testing.T) {
+	c := startValueCluster(t, 3)
+	member := c.Members[0]
+	member.Kill()
+	c.flipByte(member, c.old[0])
+	c.flipByte(member, c.old[2])
+	c.StartMembers(member)
+	c.SetFault(member, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
+	// The first read times out. The others go to the peers without a read of the disk.
+	client := c.NewClient(member)
+	for _, version := range c.old {
+		c.requireValue(client, version)
+	}
+	c.SetFault(member, harness.Fault{})
+	c.waitForRepair(member, 2)
+}

@@ -13,25 +13,48 @@ type Scrubber struct {
 
 // Step reads one batch of the values of s, with no lock held. After an error it may be called again, and skips that batch.
 func (c *Scrubber) Step(s *Store) (isDone bool, err error) {
-	var items []item
+	var batch scrubBatch
 	x, err := s.beginSession(modeInspect)
-	if byteCount := 0; err == nil {
+	if err == nil {
 		isDone = x.scanTable(&c.nextID, func(_ uint32, version *versionRecord) bool {
-			if len(items) == scrubStepValues || byteCount >= scrubStepBytes {
+			if batch.isFull() {
 				return false
 			}
-			if version.length > 0 && version.condition == conditionIntact {
-				x.verifyVersion(version)
-				items, byteCount = append(items, item{record: *version}), byteCount+int(version.length)
-			}
+			batch.addVersion(&x, version)
 			return true
 		})
 	}
 	x.end()
+	if err != nil {
+		return false, err
+	}
+	return isDone, c.checkValues(s, batch.items)
+}
+
+// scrubBatch is the values that one step reads.
+type scrubBatch struct {
+	items     []item
+	byteCount int
+}
+
+func (b *scrubBatch) isFull() bool {
+	return len(b.items) == scrubStepValues || b.byteCount >= scrubStepBytes
+}
+
+// addVersion ignores a version whose value is empty or known to be corrupted.
+func (b *scrubBatch) addVersion(x *session, version *versionRecord) {
+	if version.length > 0 && version.condition == conditionIntact {
+		x.verifyVersion(version)
+		b.items = append(b.items, item{record: *version})
+		b.byteCount += int(version.length)
+	}
+}
+
+func (c *Scrubber) checkValues(s *Store, items []item) (err error) {
 	for i := 0; i < len(items) && err == nil; i++ {
 		err = ignoreTrimmedVersion(c.checkValue(s, &items[i]))
 	}
-	return isDone, err
+	return err
 }
 
 func (c *Scrubber) checkValue(s *Store, it *item) error {

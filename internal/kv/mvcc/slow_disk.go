@@ -64,6 +64,7 @@ func (f *valueFetcher) readValuesWithin(items []item, buffer *byteBuffer, timeou
 			return corrupted, err
 		}
 		remaining, peerCount, _ := f.askPeers(delayed)
+		f.skipped.addSupplied(delayed)
 		switch timeouts = timeouts[1:]; {
 		case len(remaining) == 0:
 			return corrupted, nil

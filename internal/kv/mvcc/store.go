@@ -175,6 +175,7 @@ func New(config Config) *Store {
 	}
 	s := &Store{config: config, memoryLimit: memoryLimit{maxBytes: cmp.Or(config.MemoryBytes, math.MaxInt64)}}
 	s.fetcher.store, s.loader.store, s.transfer.store = s, s, s
+	s.fetcher.skipped = skippedValues{signal: make(chan struct{}, 1), isQueued: map[changeID]bool{}}
 	s.config.ChangeRingBytes = cmp.Or(config.ChangeRingBytes, int(min(defaultChangeRingBytes, s.memoryLimit.maxBytes/ringMemoryDivisor+1)))
 	s.initialize(config.RecentHistoryBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit)
 	s.stats.TrimmedRevision = noCompaction

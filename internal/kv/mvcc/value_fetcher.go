@@ -19,6 +19,7 @@ type valueFetcher struct {
 	store       *Store
 	peers       atomic.Pointer[Peers]
 	timedValues atomic.Pointer[TimedValues]
+	skipped     skippedValues
 	// extraDecoderCount counts the goroutines that decodeValues has running.
 	extraDecoderCount atomic.Int32
 }

@@ -121,11 +121,12 @@ func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
 func (n *node) run() {
 	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
 	var workers sync.WaitGroup
+	scrubber := valueScrubber{n.machine.Store(), n.logger}
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory,
-		valueScrubber{n.machine.Store(), n.logger}.run,
+		scrubber.run, scrubber.verifySkippedValues,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

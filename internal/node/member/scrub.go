@@ -34,6 +34,21 @@ func (s valueScrubber) run(ctx context.Context) error {
 	return nil
 }
 
+// verifySkippedValues reads the local copies of the values that peers supplied because the disk was slow.
+// Clients have asked for those, so it may use half of the disk's time.
+func (s valueScrubber) verifySkippedValues(ctx context.Context) error {
+	for pause := minScrubPause; wait.Sleep(ctx, pause) == nil; {
+		stepStartTime := time.Now()
+		// The next pass reads the values of a step that failed.
+		isDone, _ := s.store.ScrubSkippedValues()
+		pause = min(max(time.Since(stepStartTime), minScrubPause), maxScrubPause)
+		if isDone {
+			wait.ForSignal(ctx, s.store.GetSkippedValueSignal())
+		}
+	}
+	return nil
+}
+
 func (s valueScrubber) runPass(ctx context.Context) {
 	var pass mvcc.Scrubber
 	var lastErr error
