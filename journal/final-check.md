@@ -310,3 +310,25 @@ it permitted 801 queued events of 2 KB, but only 1 MiB. Its second check now per
 
 Only read: the low-memory guard, which also needs an index far beyond its quota, and a probe during an import. Not reached: huge pages under a cgroup's limit or before Linux 6.1,
 collections on all members at once, and a cluster with members of 0.4.0.
+
+## The bounded feed, admission and the standby in another zone
+
+A model that had not written them tested these from 83bf1d5e on. It found no loss and no wrong answer, and three regressions against abf05e5c:
+bugs [1140](bugs/bug-1140-unread-responses-hold-the-gate.md) and [1141](bugs/bug-1141-replicas-isolated-from-their-group.md) are fixed, and [1142](bugs/bug-1142-full-sources.md) is open.
+
+| Subject | What ran | Result |
+|---|---|---|
+| Records | `test/chaos` with replicas (seeds 1140 and, after the fixes, 1141), the Go package, both with two zones, and the package on etcd: 408,228 operations | No violation |
+| Feed | In the consensus tests, a frozen, lagging or delayed source in five layouts of 16 to 32 replicas; cut links between replicas, also on real processes | Bugs 1141 and 1142 |
+| Floods | 6,000 callers on 60 connections with renewals, scans, cancellations and malformed `steadykv-rejected` values, directly and through a proxy, with the race detector | No rejected put took effect, no acknowledged one was lost, no renewal failed, and every connection answered afterwards |
+| Paused input | A member built to pause after every call: that flood, and 20,000 puts each with and without TLS | No connection stayed paused |
+| Zones | The model of `hedging`: rolling kills and hangs, and two flapping members, in six layouts that include one zone, none and a mix | No failed call; every client returned and stopped dialing |
+| Bug 930 | Each caller of `finishWait` was read, and the fix was reverted | None uses the call afterwards; the test fails without the fix |
+
+Limits that these runs showed:
+
+- A light load on a flooding connection is not protected: 41-49% of its puts were rejected, and 41% at abf05e5c.
+- If two members in different zones are delayed together, a client with both has no comparison. With a zone for each member and one preferred, 13% of its writes took over 100 ms, against 5% without zones.
+
+The tests that these commits changed are as strict as before. Only read: any client can multiply its own calls in `top` by 4,097 with `steadykv-rejected`, which affects no admission;
+CPU steal raises the window's target by at most 200 ms. Not reached: memory under real steal, a starved fleet with the fix of bug 1141, and members of 0.4.0.
