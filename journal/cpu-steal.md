@@ -83,7 +83,7 @@ No run changed the leader, drained a member or lost a lease. The members used 98
 | 100,000 | 50,300 | 0.92 | 680 | 1 |
 | 150,000 | 45,200 | **0.83** | 762 | 3 |
 
-The last row misses 0.9. Its CPUs also rejected 105,000 writes and 21,000 reads a second, whose [cost](floods.md#open) is the likely limit.
+The last row misses 0.9. Its CPUs also rejected 105,000 writes and 21,000 reads a second, whose [cost](floods-full-size.md#open) is the likely limit.
 
 ## The peak
 
