@@ -109,6 +109,31 @@ func TestBackupsOutlastPeriodWithWrongClock(t *testing.T) {
 	}
 }
 
+func TestFullBackupWithWrongTimeDoesNotExpireBaseOfRetentionPeriod(t *testing.T) {
+	store, now := Directory(t.TempDir()), testTime.Add(2*time.Hour)
+	parent := timeline{startTime: testTime, clusterID: 1}
+	revision := addObjects(t, store, parent, 10, testTime)
+	recent := object{timeline: parent, time: now.Add(-time.Minute), startIndex: uint64(revision), endIndex: uint64(revision + 10), revision: revision + 10}
+	if err := store.Put(t.Context(), recent.getName(), strings.NewReader("")); err != nil {
+		t.Fatal(err)
+	}
+	addObjects(t, store, parent, recent.revision, time.Date(1970, 1, 1, 0, 0, 0, 0, time.UTC))
+	if err := removeExpired(t.Context(), store, now, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	if plan, err := MakePlan(t.Context(), store, Target{Time: recent.time}); err != nil || plan.Revision != recent.revision {
+		t.Errorf("the plan is %+v with error %v, expected revision %d", plan, err, recent.revision)
+	}
+
+	addObjects(t, store, timeline{startTime: now, clusterID: 2}, 100, now)
+	if err := removeExpired(t.Context(), store, now.Add(24*time.Hour), time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	if objects, err := parent.listAllObjects(t.Context(), store); err != nil || len(objects) > 0 {
+		t.Errorf("the expired timeline has the objects %+v with error %v, expected none", objects, err)
+	}
+}
+
 func TestLatestStateIsInNewTimelineAfterClockWentBack(t *testing.T) {
 	store := Directory(t.TempDir())
 	revision := addObjects(t, store, timeline{startTime: testTime, clusterID: 1}, 10, testTime, testTime.Add(2*time.Hour))

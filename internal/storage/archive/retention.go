@@ -40,16 +40,19 @@ func (t timeline) listExpired(ctx context.Context, store Store, fulls []object, 
 	if err != nil {
 		return nil, err
 	}
-	baseIndex := -1
+	baseIndex, lastBeforeHorizonIndex := -1, -1
 	for index, full := range fulls {
 		// A later one with an earlier time was written under a wrong clock. So was one after now, which must not stop retention.
 		if !full.time.After(horizon) {
-			baseIndex = index
+			lastBeforeHorizonIndex = index
+			if baseIndex < 0 || !full.time.Before(fulls[baseIndex].time) {
+				baseIndex = index
+			}
 		} else if !full.time.After(now) {
 			break
 		}
 	}
-	if baseIndex == len(fulls)-1 && (hasLaterFull || len(fulls) == 0) {
+	if lastBeforeHorizonIndex == len(fulls)-1 && (hasLaterFull || len(fulls) == 0) {
 		last, _, err := t.findLastObject(ctx, store)
 		if err != nil {
 			return nil, err
