@@ -26,7 +26,7 @@ A durable host record would make a reinstalled release wait for the pods of the 
 A testing model lost the first of three volumes and scaled to one pod, which then served an empty cluster. The first fix founded none while a claim beyond the count was older than the first pod's.
 That missed a volume that is emptied under the same claim, and claims without the selector's labels.
 
-Now any claim beyond the count blocks, unless it is pending, and claims are found by name. An installation that is scaled down because its last pods found no node still starts if its storage class binds at the first use.
+Now any claim beyond the count blocks, unless it is pending and names no volume or data source, and claims are found by name. An installation that is scaled down because its last pods found no node still starts if its storage class binds at the first use.
 With immediate binding, the operator deletes the claims that the log names. The loss of the only volume that exists looks like an installation.
 
 ## Tests

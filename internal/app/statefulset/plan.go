@@ -23,11 +23,11 @@ func (p *pod) readStartPlan(ctx context.Context) (plan startPlan, err error) {
 	return plan, err
 }
 
-// findExcessClaim returns the name of a claim beyond replicaCount that has had a volume, or "".
-// A pending claim has no data, so it does not block an installation that is scaled down because its last pods found no node.
+// findExcessClaim returns the name of a claim beyond replicaCount that may have data, or "".
+// A new pending claim has none, so it does not block an installation that is scaled down because its last pods found no node.
 func findExcessClaim(claims []claim, replicaCount int) string {
 	for _, c := range claims {
-		if c.ordinal >= replicaCount && c.Status.Phase != claimPhasePending {
+		if c.ordinal >= replicaCount && c.mayHaveData() {
 			return c.Metadata.Name
 		}
 	}

@@ -2,7 +2,7 @@
 // The invariants are:
 //
 //   - An empty pod lists every pod as an initial member, so it forms no cluster while another has data or does not answer.
-//     Nor does it while a claim beyond the replica count has a volume.
+//     Nor does it while a claim beyond the replica count has a volume or a data source.
 //   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
 //   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it.
 //   - A pod with data starts without the Kubernetes API.

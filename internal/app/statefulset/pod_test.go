@@ -143,6 +143,21 @@ func TestStartPlanNamesExcessClaimWithVolume(t *testing.T) {
 	}
 }
 
+func TestPendingClaimWithDataSourceIsExcess(t *testing.T) {
+	for spec, expected := range map[string]string{
+		`{"storageClassName":"local"}`:        "",
+		`{"volumeName":"retained"}`:           "data-kv-1",
+		`{"dataSource":{"name":"backup"}}`:    "data-kv-1",
+		`{"dataSourceRef":{"name":"backup"}}`: "data-kv-1",
+	} {
+		pending := claim{ordinal: 1}
+		require.NoError(t, json.Unmarshal([]byte(`{"metadata":{"name":"data-kv-1"},"status":{"phase":"Pending"},"spec":`+spec+`}`), &pending))
+		if actual := findExcessClaim([]claim{pending}, 1); actual != expected {
+			t.Errorf("spec %s: findExcessClaim returned %q, expected %q", spec, actual, expected)
+		}
+	}
+}
+
 func TestEmptyPodStartsNoServer(t *testing.T) {
 	for name, podName := range map[string]string{"beyond the replica count": "kv-1", "beside an excess claim": "kv-0"} {
 		t.Run(name, func(t *testing.T) {

@@ -53,8 +53,17 @@ func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
 
 type claim struct {
 	Metadata struct{ Name string }
-	Status   struct{ Phase string }
-	ordinal  int
+	Spec     struct {
+		VolumeName                string
+		DataSource, DataSourceRef *struct{}
+	}
+	Status  struct{ Phase string }
+	ordinal int
+}
+
+// mayHaveData is true for a pending claim that names a volume or a snapshot, because it may be bound only when its pod starts.
+func (c claim) mayHaveData() bool {
+	return c.Status.Phase != claimPhasePending || c.Spec.VolumeName != "" || c.Spec.DataSource != nil || c.Spec.DataSourceRef != nil
 }
 
 func (r *scaleReader) readReplicaCount(ctx context.Context) (int, error) {
