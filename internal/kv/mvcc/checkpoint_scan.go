@@ -139,6 +139,7 @@ func (c *checkpointScan) loadHeads(keyIDs []uint32) []chainHead {
 	for i, keyID := range keyIDs {
 		record := c.keyTable.get(keyID)
 		latestID := recordLink(atomic.LoadUint32((*uint32)(&record.latestID))).getID()
+		c.view.store.memory.annotateAtomicLoad()
 		if int(latestID/pageRecords) >= len(c.versionTable.pages) {
 			c.view.store.mutex.runShortRead(c.copyVersionTable)
 		}

@@ -124,6 +124,37 @@ func TestCheckpointIsUnchangedByConcurrentApplyAndMaintenance(t *testing.T) {
 	}
 }
 
+// Run it with the race detector, which ignores atomic operations on the mapped records of this store.
+func TestCheckpointOfMappedStoreIsUnchangedByConcurrentApply(t *testing.T) {
+	const keyCount = 2000
+	store := newTestStore(t, Config{})
+	store.memory.heapBytes = maxHeapBytes
+	putKeys := func(roundCount int) {
+		for index := range roundCount * keyCount {
+			if _, err := store.apply(&pb.TxnRequest{Success: []*pb.RequestOp{makePut(fmt.Sprint(index%keyCount), "value")}}); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	putKeys(1)
+	expected, view := writeCheckpoint(store.OpenView()), store.OpenView()
+	defer view.Close()
+	var isDone atomic.Bool
+	var applier sync.WaitGroup
+	defer applier.Wait()
+	applier.Go(func() {
+		putKeys(15)
+		isDone.Store(true)
+	})
+	for !isDone.Load() {
+		writer := view.NewCheckpointWriter(nil)
+		writer.IncludeValueLengths()
+		if !slices.EqualFunc(listChunks(writer), expected, bytes.Equal) {
+			t.Fatal("the checkpoint differs from the one of the idle store")
+		}
+	}
+}
+
 func TestCheckpointOfClosedStoreIsRejected(t *testing.T) {
 	store := newTestStore(t, Config{})
 	store.mustApply(t, makePut("key", "value"))

@@ -298,6 +298,7 @@ func (x *index) supersedeLatest(keyID uint32, record *versionRecord) *versionRec
 	superseded.verifyChecksum()
 	record.keyID, record.previousID = keyID, head.latestID
 	id, version := x.addVersion(record)
+	x.memory.annotateAtomicStore()
 	atomic.StoreUint32((*uint32)(&head.latestID), uint32(makeRecordLink(id))) // for checkpointScan
 	x.linkLatest(version)
 	keyHash := xxhash.Sum64(x.getKey(keyID))

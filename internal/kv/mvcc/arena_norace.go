@@ -1,0 +1,7 @@
+//go:build !race
+
+package mvcc
+
+func (a *arena) annotateAtomicStore() {}
+
+func (a *arena) annotateAtomicLoad() {}
