@@ -332,3 +332,34 @@ Limits that these runs showed:
 
 The tests that these commits changed are as strict as before. Only read: any client can multiply its own calls in `top` by 4,097 with `steadykv-rejected`, which affects no admission;
 CPU steal raises the window's target by at most 200 ms. Not reached: memory under real steal, a starved fleet with the fix of bug 1141, and members of 0.4.0.
+
+## Parallel backup, restore and catch-up
+
+A model that had not written them tested these at d414b892, with the fixes of bugs 947, 949, 1015 and 1027 and the chart's guard against an empty cluster.
+It found and fixed bugs [1120](bugs/bug-1120-retention-after-wrong-clock.md), [1121](bugs/bug-1121-pending-claim-with-data.md) and [1122](bugs/bug-1122-race-report-in-checkpoint.md).
+The data had 23,000 keys of up to 160 KB, values of up to 600 KB, deletes and leases. Ranges, counts, events and leases were compared.
+
+| Subject | What ran | Result |
+|---|---|---|
+| Restore | Both formats and a conversion, from and to 0.4.0; revision gaps, and revisions up to 7 × 10^13 | Equal. 0.4.0 rejects the compact format only at cluster version 4. |
+| Backup | Beside writes and compactions, also with `-race`; 30 killed clients; damaged values | Equal, or `DataLoss` if no member has the value. No goroutine stayed. |
+| Errors | Full disks, SIGKILL and SIGINT during a restore; a truncated and a damaged file | Each failed, and left no directory that serves. |
+| Memory | 1.5 GB of compressible values of 1 MB | The peak RSS rose by 11 MB for the compact format. For etcd's it rose by 490 MB, by 460 MB with 0.8 GB of values, and by 570 MB at abf05e5c. |
+| Catch-up | Kills, compactions, an erased disk and a damaged source; with `-race`, and from and to 0.4.0 | Equal |
+| Bug 1027 | 16 writers on a follower that is paused for 72 MB of writes, with segments of 512 KiB and compactions | No write was lost or repeated. In 5 of 6 pauses it still imported, mostly after a failed read of the leader's disk, and its pending writes failed. |
+| Random faults | 200 s of `test/chaos`, seed 1, 29,060 operations; the last of its five configurations was cut short | No violation |
+
+The chart's changed tests are as strict as before, except that a scaled-down installation now starts only beside pending claims, as intended.
+The fixes of bugs 949 and 1015 were only read, and their tests run. Not reached: millions of keys, and a slow disk during a backup.
+
+### Reproductions that aborted in their set-up
+
+Three of the testers' scripts for earlier bugs abort because they expect the earlier behavior. With only that step changed, each promise held in one run.
+
+| Bug | Cause of the abort | Changed step | Result |
+|---|---|---|---|
+| 309 | It adds a voter while one of three is unreachable, which is refused: 2 of 4 voters would be active. | Add learners, and promote them | A leader is elected through the outdated member. |
+| 405 | It restores into `/var/lib/steadykv`, but the static pod uses `/var/lib/etcd`. The member refuses to start beside data in `--previous-data-dir`. | Restore into `/var/lib/etcd` | kube-apiserver serves through the running proxy. |
+| 412 | It restarts the proxy until that avoids the member on its machine, which the fix always prefers. | Keep the first proxy | Under 30% loss no call failed, the slowest took 0.38 s, the watch lagged by 0.6 s, and the scheduler kept its lock. |
+
+The four other scripts of these bugs hold with their steps unchanged. Such scripts need a `--host-record-dir` of their own, or a second run finds the records of the first and forms no cluster.
