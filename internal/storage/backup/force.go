@@ -87,7 +87,11 @@ func restoreOwnState(ctx context.Context, replacement *storage.Replacement, clus
 			logger.Info("--force-new-cluster is in progress", "phase", phase, "percent", int(100*fraction))
 		})
 	}}
-	report, err := exportOwnState(ctx, replacement, source.Path)
+	report, err := exportOwnState(ctx, replacement, source.Path, func(writtenBytes int64) {
+		progress.Do(func() {
+			logger.Info("--force-new-cluster is in progress", "phase", "exporting", "written_bytes", writtenBytes)
+		})
+	})
 	if err != nil {
 		return err
 	}
@@ -102,7 +106,7 @@ func restoreOwnState(ctx context.Context, replacement *storage.Replacement, clus
 	return replacement.Commit()
 }
 
-func exportOwnState(ctx context.Context, replacement *storage.Replacement, path string) (ExportReport, error) {
+func exportOwnState(ctx context.Context, replacement *storage.Replacement, path string, reportProgress func(writtenBytes int64)) (ExportReport, error) {
 	opened, err := replacement.OpenState()
 	if err != nil {
 		return ExportReport{}, err
@@ -116,5 +120,21 @@ func exportOwnState(ctx context.Context, replacement *storage.Replacement, path 
 		return report, fmt.Errorf("the data is unchanged, because the new cluster would lack %s; use another member, "+
 			"or restore the file of `steadykv snapshot export --allow-incomplete`", strings.Join(report.Losses, "; and "))
 	}
-	return report, CreateFile(ctx, path, func(file io.Writer) error { return WriteCompact(file, opened.Machine) })
+	return report, CreateFile(ctx, path, func(file io.Writer) error {
+		return WriteCompact(&progressWriter{destination: file, report: reportProgress}, opened.Machine)
+	})
+}
+
+// progressWriter calls report with the total size after each write.
+type progressWriter struct {
+	destination  io.Writer
+	report       func(writtenBytes int64)
+	writtenBytes int64
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	count, err := w.destination.Write(data)
+	w.writtenBytes += int64(count)
+	w.report(w.writtenBytes)
+	return count, err
 }
