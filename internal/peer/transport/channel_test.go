@@ -26,6 +26,8 @@ type linkModel struct {
 	isOrdered bool
 	// tcpBytesPerSecond, if not 0, models a TCP congestion window that is too small for the path.
 	tcpBytesPerSecond int
+	// isCapShared sends TCP's segments through the same queue as UDP packets.
+	isCapShared bool
 }
 
 type simulatedEvent struct {
@@ -120,6 +122,10 @@ func (s *simulation) flushEnd(end *simulatedEnd) {
 			end.tcpIdleAt = s.now + time.Duration(f.length)*time.Second/time.Duration(rate)
 			s.schedule(end.tcpIdleAt, func() { s.flushEnd(end) })
 		}
+		if s.model.isCapShared {
+			end.tcpIdleAt = never
+			s.schedule(s.now, func() { s.transmitSegments(end, f.length) })
+		}
 		payload := bytes.Join(c.queue.appendRange(nil, f.offset, f.length), nil)
 		end.heldFrames = append(end.heldFrames, func() {
 			s.receivePayload(end.peer, f.offset, payload)
@@ -127,7 +133,7 @@ func (s *simulation) flushEnd(end *simulatedEnd) {
 			s.flushEnd(end.peer)
 		})
 	}
-	if s.model.isTCPUp {
+	if s.model.isTCPUp && end.tcpIdleAt != never {
 		for _, action := range end.heldFrames {
 			end.lastFrameDue = max(end.lastFrameDue, s.now+s.model.roundTrip/2)
 			s.schedule(end.lastFrameDue, action)
@@ -147,6 +153,33 @@ func (s *simulation) flushEnd(end *simulatedEnd) {
 			}
 		})
 	}
+}
+
+// transmitSegments sends the last byteCount bytes of a frame through the link's queue, and repeats those that overflow it.
+func (s *simulation) transmitSegments(end *simulatedEnd, byteCount int) {
+	if byteCount == 0 {
+		end.tcpIdleAt, end.lastFrameDue = s.now, end.linkIdleAt+s.model.roundTrip/2
+		for _, action := range end.heldFrames {
+			s.schedule(end.lastFrameDue, action)
+		}
+		end.heldFrames = nil
+		s.flushEnd(end)
+		return
+	}
+	size := min(byteCount, 1448)
+	getDuration := func(rate float64) time.Duration { return time.Duration(float64(size) * float64(time.Second) / rate) }
+	if end.linkIdleAt-s.now > s.model.maxQueueDelay {
+		end.channel.observeTCPRetransmissions(s.now, end.channel.fallback.tcpRetransmissions+1)
+	} else {
+		end.linkIdleAt = max(end.linkIdleAt, s.now) + getDuration(s.model.bytesPerSecond)
+		byteCount -= size
+	}
+	// TCP's congestion control finds the capacity, or 40% of it beside UDP data, as BBR did on a token bucket.
+	rate := s.model.bytesPerSecond
+	if end.channel.path.isDegraded {
+		rate *= 0.4
+	}
+	s.schedule(s.now+getDuration(rate), func() { s.transmitSegments(end, byteCount) })
 }
 
 func (s *simulation) transmitPacket(end *simulatedEnd, data []byte) {

@@ -10,6 +10,11 @@ const (
 	// maxDatagramInactivity is how long datagrams use only UDP without an acknowledgement.
 	// It is well below every election timeout.
 	maxDatagramInactivity = 40 * time.Millisecond
+	// Copies are suspended for copySuspension if data still waits for minBacklogForSuspension after a
+	// comparisonPeriod with them. During a stall of maxStallWithoutCopies they are sent regardless.
+	copySuspension          = 10 * time.Second
+	minBacklogForSuspension = 250 * time.Millisecond
+	maxStallWithoutCopies   = 100 * time.Millisecond
 	// sparseAcknowledgementDelay is the time that a sparse link may take to carry an acknowledgement on its next datagram.
 	sparseAcknowledgementDelay = 2 * keepaliveInterval
 	// maxPongDelay is the delay, beyond two round trips, from which TCP counts as stalled.
@@ -17,8 +22,9 @@ const (
 )
 
 // tcpFallback protects a link from faults that affect only UDP, such as a firewall's
-// rate limit. Overdue data and datagrams are copied to TCP at once, which is harmless
-// if TCP is no better. If TCP then makes most of the progress, it takes over.
+// rate limit. Overdue data and datagrams are copied to TCP at once. If TCP then
+// makes most of the progress, it takes over. If UDP does and a backlog remains, the copies of data are
+// suspended: on a capped link they take half of the capacity, and cause the loss that prolongs them.
 type tcpFallback struct {
 	// isUDPInferior keeps all traffic on TCP, until UDP recovers or TCP stalls.
 	isUDPInferior bool
@@ -26,8 +32,9 @@ type tcpFallback struct {
 	isSparse bool
 
 	// TCP has yet to send the stream's range [copyOffset, copyEnd) while the channel uses UDP.
-	copyOffset, copyEnd uint64
-	lastOverdueCheck    time.Duration
+	copyOffset, copyEnd  uint64
+	lastOverdueCheck     time.Duration
+	copiesSuspendedUntil time.Duration
 	// unconfirmedSince is when the first datagram after the last acknowledgement was sent, or never.
 	unconfirmedSince time.Duration
 
@@ -78,14 +85,17 @@ func (c *channel) copyOverdueData(now time.Duration) {
 		return
 	}
 	c.fallback.lastOverdueCheck = now
-	isStalled := now-c.lastProgress >= c.getDeliveryLimit()+c.detector.roundTrip.smoothed
+	stallDuration := now - c.lastProgress - c.getDeliveryLimit() - c.detector.roundTrip.smoothed
+	isStalled := stallDuration >= 0
 	if isStalled {
 		c.fallback.lastUDPDelay = now
 	}
 	if isStalled || c.detector.lossRate >= minLossForReduction {
 		c.size.requestSearch()
 	}
-	if c.isUDPImpaired(now) {
+	if now < c.fallback.copiesSuspendedUntil && stallDuration < maxStallWithoutCopies {
+		c.fallback.copyEnd = min(c.fallback.copyEnd, c.fallback.copyOffset)
+	} else if c.isUDPImpaired(now) {
 		c.fallback.copyEnd = c.queue.end
 	}
 }
@@ -151,6 +161,10 @@ func (c *channel) compareProgress(now time.Duration) {
 	if isOngoing && f.lastTCPStall < f.comparisonStart && (hasTCPDeliveredMore || udp.lostCount > udp.deliveredCount) {
 		f.isUDPInferior = true
 		c.resetPacketSize(now)
+	}
+	hasBacklog := c.queue.getOldestAge(now) > c.getDeliveryLimit()+minBacklogForSuspension
+	if c.path.isDegraded && hasBacklog && !hasTCPDeliveredMore && !f.isUDPInferior && f.comparisonStart >= f.copiesSuspendedUntil {
+		f.copiesSuspendedUntil = now + copySuspension
 	}
 	c.startComparison(now)
 }
