@@ -65,6 +65,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Backups in etcd's format](etcd-format.md)
 - [The serial stages of backup, restore and catch-up](bulk-transfer.md)
 - [Continuous backup](continuous-backup.md)
+- [Recovery procedures at 8 GB](recovery-at-8-gb.md)
 - [Exporting the last copy](read-only-export.md)
 
 ## Peers and health
