@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/watch"
 )
@@ -67,6 +69,13 @@ func TestLargeDeleteReachesWatchesWithoutBeingQueued(t *testing.T) {
 	requireQueueLimits(0)
 	addWatches() // resumed
 	// The two narrow watches catch up in the background, and may have queued their own events.
+	requireQueueLimits(800 + 1)
+	// The next step unloads that excess, although no client reads.
+	for stats := f.hub.Stats(); stats.LaggingWatchers > 0 || stats.QueuedBytes > maxTotalBytes; stats = f.hub.Stats() {
+		if wait.Sleep(f.ctx, time.Millisecond) != nil {
+			t.Fatalf("stats=%+v, expected no lagging watcher and at most %d queued bytes", stats, maxTotalBytes)
+		}
+	}
 	requireQueueLimits(800 + 1)
 	for _, check := range checks {
 		check()
