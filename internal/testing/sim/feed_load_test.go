@@ -16,6 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/storage"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // The scenario of bug 931 has 1/feedLoadScale of the bytes of the target load, and of all byte limits.
@@ -176,5 +177,19 @@ func TestStarvedLearnersDelayNoCommit(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestLongPauseOfAllLearnersDelaysNoCommit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1160, "at the voters")
+	const pauseDuration, maxVoterLatency = 1300 * time.Millisecond, 300 * time.Millisecond
+	result := runFeedLoad(t, 1, func(s *simulation, _ time.Duration) {
+		for _, h := range s.hosts[feedLoadVoterCount:] {
+			h.schedule(500*time.Millisecond, func() { h.pauseFor(pauseDuration) })
+		}
+	})
+	if getPercentile(result.voterLatencies, 99) > maxVoterLatency {
+		t.Errorf("%v; expected a p99 of at most %v at the voters", result, maxVoterLatency)
 	}
 }
