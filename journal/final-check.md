@@ -363,3 +363,20 @@ Three of the testers' scripts for earlier bugs abort because they expect the ear
 | 412 | It restarts the proxy until that avoids the member on its machine, which the fix always prefers. | Keep the first proxy | Under 30% loss no call failed, the slowest took 0.38 s, the watch lagged by 0.6 s, and the scheduler kept its lock. |
 
 The four other scripts of these bugs hold with their steps unchanged. Such scripts need a `--host-record-dir` of their own, or a second run finds the records of the first and forms no cluster.
+
+## The late fixes
+
+A model that had not written them reviewed these at 17dc42ff and bfa309a7. It found no loss, wrong answer, crash or hang. [Bug 1160](bugs/bug-1160-long-pause-of-all-replicas.md) is open.
+
+| Subject | What ran | Result |
+|---|---|---|
+| Isolated replicas (ad1fc411) | Simulation: 40 replicas with 60% steal in pauses of up to 1.5 s, with the flag and with sources that ignore it; eight seeds | A voter sent 5.8-6.6 copies against 5.6-6.4, and the voters' p99 was 30-52 ms against 28-44 ms. Bug 931 did not return |
+| Held watches (c8fe6064) | clientv3 created 6,015 watches on a lagging follower across six revocations, 720 of them after one, with progress requests and the race detector | None of the 720 got an event or progress; every channel closed |
+| Values from peers (f62810f7) | Three times 150 reads and a compaction during a hang of the disk, then a defragmentation or SIGTERM, with the race detector | Correct values, no report of corruption, an exit after 6 s |
+| Loss under large writes (a6f1cdc8) | Links of 16 MiB/s, a loop of 1 MiB puts, and then 30% loss on the leader; one run each | No failed put. Two-way loss: a new leader within 3.7 s. Outbound loss: none in 20 s, at an unchanged rate (bug 602) |
+
+`TestLargeDeleteReachesWatchesWithoutBeingQueued` was wrong before 316981bc: a stream may exceed its share by one step. It now also requires that the queues return to `MaxTotalBytes` while no client reads.
+The changed test of a6f1cdc8 is weaker, because that commit withdrew the handoff for outbound loss. The old case remains as an expected failure, and is a listed regression against 0.4.0.
+
+Only read: 7a9ee611, 29f500e5, 96ef3fe3, befdb388, abe106d6, 3db86692 and 8a3f4a3e. Release 0.4.0 has no feed requests, which alone carry the new flag.
+After 8a3f4a3e, a rate limit on UDP that begins while copies are suspended may go unmasked for up to 10 s. Not reached: a starved fleet of real replicas, and the scrubber's queue during an import.
