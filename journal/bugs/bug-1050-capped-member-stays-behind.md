@@ -1,4 +1,4 @@
-# Bug 1050: a member on a capped link stays behind after its import (fixed, except on starved CPUs)
+# Bug 1050: a member on a capped link stays behind after its import (partly fixed)
 
 **Found by** `steadykv-bench catch-up --scale 0.1 --link-rate 5000000 --baseline-fsync --compaction-interval 90s --empty-disk`, on a machine that other work often starved.
 
@@ -20,14 +20,16 @@ Five runs of five failed, one of them of release 0.4.0. No response was wrong.
 |---|---|---|
 | 300 s, beside tests and backups | Not ready: the log at 2.1-3.2 MB/s, and 30,714 revisions behind | Not ready: served until the starvation grew, then the log at 4.1-4.4 MB/s, and 9,575 behind |
 | 330 s | | Voter after 69 s, history complete after 173 s, `/readyz` after 204 s; five kills, equal hashes |
+| 240 s, beside a lint run | Not ready: 17,167 revisions behind | Not ready: served after about 105 s, fell 7,503 revisions behind, and was promoted again after about 230 s |
 
 In the channel's simulation, the median goodput of 40 seeds rose from 0.59 to 0.94 of the capacity, and the lowest from 0.54 to 0.79. The full size was not run again.
 
 **Cost.** A rate limit on UDP alone that begins during a suspension is masked up to 10 s later. So is one beside which TCP delivered nothing for a second.
 
-**Left.** The first second of a backlog, and one in eleven after that, can still have copies. If TCP takes over, the channel returns to UDP every few seconds and repeats that second;
+**Left.** Two of the three runs with the fix timed out. In both, the link carried as little as 3.3 to 3.7 MB/s for 40 s, which suggests starved CPUs. No run had an idle machine.
+The first second of a backlog, and one in eleven after that, can still have copies. If TCP takes over, the channel returns to UDP every few seconds and repeats that second;
 a simulated TCP that takes half of the link reached 0.69 to 0.90.
 
-**Wrong guesses.** Entry forwarding was on in only three of the five runs. Suspending copies only while both protocols lose packets gave 0.52 to 0.85 in the simulation, because stalls start them too.
+**Wrong guesses.** Entry forwarding was on in only three of the five runs. Suspending copies only while both protocols lose packets gave 0.52 to 0.85 in an earlier form of the simulation, because stalls start them too.
 
 **Test.** `TestChannelDrainsBacklogUnderSharedCap`, which fails without the fix. Its simulated TCP takes 40% of the link beside UDP, as the real one did.
