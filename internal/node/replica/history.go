@@ -41,7 +41,9 @@ func (r *Replica) ListHistorySources() (ids []uint64) {
 func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.serving.mode != routing.ModeServe && r.serving.reason != routing.CauseDrained || r.serving.signals.Lag > maxBackfillLag
+	// These causes are hold-downs that outlast the lag. Any new lag replaces them with another cause.
+	isHeldDown := r.serving.reason == routing.CauseDrained || r.serving.reason == routing.CauseLoss
+	return r.serving.mode != routing.ModeServe && !isHeldDown || r.serving.signals.Lag > maxBackfillLag
 }
 
 // listHistoryHolders returns the members that report complete history, this one included.
