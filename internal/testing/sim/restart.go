@@ -170,11 +170,15 @@ func (s *simulation) isHealed() bool {
 	return s.faults.isStopped && !s.faults.isPermanent && !slices.Contains(s.listMembers(), nil)
 }
 
-// isBlockedOnlyByStaleLog reports whether every member runs without a fault, a stale disk alone has the longest log,
+// isBlockedOnlyByStaleLog reports whether every member runs without a fault, only stale disks have the longest log,
 // and the other disks are no quorum.
 func (s *simulation) isBlockedOnlyByStaleLog() bool {
+	isStale := map[uint64]bool{}
+	for _, h := range s.hosts {
+		isStale[h.id] = h.process != nil && h.process.status.DiskStatus == raft.DiskStale
+	}
 	return s.isHealed() && slices.ContainsFunc(s.hosts, func(h *host) bool {
-		return h.findBlockingMember(nil) == h.id && !s.hasQuorumWithoutStaleDisks(h.process.status.Configuration)
+		return h.findBlockingMember(isStale) == h.id && !s.hasQuorumWithoutStaleDisks(h.process.status.Configuration)
 	})
 }
 
