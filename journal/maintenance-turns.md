@@ -81,3 +81,12 @@ The scan now divides a long chain at its skip links, and prefetches the sections
 A longer period would break the goal for a restart, so only incremental checkpoints remove the conflict. Letting an overdue member proceed only while a minority is busy was considered, and not built.
 
 A run of the target's writes on one member with five-minute compaction failed. The member and the generator shared six processors with other work, got four, and served under 11,000 writes/s from the start.
+
+A second run, at `17f67732`, had priority on all 32 CPUs, while tests at a lower priority kept the load average at 50-270. It lasted 11 minutes, with two compactions, of which the second removed 22 million versions.
+The member had the target's keys, writes and leases, and a fifth of its reads and watches.
+
+    steadykv-bench run --members 1 --data-root /dev/shm --keys 10000000 --write-rate 75000 --read-rate 3000 --list-rate 0.2 --watches 300000 --wide-watches 1 \
+      --leases 200000 --value-size 256 --duration 11m --warmup 5s --cooldown 0s --baseline-fsync --lean-client
+
+No call failed. Write p99 was 34 ms and watch p99 40 ms, with no steal and a generator lag of 3 ms. One second had a write p99 over 100 ms, at 113 ms, while the machine was busiest.
+In the minute after the second compaction, each 5 s had a p99 of 15-20 ms. The member reached 9.8 GB of memory and 23.5 GB of disk, and the disk use had not levelled off.
