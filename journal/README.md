@@ -146,6 +146,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 
 ## Measurements
 
+- [Final figures](final-figures.md)
 - [Benchmark method](benchmark.md)
 - Full tables of earlier commits: [reference load](figures/benchmarks.md), [faults](figures/faults.md), [beside etcd](figures/performance.md), [fleet](figures/fleet.md), [scale](figures/scale.md)
 - [The lean load generator](lean-generator.md)

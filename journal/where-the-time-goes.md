@@ -105,6 +105,40 @@ Two members' disks stall, and the zones are 2 ms apart. During a stall all three
 
 **In the second run about 15% of the writes failed,** and over 1% of the reads, with no CPU steal. Its errors were not kept.
 
+## Repeated on the final code
+
+Three runs of `57afafbf` on an idle machine, with at most 0.1% CPU steal ([all rows](final-figures.md)). No call failed, in the slow zone either, so the failures above remain unexplained.
+Only the slow zone ran with `--breakdown`. The limits are those derived above, and the ratios are of the median run.
+
+| | Run 1 | Run 2 | Run 3 | Limit | Ratio |
+|---|---|---|---|---|---|
+| Write | 8.7 / 14.3 | 8.6 / 13.7 | 8.6 / 14.0 | 4.4 / 8.5 | 2.0 / 1.6 |
+| Its watch event | 9.2 / 15.5 | 9.1 / 15.0 | 9.1 / 15.1 | The same | 2.1 / 1.8 |
+| Renewal | 6.2 / 13.6 | 6.1 / 12.9 | 6.1 / 12.5 | 0.6 | 10 at p50 |
+| CPU per write, five members | 0.180 | 0.174 | 0.171 | 0.077 | 2.3 |
+| Write in the slow zone | 12.7 / 22.5 | 12.7 / 22.8 | 12.8 / 23.3 | 8.7 / 16 | 1.5 / 1.4 |
+
+| Phase in the slow zone | Run 1 | Run 2 | Run 3 | Cause of the slowest 1%, % |
+|---|---|---|---|---|
+| Generator's lag | 0.32 / 1.66 | 0.32 / 1.62 | 0.32 / 1.78 | 0-1 |
+| Client's send to member's read | 0.78 / 2.02 | 0.77 / 1.98 | 0.78 / 2.11 | 0-1 |
+| Read to handler | 0.15 / 0.47 | 0.15 / 0.48 | 0.15 / 0.52 | 0 |
+| Admission and encoding | 0.01 / 0.03 | 0.01 / 0.04 | 0.01 / 0.03 | 0 |
+| Proposer's batch | 0.28 / 1.62 | 0.27 / 1.65 | 0.28 / 1.71 | 1-2 |
+| Forwarding, to the leader's append | 1.62 / 3.90 | 1.62 / 3.94 | 1.62 / 3.97 | 6-9 |
+| Replication | 1.41 / 3.39 | 1.39 / 3.39 | 1.44 / 3.49 | 4-5 |
+| Sync in progress | 1.55 / 7.49 | 1.55 / 8.00 | 1.55 / 8.00 | 40-48 |
+| Write and sync | 2.50 / 8.32 | 2.50 / 8.45 | 2.50 / 8.70 | 25-30 |
+| Acknowledgement | 1.31 / 3.33 | 1.30 / 3.04 | 1.33 / 3.10 | 0-2 |
+| Commit notice | 1.36 / 3.14 | 1.34 / 3.20 | 1.36 / 3.17 | 2-3 |
+| Applier's queue | 0.44 / 2.37 | 0.44 / 2.30 | 0.46 / 2.53 | 4-6 |
+| Apply | 0.09 / 0.34 | 0.09 / 0.34 | 0.09 / 0.36 | 0 |
+| Result to handler | 0.21 / 1.66 | 0.23 / 1.74 | 0.23 / 1.84 | 0-1 |
+| Response, to the client's read | 0.50 / 1.97 | 0.50 / 2.00 | 0.51 / 2.08 | 0-1 |
+
+There the fastest 90% of the writes spent 1% of their time computing, 31-32% sending and 21-22% on the disk, and waited 14% for the sync in progress, 24% for a batch and 8% for a processor.
+The syncs caused 70-73% of the slowest writes, because all three healthy disks must sync during a stall.
+
 ## Thirty minutes
 
 `abf05e5c` ran the target load for 30 minutes on loopback, without a fault, with a compaction every minute and 1% CPU steal. Builds and tests at a lower priority shared 8 of the CPUs.
