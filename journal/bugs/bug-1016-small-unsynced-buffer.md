@@ -1,6 +1,6 @@
 # Bug 1016: with buffers of a few KiB, simulated members keep changing their serving mode (open)
 
-- **Found by** simulator seed 965835, at 87cf6b3b and at 65797608. The long check at 7a9ee611 added seeds 1799566175079, 1799566190352 and 1799566193994.
+- **Found by** simulator seed 965835, at 87cf6b3b and at 65797608. The long check at 7a9ee611 added seeds 1799566175079, 1799566190352 and 1799566193994. Seeds 1799566967835 and 1799566973004 at a850d27c have the same log size and repeated imports.
   It was not tried on real processes, whose flags permit no unsynced buffer below 16 MiB and no log in memory below 64 KiB.
 - **Symptom.** For 10 s after the last fault, there is no moment at which all members serve with their whole history. Writes succeed, and no safety check fails.
 - **Cause.** The later seeds all have an unsynced buffer of 8 KiB, a log of 4 KiB, values of up to 1,500 bytes, syncs of 15 ms, and three or four permanent learners.

@@ -16,3 +16,12 @@ func TestMembersServeAgainWithSmallUnsyncedBuffer(t *testing.T) {
 		}
 	}
 }
+
+// Any change of the schedule can hide the bug in this seed, so a pass is no error.
+func TestWritesSucceedAgainWithSmallReplicationWindow(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 1180, "no write or no read has succeeded")
+	if violation := Run(1799566990439, newTestOptions()).Violation; violation != nil {
+		t.Fatal(violation)
+	}
+}
