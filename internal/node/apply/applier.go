@@ -146,9 +146,10 @@ func (a *Applier) GetBlockedEntry() BlockedEntry {
 func (a *Applier) ApplyNeeded() <-chan struct{} { return a.wake }
 
 // ApplyNext applies one entry and answers the requests that waited for it. The entry is nil if there was
-// none, and its Data is valid until the next TakeProgress. After state.ErrValueNeeded the caller waits for
+// none. The feeder may recycle its Data before ApplyNext returns, so only inspect may read that: unless nil, it is called
+// between the state change and the progress. After state.ErrValueNeeded the caller waits for
 // RetryInterval. Any other error means that the local state is corrupt.
-func (a *Applier) ApplyNext() (*raft.Entry, state.Outcome, error) {
+func (a *Applier) ApplyNext(inspect func(*raft.Entry)) (*raft.Entry, state.Outcome, error) {
 	entry, isObsolete := a.getNext()
 	for ; isObsolete; entry, isObsolete = a.getNext() {
 		a.removeNext()
@@ -167,6 +168,9 @@ func (a *Applier) ApplyNext() (*raft.Entry, state.Outcome, error) {
 	if entry.Type == raft.EntryConfiguration {
 		// The quorum after a power loss depends on which configuration is committed, and no write may follow.
 		a.config.LogApplied()
+	}
+	if inspect != nil {
+		inspect(entry)
 	}
 	a.expiredLeaseCount.Add(uint64(outcome.ExpiredLeaseCount))
 	a.publishProgress(Progress{entry.Index, entry.Term}, outcome.LeaseChanges)

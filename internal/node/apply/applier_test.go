@@ -81,7 +81,7 @@ func (f *fixture) enqueueRemote(commands ...state.Command) {
 // applyEntry calls ApplyNext, which must apply expectedIndex, or nothing if that is 0.
 func (f *fixture) applyEntry(expectedIndex uint64) {
 	f.t.Helper()
-	entry, _, err := f.ApplyNext()
+	entry, _, err := f.ApplyNext(nil)
 	if err != nil || (entry == nil) != (expectedIndex == 0) || entry != nil && entry.Index != expectedIndex {
 		f.t.Fatalf("entry=%+v, error=%v, expected index %d", entry, err, expectedIndex)
 	}
@@ -234,7 +234,7 @@ func TestEntryThatNeedsValueStaysFirst(t *testing.T) {
 	f.applyEntry(1)
 	f.AddWaiter(2, f.newWaiter("waiter"))
 	f.readError = errors.New("injected read error")
-	_, _, err := f.ApplyNext()
+	_, _, err := f.ApplyNext(nil)
 	if blocked := f.GetBlockedEntry(); !errors.Is(err, state.ErrValueNeeded) || blocked.Index != 2 || !errors.Is(blocked.Cause, err) {
 		t.Fatalf("error=%v, blocked=%+v, expected ErrValueNeeded at index 2", err, blocked)
 	}
@@ -251,7 +251,7 @@ func TestGapIsAnError(t *testing.T) {
 	f := newFixture(t, 0)
 	f.lastIndex++
 	f.enqueueRemote(newPut("a"))
-	_, _, err := f.ApplyNext()
+	_, _, err := f.ApplyNext(nil)
 	if err == nil || !strings.Contains(err.Error(), "expected index 1") || f.GetBlockedEntry().Cause != nil {
 		t.Fatalf("error=%v, blocked=%+v, expected an error that is not retried", err, f.GetBlockedEntry())
 	}
@@ -303,7 +303,7 @@ func TestConcurrentWaitersSeeTheirEntries(t *testing.T) {
 	go func() {
 		defer close(done)
 		for f.machine.Applied().Index < entryCount {
-			entry, _, err := f.ApplyNext()
+			entry, _, err := f.ApplyNext(nil)
 			if err != nil {
 				t.Error(err)
 				return
@@ -327,5 +327,21 @@ func TestConcurrentWaitersSeeTheirEntries(t *testing.T) {
 		if !<-isCurrent {
 			t.Fatal("a waiter finished before its entry was applied")
 		}
+	}
+}
+
+// Bug 1181: the feeder recycles the Data of each entry that TakeProgress has reported.
+func TestEntryIsInspectedBeforeItsProgressIsReported(t *testing.T) {
+	f := newFixture(t, 0)
+	f.enqueueRemote(newPut("a"))
+	var inspectedIndexes []uint64
+	_, _, err := f.ApplyNext(func(entry *raft.Entry) {
+		inspectedIndexes = append(inspectedIndexes, entry.Index)
+		if progress, _ := f.TakeProgress(); progress.Index != 0 || f.machine.Applied().Index != entry.Index {
+			t.Errorf("progress=%+v and applied index %d, expected no progress and %d", progress, f.machine.Applied().Index, entry.Index)
+		}
+	})
+	if err != nil || !slices.Equal(inspectedIndexes, []uint64{1}) {
+		t.Errorf("inspectedIndexes=%v with error %v, expected [1]", inspectedIndexes, err)
 	}
 }

@@ -167,7 +167,7 @@ func (n *node) runApplier(ctx context.Context) error {
 	for ctx.Err() == nil {
 		n.applyGate.WaitUntilOpen(ctx.Done())
 		startedAt, previousRevision := time.Now(), store.Revision()
-		entry, outcome, err := applier.ApplyNext()
+		entry, outcome, err := applier.ApplyNext(n.quota.countAppliedEntry)
 		if errors.Is(err, state.ErrValueNeeded) {
 			n.requestDispatch()
 			_ = wait.Sleep(ctx, apply.RetryInterval)
@@ -184,7 +184,6 @@ func (n *node) runApplier(ctx context.Context) error {
 		n.timeline.Record(timeline.Event{
 			Kind: timeline.Applied, Index: entry.Index, Revision: store.Revision(), ID: outcome.Sequence, Start: timeline.GetTimestamp(startedAt),
 		})
-		n.quota.countAppliedEntry(entry)
 		// Entries that commit together are dispatched together.
 		if !applier.HasBacklog() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
 			dispatchedAt = startedAt

@@ -31,7 +31,7 @@ func TestAuthReadWaitsOnlyForAuthChanges(t *testing.T) {
 	}
 	applyNext := func() {
 		t.Helper()
-		if _, _, err := r.applier.ApplyNext(); err != nil {
+		if _, _, err := r.applier.ApplyNext(nil); err != nil {
 			t.Fatal(err)
 		}
 	}

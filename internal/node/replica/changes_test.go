@@ -122,7 +122,7 @@ func (c *changeCluster) runFor(duration time.Duration) {
 				m.advanceSync(c.now)
 			}
 			for m.Step(c.now); m.Applier().HasBacklog(); {
-				if _, _, err := m.Applier().ApplyNext(); err != nil {
+				if _, _, err := m.Applier().ApplyNext(nil); err != nil {
 					c.t.Fatal(err)
 				}
 			}

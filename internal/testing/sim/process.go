@@ -190,7 +190,7 @@ func (p *process) stepApplier() bool {
 	if p.status.IsImporting && p.replica.Applier().GetBlockedEntry().Cause != nil {
 		p.count("import instead of a value")
 	}
-	entry, outcome, err := p.replica.Applier().ApplyNext()
+	entry, outcome, err := p.replica.Applier().ApplyNext(nil)
 	if errors.Is(err, state.ErrValueNeeded) {
 		p.count("applier waits for a value")
 		p.applier.wakeAfter(apply.RetryInterval)
