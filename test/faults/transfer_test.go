@@ -17,14 +17,35 @@ func TestWatchSurvivesStateTransfer(t *testing.T) {
 	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
 	// The second transfer follows closely on the first, whose history may be incomplete.
 	for range 2 {
+		forceImport(t, cluster, load, follower)
+	}
+	load.Finish()
+}
+
+// forceImport isolates follower until it needs a peer's state, and waits for the import. It starts again if a
+// pending write of follower reaches the leader first, because the leader then sends entries from its disk.
+func forceImport(t *testing.T, cluster *harness.Cluster, load *workload.Workload, follower *harness.Member) {
+	t.Helper()
+	const maxAttemptCount = 4
+	countDiskStreams := func() (count int) {
+		for _, member := range cluster.ListOthers(follower) {
+			count += cluster.CountInLog(member, "sending entries from the disk")
+		}
+		return count
+	}
+	for range maxAttemptCount {
 		cluster.SetFault(follower, harness.NewIsolation())
-		importCount := cluster.CountInLog(follower, importLogText)
+		importCount, streamCount := cluster.CountInLog(follower, importLogText), countDiskStreams()
+		hasImported := func() bool { return cluster.CountInLog(follower, importLogText) > importCount }
 		// The transport delivers the 16 MiB that were in flight when the partition ends.
 		load.Fill(160, 128<<10)
 		cluster.SetFault(follower, harness.Fault{})
-		harness.WaitUntil(t, "the follower has imported a peer's state", func() bool { return cluster.CountInLog(follower, importLogText) > importCount })
+		harness.WaitUntil(t, "the follower has imported a peer's state", func() bool { return hasImported() || countDiskStreams() > streamCount })
+		if hasImported() {
+			return
+		}
 	}
-	load.Finish()
+	t.Fatalf("the follower got entries from a disk in each of %d attempts, expected an import", maxAttemptCount)
 }
 
 func getTransferredBytes(status harness.Status) uint64 {
