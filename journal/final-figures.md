@@ -62,3 +62,30 @@ The error counter of its third round, which presumably includes the warm-up, has
 | Final, peak | 1 | 16.3 / 81.9 | 100.4 | - | - | 0 | 0 | 0.066 | 2.5 | 0.0 | 3.9 |
 | Final, peak | 2 | 38.4 / fail | fail | - | - | 305,696 writes | 0 | 0.074 | 2.6 | 0.2 | 5.8 |
 | Final, peak | 3 | 47.6 / fail | fail | - | - | 191,516 writes | 0 | 0.073 | 2.7 | 0.1 | 6.8 |
+
+## The reference load
+
+The final code is `02525ae1`. Each window lasted 20 s. The host took 15-23% of the CPU time during the first round, and not equally from each server, so that round does not compare them.
+
+| Server and fault | Round | Write | Worst second | Watch event | Renewal | Failed calls | Leader changes | CPU per write | Memory, GB | Steal, % | Lag |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Final, stalls | 1 | 11.5 / 37.9 | 79.9 / 82.9 | 12.0 / 42.0 | 4.9 / 17.4 | 0 | 1 | 0.578 | 5.9 | 14.8 | 11.6 |
+| Final, stalls | 2 | 7.7 / 12.8 | 21.5 / 21.2 | 7.8 / 13.3 | 2.7 / 5.1 | 0 | 1 | 0.460 | 5.9 | 0.0 | 1.4 |
+| Final, stalls | 3 | 7.6 / 12.9 | 20.0 / 20.7 | 7.7 / 13.4 | 2.6 / 5.1 | 0 | 1 | 0.451 | 5.9 | 0.0 | 1.4 |
+| Final, loss | 1 | 12.5 / 44.0 | 103 / 97.3 | 12.8 / 45.1 | 5.8 / 26.6 | 0 | 1 | 0.653 | 6.1 | 15.8 | 3.9 |
+| Final, loss | 2 | 7.7 / 13.8 | 56.3 / 56.3 | 7.9 / 14.3 | 2.8 / 6.7 | 0 | 1 | 0.525 | 6.0 | 0.0 | 1.2 |
+| Final, loss | 3 | 7.7 / 15.0 | 43.0 / 44.0 | 7.7 / 15.6 | 2.7 / 7.4 | 0 | 1 | 0.517 | 6.1 | 0.0 | 1.2 |
+| `ce72930`, stalls | 1 | 19.5 / 217 | 324 / 893 | 21.8 / 541 | 9.1 / 114 | 0 | 1 | 0.634 | 6.1 | 21.0 | 133 |
+| `ce72930`, stalls | 2 | 7.2 / 12.8 | 20.7 / 21.2 | 7.5 / 13.7 | 2.2 / 4.9 | 0 | 1 | 0.488 | 5.9 | 0.0 | 1.3 |
+| `ce72930`, stalls | 3 | 7.0 / 12.5 | 22.5 / 23.3 | 7.4 / 13.6 | 2.1 / 4.5 | 0 | 1 | 0.500 | 5.9 | 0.1 | 1.2 |
+| `ce72930`, loss | 1 | 13.2 / 110 | 260 / 274 | 14.3 / 116 | 5.3 / 77.8 | 0 | 1 | 0.716 | 6.1 | 14.5 | 23.6 |
+| `ce72930`, loss | 2 | 7.1 / 11.9 | 30.2 / 33.8 | 7.5 / 12.9 | 2.3 / 5.8 | 0 | 1 | 0.619 | 6.0 | 0.1 | 1.2 |
+| `ce72930`, loss | 3 | 7.2 / 25.6 | 81.9 / 84.0 | 7.6 / 27.9 | 2.4 / 9.1 | 0 | 1 | 0.665 | 5.9 | 0.3 | 1.2 |
+| `4d63de0`, stalls | 1 | 31.7 / 191 | 348 / 803 | 57.9 / 606 | 20.0 / 120 | 0 | 1 | 0.785 | 5.7 | 23.1 | 99.3 |
+| `4d63de0`, stalls | 2 | 7.2 / 12.8 | 26.9 / 28.4 | 7.6 / 13.3 | 2.4 / 6.7 | 0 | 1 | 0.833 | 5.8 | 0.1 | 0.9 |
+| `4d63de0`, stalls | 3 | 7.4 / 12.9 | 27.9 / 29.7 | 7.9 / 13.8 | 2.5 / 6.1 | 0 | 1 | 0.869 | 5.6 | 0.3 | 1.0 |
+| `4d63de0`, loss | 1 | 16.9 / 131 | 191 / 377 | 21.0 / 219 | 10.5 / 68.6 | 0 | 1 | 0.874 | 5.7 | 17.5 | 70.7 |
+| `4d63de0`, loss | 2 | 7.4 / 13.1 | 38.4 / 39.9 | 7.8 / 13.6 | 2.5 / 7.6 | 0 | 1 | 0.901 | 5.8 | 0.1 | 0.9 |
+| `4d63de0`, loss | 3 | 7.6 / 13.3 | 38.9 / 40.4 | 7.9 / 13.7 | 2.8 / 7.9 | 0 | 1 | 0.933 | 5.7 | 0.2 | 0.9 |
+
+Without steal, the final code has no lower latency than the older versions at the two lower loads, and its p50 at the reference load is up to 0.6 ms higher. It gains CPU time at the reference load, and latency at the target load.
