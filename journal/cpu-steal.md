@@ -90,12 +90,20 @@ The last row misses 0.9. Its CPUs also rejected 105,000 writes and 21,000 reads 
 One run of `4c04bb9b` offered 300,000 plain writes/s on 2 million keys for 10 s, with `--baseline-fsync`, on 32 CPUs that other work shared at a lower priority. **It rejected 297,152 writes, or 10%.**
 The members used 18.1 cores and the generator 4.6, with 1% steal and a generator's lag of 11 ms at p99. The run was not profiled, nor alternated with `0eccbd84`, which had passed.
 
+On an idle machine, [two of three later runs](final-figures.md) rejected writes too. Three alternating pairs on a machine with a load average of about 200 do not exclude a regression:
+
+| Code | Rejected of 3 million | Write p50, ms | CPU per write, ms |
+|---|---|---|---|
+| `abf05e5c` | 484,399; 4,878; 0 | 17, 21, 17 | 0.061, 0.058, 0.055 |
+| `02525ae1` | 505,839; 157,827; 72,312 | 35, 26, 29 | 0.071, 0.061, 0.062 |
+
 ## Two lossy members
 
 With `loss:leader+follower` at 40,000 writes/s on 200,000 keys, five runs of 5 s on 12 CPUs had a worst second of 34-37 ms, with 0-3% steal. They did not reproduce the 127 ms of the target load.
 
 ## Open
 
+- At the full target load with a slow zone and these pauses, one run of `4c04bb9b` on a busy machine still rejected 9% of the writes.
 - The first long pause of a leader can cause an election, because the failure detector has learned a timeout of 70 ms. One of two runs with `cpu-steal` had that.
 - Apart from that of the window, the changes were measured only together.
 - Real steal stops single threads, and was not measured again.

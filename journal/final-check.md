@@ -262,9 +262,9 @@ A later review found these gaps, and closed them:
 - The repair after an outvoted hash was tested only up to the verdict. `member.TestMemberWithOutvotedHashIsRepairedFromPeers` covers the rest.
 - No random run reported CPU congestion, which lengthens consensus timeouts. It is now one of the simulator's faults.
 
-## Release 0.5.0 so far
+## Earlier parts of the check of release 0.5.0
 
-The long check has not run on this release. These parts of it have:
+[The long check](#the-long-check-of-release-050) ran later. These parts preceded it:
 
 - `model/check full` passed its 121 cases at 5488eeb. Growth from four to five voters with two copies is only sampled, because its exhaustive search did not end in 20 minutes.
 - 8,000 simulator seeds passed before the testers' fixes, and the default 250 at bd41254.
@@ -380,3 +380,24 @@ The changed test of a6f1cdc8 is weaker, because that commit withdrew the handoff
 
 Only read: 7a9ee611, 29f500e5, 96ef3fe3, befdb388, abe106d6, 3db86692 and 8a3f4a3e. Release 0.4.0 has no feed requests, which alone carry the new flag.
 After 8a3f4a3e, a rate limit on UDP that begins while copies are suspended may go unmasked for up to 10 s. Not reached: a starved fleet of real replicas, and the scrubber's queue during an import.
+
+## The long check of release 0.5.0
+
+**It has not passed.** A model ran it twice at a reduced size, on a machine whose load average was 100-270, and stopped each run before the suites with race-instrumented servers had ended.
+The second was `RACE_ROUNDS=1 CLUSTER_PAIRS=2 SEED_COUNT=40000 MINUTES=10 FUZZ_SECONDS=25 SEED=1799566956000 test/long-check` at `a850d27c`. The only later change of the product is the fix of bug 1181.
+
+| Part | First run, at `7a9ee611` | Second run |
+|---|---|---|
+| Simulator, 40,000 seeds each | 5 failures of liveness: bugs 1016, 1170 and 1171 | 3 failures of liveness: bugs 1016 and 1180 |
+| Record check under random faults, with 3 and 5 members, proxies, the Go package and replicas | No violation | No violation in 961,575 operations |
+| Fuzz functions | The 76 that ran passed | All 87 passed |
+| Suites with race-instrumented servers | Only a part of `faults` ran | `compat` and `robustness` passed. 59 tests of `auth` passed, and `backup` did not start. In `faults`, 88 passed and five failed. |
+
+No safety check of the simulator failed. The five failures in `faults` were:
+
+- A data race, which is [bug 1181](bugs/bug-1181-quota-reads-released-entry.md).
+- `TestWatchSurvivesStateTransfer`, whose follower got entries from the disk instead of importing. The fix of bug 1027 permits that, and it occurred without instrumentation too. The test now repeats such an isolation, and still requires two imports.
+- `TestTxnThatGrowsInTheLogIsReplicated` and `TestLargestValueIsReplicatedStoredTransferredAndRestored` timed out in both runs, and `TestFloodOfLargePutsDoesNotHoldUpOtherWrites` had a rejected put.
+  They pass without instrumentation. The slow servers are the probable cause, which was not verified.
+
+`model/check full` passed its 126 cases at `e41ef733`. The model imports no other package, and has not changed since.
