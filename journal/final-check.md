@@ -396,7 +396,7 @@ The second was `RACE_ROUNDS=1 CLUSTER_PAIRS=2 SEED_COUNT=40000 MINUTES=10 FUZZ_S
 No safety check of the simulator failed. The five failures in `faults` were:
 
 - A data race, which is [bug 1181](bugs/bug-1181-quota-reads-released-entry.md).
-- `TestWatchSurvivesStateTransfer`, whose follower got entries from the disk instead of importing. The fix of bug 1027 permits that, and it occurred without instrumentation too. The test now repeats such an isolation, and still requires two imports.
+- `TestWatchSurvivesStateTransfer`, whose follower got entries from the disk instead of importing. The fix of bug 1027 permits that, and it occurred in 8 of 24 runs without instrumentation. The test now isolates it until two consecutive isolations end with an import, as a model reviewer asked.
 - `TestTxnThatGrowsInTheLogIsReplicated` and `TestLargestValueIsReplicatedStoredTransferredAndRestored` timed out in both runs, and `TestFloodOfLargePutsDoesNotHoldUpOtherWrites` had a rejected put.
   They pass without instrumentation. The slow servers are the probable cause, which was not verified.
 

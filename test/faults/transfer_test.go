@@ -16,36 +16,37 @@ func TestWatchSurvivesStateTransfer(t *testing.T) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{DisablesCompaction: true})
 	follower := cluster.ListOthers(cluster.WaitForLeader())[0]
 	// The second transfer follows closely on the first, whose history may be incomplete.
-	for range 2 {
-		forceImport(t, cluster, load, follower)
+	const maxAttemptCount = 12
+	for attempt, consecutiveCount := 0, 0; consecutiveCount < 2; attempt++ {
+		if attempt == maxAttemptCount {
+			t.Fatalf("%d isolations caused no two consecutive imports", maxAttemptCount)
+		}
+		consecutiveCount++
+		if !isolateUntilBehind(t, cluster, load, follower) {
+			consecutiveCount = 0
+		}
 	}
 	load.Finish()
 }
 
-// forceImport isolates follower until it needs a peer's state, and waits for the import. It starts again if a
-// pending write of follower reaches the leader first, because the leader then sends entries from its disk.
-func forceImport(t *testing.T, cluster *harness.Cluster, load *workload.Workload, follower *harness.Member) {
+// isolateUntilBehind isolates follower until the log in memory lacks its entries, and reports whether it then imported state.
+// If a pending write of follower reaches the leader first, the leader sends entries from its disk instead.
+func isolateUntilBehind(t *testing.T, cluster *harness.Cluster, load *workload.Workload, follower *harness.Member) bool {
 	t.Helper()
-	const maxAttemptCount = 4
 	countDiskStreams := func() (count int) {
 		for _, member := range cluster.ListOthers(follower) {
 			count += cluster.CountInLog(member, "sending entries from the disk")
 		}
 		return count
 	}
-	for range maxAttemptCount {
-		cluster.SetFault(follower, harness.NewIsolation())
-		importCount, streamCount := cluster.CountInLog(follower, importLogText), countDiskStreams()
-		hasImported := func() bool { return cluster.CountInLog(follower, importLogText) > importCount }
-		// The transport delivers the 16 MiB that were in flight when the partition ends.
-		load.Fill(160, 128<<10)
-		cluster.SetFault(follower, harness.Fault{})
-		harness.WaitUntil(t, "the follower has imported a peer's state", func() bool { return hasImported() || countDiskStreams() > streamCount })
-		if hasImported() {
-			return
-		}
-	}
-	t.Fatalf("the follower got entries from a disk in each of %d attempts, expected an import", maxAttemptCount)
+	cluster.SetFault(follower, harness.NewIsolation())
+	importCount, streamCount := cluster.CountInLog(follower, importLogText), countDiskStreams()
+	hasImported := func() bool { return cluster.CountInLog(follower, importLogText) > importCount }
+	// The transport delivers the 16 MiB that were in flight when the partition ends.
+	load.Fill(160, 128<<10)
+	cluster.SetFault(follower, harness.Fault{})
+	harness.WaitUntil(t, "the follower gets a peer's state or entries", func() bool { return hasImported() || countDiskStreams() > streamCount })
+	return hasImported()
 }
 
 func getTransferredBytes(status harness.Status) uint64 {
