@@ -33,19 +33,16 @@ func TestWatchSurvivesStateTransfer(t *testing.T) {
 // If a pending write of follower reaches the leader first, the leader sends entries from its disk instead.
 func isolateUntilBehind(t *testing.T, cluster *harness.Cluster, load *workload.Workload, follower *harness.Member) bool {
 	t.Helper()
-	countDiskStreams := func() (count int) {
-		for _, member := range cluster.ListOthers(follower) {
-			count += cluster.CountInLog(member, "sending entries from the disk")
-		}
-		return count
-	}
 	cluster.SetFault(follower, harness.NewIsolation())
-	importCount, streamCount := cluster.CountInLog(follower, importLogText), countDiskStreams()
+	importCount := cluster.CountInLog(follower, importLogText)
 	hasImported := func() bool { return cluster.CountInLog(follower, importLogText) > importCount }
 	// The transport delivers the 16 MiB that were in flight when the partition ends.
 	load.Fill(160, 128<<10)
+	filledIndex := cluster.ReadStatus(cluster.ListOthers(follower)[0]).AppliedIndex
 	cluster.SetFault(follower, harness.Fault{})
-	harness.WaitUntil(t, "the follower gets a peer's state or entries", func() bool { return hasImported() || countDiskStreams() > streamCount })
+	harness.WaitUntil(t, "the follower has imported a peer's state or applied its entries", func() bool {
+		return hasImported() || cluster.ReadStatus(follower).AppliedIndex > filledIndex
+	})
 	return hasImported()
 }
 
