@@ -97,6 +97,15 @@ On an idle machine, [two of three later runs](final-figures.md) rejected writes 
 | `abf05e5c` | 484,399; 4,878; 0 | 17, 21, 17 | 0.061, 0.058, 0.055 |
 | `02525ae1` | 505,839; 157,827; 72,312 | 35, 26, 29 | 0.071, 0.061, 0.062 |
 
+Three pairs on an idle machine without steal show that neither commit holds this rate, so the single run that had passed did not establish the goal:
+
+| Code | Failed of 3 million | Write p50, ms | CPU per write, ms | Generator's lag p99, ms |
+|---|---|---|---|---|
+| `abf05e5c` | 2,489,844; 0, with a p99 of 44 ms; 375,751 | fail, 13, 168 | 0.188, 0.065, 0.080 | 4, 3, 8 |
+| `f7093ef0` | 349,964; 147,630; 332,509 | 45, 49, 108 | 0.080, 0.071, 0.078 | 50, 5, 11 |
+
+In the runs that failed 5-13%, each member used about four cores, and six of the 32 were idle. That suggests a serial stage at its limit, which was not profiled.
+
 ## Two lossy members
 
 With `loss:leader+follower` at 40,000 writes/s on 200,000 keys, five runs of 5 s on 12 CPUs had a worst second of 34-37 ms, with 0-3% steal. They did not reproduce the 127 ms of the target load.
