@@ -60,7 +60,7 @@ func waitForStatusError(t *testing.T, cluster *harness.Cluster, member *harness.
 
 func TestForcedClusterServesGrowsAndIgnoresLeftoverFlag(t *testing.T) {
 	t.Parallel()
-	for _, clusterVersion := range []string{"3", "4"} {
+	for _, clusterVersion := range []string{"3", "4", "5"} {
 		t.Run("version "+clusterVersion, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-cluster-version=" + clusterVersion}})

@@ -44,7 +44,7 @@ func TestEachRestoreOfOneBackupExceedsAllLostRevisions(t *testing.T) {
 
 func TestRestoreIntoClusterVersion3BumpsRevision(t *testing.T) {
 	t.Parallel()
-	for _, sourceVersion := range []string{"3", "4"} {
+	for _, sourceVersion := range []string{"3", "4", "5"} {
 		source := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=" + sourceVersion}})
 		expected := putKey(t, source.NewClient(), "saved") + 1e12 + 1
 		cluster := harness.NewCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=3"}})

@@ -20,8 +20,10 @@ type Release struct {
 }
 
 var (
-	// PreviousRelease is the only earlier release that this one runs beside.
+	// PreviousRelease is the oldest release that this one runs beside.
 	PreviousRelease = newRelease("0.4.0", "ce72930", version.Cluster3)
+	// LatestRelease is the release that directly precedes this one.
+	LatestRelease = newRelease("0.5.0", "51832636", version.Cluster4)
 	// Releases has every earlier release, oldest first.
 	Releases = []Release{newRelease("0.2.0", "1ec615f", version.Cluster1), newRelease("0.3.0-dev", "04687cf", version.Cluster2), PreviousRelease}
 )
@@ -37,7 +39,8 @@ mkdir -p "$(dirname "$output")"
 source_directory=$(mktemp -d "$output.XXXXXX")
 trap 'rm -rf "$source_directory"' EXIT
 git -C "$(git rev-parse --show-toplevel)" archive "$commit" | tar -x -C "$source_directory"
-go build -C "$source_directory" -buildvcs=false -ldflags "-X main.version=$release -X steadykv/internal/version.Release=$release" ./cmd/steadykv
+go build -C "$source_directory" -buildvcs=false -ldflags "-X main.version=$release -X steadykv/internal/version.Release=$release \
+	-X steadykv.example/steadykv/internal/base/version.Release=$release" ./cmd/steadykv
 mv "$source_directory/steadykv" "$output"`
 
 func buildRelease(name, commit string) (string, error) {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/test/harness"
 	"steadykv.example/steadykv/test/workload"
@@ -46,7 +47,7 @@ func TestOverwrittenRiseLetsEveryMemberGoBack(t *testing.T) {
 	leader.Binary = u.previous
 	harness.RequireNoError(t, leader.Start())
 	harness.WaitUntil(t, "the previous release refuses the stored rise", func() bool {
-		return !leader.IsRunning() && u.CountInLog(leader, "format version 4 is not supported") > 0
+		return !leader.IsRunning() && u.CountInLog(leader, fmt.Sprintf("format version %d is not supported", version.MaxCluster)) > 0
 	})
 	for _, member := range u.Members {
 		u.stopForBinary(member, u.current, holdsVersion)

@@ -285,7 +285,7 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 	u.RollBackData(returning)
 	harness.RequireNoError(t, returning.Start())
 	harness.WaitUntil(t, "the previous release exits", func() bool { return !returning.IsRunning() })
-	if u.CountInLog(returning, "is in cluster version 4, which is not supported") == 0 {
+	if u.CountInLog(returning, fmt.Sprintf("is in cluster version %d, which is not supported", version.MaxCluster)) == 0 {
 		t.Error("the previous release did not name the cluster version of its peers")
 	}
 	returning.Binary = u.current

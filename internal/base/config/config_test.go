@@ -143,7 +143,7 @@ func TestRejectedFlagsAreNamed(t *testing.T) {
 		"--initial-cluster=default=https://a:1":             "one scheme",
 		"--initial-cluster-state=old":                       "--initial-cluster-state",
 		"--max-cluster-version=2":                           "stop all members",
-		"--max-cluster-version=5":                           "--max-cluster-version",
+		"--max-cluster-version=6":                           "--max-cluster-version",
 		"--heartbeat-interval=100 --election-timeout=200":   "--election-timeout",
 		"--max-request-bytes=-1":                            "--max-request-bytes",
 		"--auto-compaction-retention=-5m":                   "--auto-compaction-retention",

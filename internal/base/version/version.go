@@ -4,7 +4,7 @@ package version
 import "errors"
 
 // Release is the version of this source tree. `make VERSION=` overrides it.
-var Release = "0.5.0-dev"
+var Release = "0.6.0-dev"
 
 // Cluster is a cluster version. It selects the formats of entries and files, the
 // result of applying a command, and the state hash. It only rises.
@@ -19,10 +19,12 @@ const (
 	Cluster3 Cluster = 3
 	// Cluster4 has the formats and commands of release 0.5.0. The changelog lists them.
 	Cluster4 Cluster = 4
+	// Cluster5 has the corrections of release 0.6.0 that change a format or a command's result. The changelog lists them.
+	Cluster5 Cluster = 5
 	// MinCluster is the lowest version at which this release runs. It still reads the data of earlier ones, and migrates it.
 	MinCluster = Cluster3
 	// MaxCluster is the highest version that this release supports.
-	MaxCluster = Cluster4
+	MaxCluster = Cluster5
 )
 
 // ErrUnsupported is wrapped by errors that report a version or command of a later release.
