@@ -73,7 +73,7 @@ func newBackupVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if isCorrupted {
-			return errors.New("the states from each damaged or missing backup up to the next full one cannot be restored")
+			return errors.New("the states from each damaged or missing backup up to the next full one cannot be restored, unless other backups lead to them")
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Verified %d backups.\n", intactCount)
 		return nil
@@ -96,7 +96,7 @@ func newBackupExtractCommand() *cobra.Command {
 		}
 		path, result := arguments[1], fmt.Sprintf("Wrote %q. Restore each member from it with \"steadykv snapshot restore\".", arguments[1])
 		if flags.isDryRun {
-			path, result = "", "Dry run: that state is intact. Nothing was written."
+			path, result = "", "Dry run: that state is intact. Nothing was written. To write exactly that state, select it with:\n  "+plan.FormatFlags()
 		} else if path == "" {
 			return errors.New("FILE is empty")
 		}
@@ -154,6 +154,9 @@ func newBackupRestoreKeysCommand() *cobra.Command {
 		}
 		fmt.Fprintf(command.OutOrStdout(), "%s: %d keys created, %d updated, %d deleted, %d unchanged, and %d skipped because their lease has ended.\n", result,
 			counts[archive.KeyCreated], counts[archive.KeyUpdated], counts[archive.KeyDeleted], counts[archive.KeyUnchanged], counts[archive.KeySkipped])
+		if flags.isDryRun {
+			fmt.Fprintf(command.OutOrStdout(), "To restore exactly that state, select it with:\n  %s\n", plan.FormatFlags())
+		}
 		return nil
 	}
 	return command

@@ -24,7 +24,7 @@ func (f *targetFlags) register(command *cobra.Command) {
 	f.storeFlags.register(command)
 	flags := command.Flags()
 	flags.StringVar(&f.timeText, "at-time", "", "last state before a time: 2027-01-31T03:10:00Z, -10m, or in local time \"2027-01-31 03:10\" or 03:10 (default: the latest state)")
-	flags.Int64Var(&f.target.Revision, "at-revision", 0, "state at a revision")
+	flags.Int64Var(&f.target.Revision, "at-revision", 0, "last state with a revision")
 	flags.StringVar(&f.target.Timeline, "timeline", "", "timeline to use, as \"steadykv backup list\" names it, if several have that point")
 	flags.BoolVar(&f.isDryRun, "dry-run", false, "verify the backups and report the result, but write nothing")
 	command.MarkFlagsMutuallyExclusive("at-time", "at-revision")
@@ -48,6 +48,9 @@ func (f *targetFlags) makePlan(command *cobra.Command, location string) (plan *a
 		return nil, err
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Selected %s.\n", plan.Describe())
+	plan.ReportDamage = func(damage error) {
+		fmt.Fprintf(command.ErrOrStderr(), "Damaged, so other backups are used: %v\n", damage)
+	}
 	return plan, nil
 }
 

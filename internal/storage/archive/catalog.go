@@ -3,10 +3,13 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -31,7 +34,7 @@ func (t timeline) getName() string {
 	return fmt.Sprintf("%s-%x", t.startTime.UTC().Format(timeLayout), t.clusterID)
 }
 
-// object is what the name and the size of an object say.
+// object is what a listing says of an object.
 type object struct {
 	timeline timeline
 	// time is the writer's clock just after the cluster had the state at endIndex.
@@ -40,6 +43,30 @@ type object struct {
 	startIndex, endIndex uint64
 	revision             int64
 	byteCount            int64
+	fingerprint          string
+}
+
+func countBytes(objects []object) (byteCount int64) {
+	for _, counted := range objects {
+		byteCount += counted.byteCount
+	}
+	return byteCount
+}
+
+// damageError says that an object is corrupt or gone, and not merely out of reach.
+type damageError struct {
+	object object
+	cause  error
+}
+
+func (e *damageError) Error() string { return fmt.Sprintf("read %s: %v", e.object.getName(), e.cause) }
+func (e *damageError) Unwrap() error { return e.cause }
+
+func (o object) wrapReadError(err error) error {
+	if errors.Is(err, backup.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return &damageError{object: o, cause: err}
+	}
+	return fmt.Errorf("read %s: %w", o.getName(), err)
 }
 
 func (o object) isFull() bool { return o.startIndex == 0 }
@@ -98,7 +125,7 @@ func (t timeline) listObjects(ctx context.Context, store Store, directories ...s
 		}
 		for _, entry := range entries {
 			if parsed, isValid := parseObject(t, path.Join(directory, entry.Name)); isValid {
-				parsed.byteCount = entry.ByteCount
+				parsed.byteCount, parsed.fingerprint = entry.ByteCount, entry.Fingerprint
 				objects = append(objects, parsed)
 			}
 		}
@@ -150,7 +177,7 @@ func (t timeline) listAllObjects(ctx context.Context, store Store) ([]object, er
 func (o object) read(ctx context.Context, store Store, meter *progressMeter, visit func(mvcc.Version) error) (backup.SegmentHeader, error) {
 	content, err := store.Open(ctx, o.getName())
 	if err != nil {
-		return backup.SegmentHeader{}, fmt.Errorf("open %s: %w", o.getName(), err)
+		return backup.SegmentHeader{}, o.wrapReadError(err)
 	}
 	defer content.Close()
 	header, err := backup.ReadSegment(&meteredReader{ctx: ctx, source: content, meter: meter}, visit)
@@ -159,45 +186,9 @@ func (o object) read(ctx context.Context, store Store, meter *progressMeter, vis
 		err = fmt.Errorf("%w: it holds revision %d at log index %d of cluster %x", backup.ErrCorrupt, header.End.Revision, header.End.Index, header.ClusterID)
 	}
 	if err != nil {
-		return header, fmt.Errorf("read %s: %w", o.getName(), err)
+		return header, o.wrapReadError(err)
 	}
 	return header, nil
 }
 
 func ignoreVersion(mvcc.Version) error { return nil }
-
-// TimelineSummary describes one history without a gap.
-type TimelineSummary struct {
-	Name string `json:"name"`
-	// First and Last are the ends of what can be restored. They are zero without a full backup.
-	First          RestorePoint `json:"first"`
-	Last           RestorePoint `json:"last"`
-	FullCount      int          `json:"fullBackups"`
-	IncrementCount int          `json:"increments"`
-	ByteCount      int64        `json:"bytes"`
-}
-
-// ListTimelines describes the content of store, oldest first.
-func ListTimelines(ctx context.Context, store Store) ([]TimelineSummary, error) {
-	timelines, err := listTimelines(ctx, store)
-	summaries := []TimelineSummary{}
-	for _, listed := range timelines {
-		objects, err := listed.listAllObjects(ctx, store)
-		if err != nil {
-			return nil, err
-		}
-		summary := TimelineSummary{Name: listed.getName()}
-		for _, listed := range objects {
-			summary.ByteCount += listed.byteCount
-			if listed.isFull() {
-				summary.FullCount++
-			}
-		}
-		summary.IncrementCount = len(objects) - summary.FullCount
-		if restorable := listRestorable(objects); len(restorable) > 0 {
-			summary.First, summary.Last = restorable[0].getPoint(), restorable[len(restorable)-1].getPoint()
-		}
-		summaries = append(summaries, summary)
-	}
-	return summaries, err
-}

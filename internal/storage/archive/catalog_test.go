@@ -19,9 +19,7 @@ func addTimeline(t *testing.T, store Store, firstHour, lastHour int, fullHours .
 			objects = append(objects, object{timeline: parent, time: objects[0].time.Add(time.Minute), endIndex: index + 15, revision: int64(index + 15)})
 		}
 		for _, added := range objects {
-			if err := store.Put(t.Context(), added.getName(), strings.NewReader("")); err != nil {
-				t.Fatal(err)
-			}
+			putObject(t, store, added)
 		}
 	}
 }
@@ -52,7 +50,7 @@ func TestRetentionKeepsEveryStateFromHorizonAndTheLatestOne(t *testing.T) {
 
 func FuzzLinkNames(f *testing.F) {
 	parent := timeline{startTime: testTime, clusterID: 0xabc}
-	f.Add(parent.getName(), object{timeline: parent, time: testTime, startIndex: 1, endIndex: 2}.getName()+" "+object{timeline: parent, time: testTime, startIndex: 2, endIndex: 3}.getName())
+	f.Add(parent.getName(), object{timeline: parent, time: testTime, endIndex: 1}.getName()+" "+object{timeline: parent, time: testTime, startIndex: 1, endIndex: 2}.getName()+" "+object{timeline: parent, time: testTime, startIndex: 2, endIndex: 3}.getName())
 	f.Fuzz(func(t *testing.T, timelineName, objectNames string) {
 		parent, _ := parseTimeline(timelineName)
 		var objects []object
@@ -61,8 +59,12 @@ func FuzzLinkNames(f *testing.F) {
 				objects = append(objects, parsed)
 			}
 		}
-		for _, last := range objects {
-			linked, _ := linkObjects(object{endIndex: 1}, last, objects)
+		slices.SortFunc(objects, compareObjects)
+		for _, found := range findChains(objects) {
+			linked := found.linkObjects()
+			if !linked[0].isFull() || linked[len(linked)-1].endIndex != found.getLast().endIndex {
+				t.Fatalf("%v does not lead from a full backup to the end of %v", linked, found)
+			}
 			for index := 1; index < len(linked); index++ {
 				if linked[index].startIndex > linked[index-1].endIndex {
 					t.Fatalf("%v has a gap before element %d", linked, index)
@@ -79,9 +81,7 @@ func addObjects(t *testing.T, store Store, parent timeline, revision int64, time
 		full := object{timeline: parent, time: moment, endIndex: index + 5, revision: revision + 5}
 		revision += 10
 		for _, added := range []object{full, {timeline: parent, time: moment.Add(time.Second), startIndex: index, endIndex: index + 10, revision: revision}} {
-			if err := store.Put(t.Context(), added.getName(), strings.NewReader("")); err != nil {
-				t.Fatal(err)
-			}
+			putObject(t, store, added)
 		}
 	}
 	return revision

@@ -41,7 +41,7 @@ func (d Directory) List(_ context.Context, directory string) ([]Entry, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		entries = append(entries, Entry{Name: file.Name(), ByteCount: info.Size()})
+		entries = append(entries, Entry{Name: file.Name(), ByteCount: info.Size(), Fingerprint: info.ModTime().UTC().Format(time.RFC3339Nano)})
 	}
 	return entries, err
 }

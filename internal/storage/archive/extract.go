@@ -10,12 +10,13 @@ import (
 
 // Extract verifies plan, and then writes its state to the new file path, as a compact backup. If path is "", it only verifies.
 func Extract(ctx context.Context, plan *Plan, path string, report ProgressReporter) error {
+	replayObjects := func() (*replay, error) { return replayWholeState(ctx, plan, report) }
 	if path == "" {
-		_, err := replayWholeState(ctx, plan, report)
+		_, err := plan.replayAroundDamage(replayObjects)
 		return err
 	}
 	return backup.CreateFile(ctx, path, func(destination io.Writer) error {
-		replayed, err := replayWholeState(ctx, plan, report)
+		replayed, err := plan.replayAroundDamage(replayObjects)
 		if err != nil {
 			return err
 		}
@@ -31,7 +32,7 @@ func Extract(ctx context.Context, plan *Plan, path string, report ProgressReport
 func replayWholeState(ctx context.Context, plan *Plan, report ProgressReporter) (*replay, error) {
 	// A compaction within the last increment may follow plan.Revision.
 	last := plan.objects[len(plan.objects)-1]
-	if last.revision > plan.Revision {
+	if plan.isExceededBy(last) {
 		last = plan.objects[len(plan.objects)-2]
 	}
 	var compactRevisions [2]int64

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ type Target struct {
 
 // RestorePoint is a state that a Store can restore.
 type RestorePoint struct {
-	// Time is that of the first backup that includes Revision.
+	// Time is that of a backup that includes Revision.
 	Time     time.Time `json:"time"`
 	Revision int64     `json:"revision"`
 }
@@ -41,10 +42,16 @@ func (o object) getPoint() RestorePoint { return RestorePoint{Time: o.time, Revi
 type Plan struct {
 	RestorePoint
 	Timeline string
+	// ReportDamage, if set, is called for each damaged object that a restore replaces by others.
+	ReportDamage func(error)
 
 	store Store
-	// objects is a full backup and the increments after it. The last one may go past Revision.
+	// endIndex is the log index of the state, or 0 if no object ends at Revision.
+	endIndex uint64
+	// objects is a full backup and the increments after it. The last one may go past the state.
 	objects []object
+	// usable has the objects of the timeline that are not known to be damaged.
+	usable []object
 }
 
 // Describe returns one line for an operator.
@@ -52,18 +59,73 @@ func (p *Plan) Describe() string {
 	return fmt.Sprintf("%v, from timeline %s: the full backup of %s and %d increments", p.RestorePoint, p.Timeline, FormatTime(p.objects[0].time), len(p.objects)-1)
 }
 
-// listRestorable returns the objects from the first full backup on.
-func listRestorable(objects []object) []object {
-	if index := slices.IndexFunc(objects, object.isFull); index >= 0 {
-		return objects[index:]
+// FormatFlags returns the flags that select this state again, whatever is written meanwhile. A revision
+// does not suffice, because changes of leases, users and limits have none of their own.
+func (p *Plan) FormatFlags() string {
+	if found, _ := (Target{Time: p.Time}).findObject(p.usable); found.endIndex == p.endIndex {
+		return fmt.Sprintf("--at-time %s --timeline %s", FormatTime(p.Time), p.Timeline)
 	}
-	return nil
+	return fmt.Sprintf("--at-revision %d --timeline %s", p.Revision, p.Timeline)
 }
 
-// findObject returns the element of restorable that holds t, however long before t.Time it is.
+// isExceededBy reports whether the state of p precedes the end of o.
+func (p *Plan) isExceededBy(o object) bool {
+	return o.revision > p.Revision || p.endIndex != 0 && o.endIndex > p.endIndex
+}
+
+// linkObjects sets objects, with the latest full backup that leads to the state, and reports whether there is one.
+func (p *Plan) linkObjects() bool {
+	chains := findChains(slices.DeleteFunc(slices.Clone(p.usable), p.isExceededBy))
+	if len(chains) == 0 {
+		return false
+	}
+	linked := chains[len(chains)-1].linkObjects()
+	if endIndex := linked[len(linked)-1].endIndex; endIndex != p.endIndex {
+		index := slices.IndexFunc(p.usable, func(o object) bool { return !o.isFull() && o.startIndex <= endIndex && p.isExceededBy(o) })
+		if index < 0 {
+			return false
+		}
+		linked = append(linked, p.usable[index])
+	}
+	p.objects = linked
+	return true
+}
+
+// replayAroundDamage calls replayObjects again after each damageError, while other objects lead to the same state.
+func (p *Plan) replayAroundDamage(replayObjects func() (*replay, error)) (*replay, error) {
+	for {
+		replayed, err := replayObjects()
+		damage, isDamage := errors.AsType[*damageError](err)
+		if !isDamage {
+			return replayed, err
+		}
+		p.usable = slices.DeleteFunc(p.usable, func(o object) bool { return o == damage.object })
+		if !p.linkObjects() {
+			return nil, fmt.Errorf("%w. No other backup leads to that state. Without it, the timeline lists:%s", err, describeChains(p.usable))
+		}
+		if p.ReportDamage != nil {
+			p.ReportDamage(err)
+		}
+	}
+}
+
+func describeChains(objects []object) (description string) {
+	for _, found := range findChains(objects) {
+		description += fmt.Sprintf("\n  %s: from %v to %v", found[0].timeline.getName(), found[0].getPoint(), found.getLast().getPoint())
+	}
+	return cmp.Or(description, " nothing")
+}
+
+// findObject returns the element of restorable that holds t, however long before t.Time it is. restorable may have gaps.
 func (t Target) findObject(restorable []object) (found object, isFound bool) {
 	if t.Revision != 0 {
-		index := slices.IndexFunc(restorable, func(o object) bool { return o.revision == t.Revision || o.revision > t.Revision && !o.isFull() })
+		// The last state with the revision has every change of leases, users and limits that the backups have for it.
+		for _, candidate := range slices.Backward(slices.Concat(findChains(restorable)...)) {
+			if candidate.revision == t.Revision {
+				return candidate, true
+			}
+		}
+		index := slices.IndexFunc(restorable, func(o object) bool { return o.revision >= t.Revision && !o.isFull() })
 		if index < 0 || restorable[0].revision > t.Revision {
 			return object{}, false
 		}
@@ -98,12 +160,12 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 		if err != nil {
 			return nil, err
 		}
-		objects = listRestorable(objects)
+		objects = listFromFirstFull(objects)
 		if len(objects) == 0 {
 			continue
 		}
 		restorable[listed] = objects
-		ranges = append(ranges, fmt.Sprintf("\n  %s: from %v to %v", listed.getName(), objects[0].getPoint(), objects[len(objects)-1].getPoint()))
+		ranges = append(ranges, describeChains(objects))
 		if found, isFound := target.findObject(objects); isFound {
 			candidates = append(candidates, found)
 		}
@@ -115,18 +177,31 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w. The timelines are:%s", err, strings.Join(ranges, ""))
 	}
-	plan := &Plan{RestorePoint: last.getPoint(), Timeline: last.timeline.getName(), store: store}
-	if target.Revision != 0 {
-		plan.Revision = target.Revision
+	plan := &Plan{RestorePoint: last.getPoint(), Timeline: last.timeline.getName(), store: store, endIndex: last.endIndex, usable: restorable[last.timeline]}
+	if target.Revision != 0 && target.Revision != last.revision {
+		plan.Revision, plan.endIndex = target.Revision, 0
 	}
-	var base object
-	for _, listed := range restorable[last.timeline] {
-		if listed.isFull() && listed.endIndex <= last.endIndex && listed.revision <= plan.Revision {
-			base = listed
+	if err := plan.linkToTarget(target); err != nil {
+		return nil, fmt.Errorf("%w. The timelines are:%s", err, strings.Join(ranges, ""))
+	}
+	return plan, nil
+}
+
+// linkToTarget sets objects. It fails if a lost increment precedes the state, or may have had a later one for target.
+func (p *Plan) linkToTarget(target Target) error {
+	isLinked := p.linkObjects()
+	for _, found := range slices.Backward(findChains(p.usable)) {
+		last := found.getLast()
+		if !isLinked && !p.isExceededBy(last) || last.endIndex == p.endIndex && target.Time.After(last.time) {
+			if err := found.checkSuccessor(p.usable); err != nil {
+				return err
+			}
 		}
 	}
-	plan.objects, err = linkObjects(base, last, restorable[last.timeline])
-	return plan, err
+	if !isLinked {
+		return errors.New("no backup has that state")
+	}
+	return nil
 }
 
 // selectCandidate chooses among the results of findObject for each timeline.
@@ -136,8 +211,7 @@ func (t Target) selectCandidate(candidates []object, restorable map[timeline][]o
 	}
 	latest := candidates[0]
 	for _, later := range candidates[1:] {
-		// A later timeline with a higher revision has the latest state, even if the writer's clock has gone back.
-		if later.time.After(latest.time) || t.Time.IsZero() && later.revision > latest.revision {
+		if later.time.After(latest.time) || t.Time.IsZero() && later.isLaterThan(latest) {
 			latest = later
 		}
 	}
@@ -152,29 +226,4 @@ func (t Target) selectCandidate(candidates []object, restorable map[timeline][]o
 		}
 	}
 	return latest, nil
-}
-
-// linkObjects returns base and those of objects that lead from it to last, in order.
-func linkObjects(base, last object, objects []object) ([]object, error) {
-	byEndIndex := map[uint64]object{}
-	for _, listed := range objects {
-		if !listed.isFull() && listed.startIndex < listed.endIndex {
-			byEndIndex[listed.endIndex] = listed
-		}
-	}
-	var linked []object
-	for next := last; next.endIndex > base.endIndex; {
-		linked = append(linked, next)
-		if next.startIndex <= base.endIndex {
-			break
-		}
-		previous, isFound := byEndIndex[next.startIndex]
-		if !isFound {
-			return nil, fmt.Errorf("the increment before %s is missing; restore an earlier state, or one from the next full backup on", next.getName())
-		}
-		next = previous
-	}
-	linked = append(linked, base)
-	slices.Reverse(linked)
-	return linked, nil
 }

@@ -16,11 +16,7 @@ type progressMeter struct {
 }
 
 func newProgressMeter(report ProgressReporter, phase string, objects []object) *progressMeter {
-	meter := &progressMeter{report: report, phase: phase}
-	for _, counted := range objects {
-		meter.totalBytes += counted.byteCount
-	}
-	return meter
+	return &progressMeter{report: report, phase: phase, totalBytes: countBytes(objects)}
 }
 
 // meteredReader counts the bytes of source, and fails once ctx has ended.

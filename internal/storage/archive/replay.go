@@ -45,14 +45,14 @@ func replayPlan(ctx context.Context, plan *Plan, compactRevision int64, meter *p
 			return nil, err
 		}
 		if err := r.finishObject(header, index); err != nil {
-			return nil, fmt.Errorf("%s: %w: %w", next.getName(), backup.ErrCorrupt, err)
+			return nil, next.wrapReadError(fmt.Errorf("%w: %w", backup.ErrCorrupt, err))
 		}
 	}
 	return r, nil
 }
 
 func (r *replay) addVersion(version mvcc.Version) error {
-	// The first increment overlaps the full backup.
+	// An increment may overlap the full backup, or that of another Writer.
 	if version.ModRevision <= r.point.Revision {
 		return nil
 	}
@@ -72,10 +72,10 @@ func (r *replay) addVersion(version mvcc.Version) error {
 
 // finishObject applies the metadata of the object at index in the plan, and compares the result with the cluster's hashes.
 func (r *replay) finishObject(header backup.SegmentHeader, index int) error {
-	if index > 0 && header.End.GapEnd != r.point.GapEnd || index > 1 && header.Start != r.point {
+	if index > 0 && (header.End.GapEnd != r.point.GapEnd || header.Start.Index == r.point.Index && header.Start != r.point) {
 		return fmt.Errorf("it starts at %+v, expected %+v", header.Start, r.point)
 	}
-	isPartial := header.End.Revision > r.plan.Revision
+	isPartial := r.plan.isExceededBy(r.plan.objects[index])
 	current := header.Capture
 	if current == nil {
 		current = cloneCapture(r.capture)
@@ -88,7 +88,7 @@ func (r *replay) finishObject(header backup.SegmentHeader, index int) error {
 			continue
 		}
 		current.ApplyChange(change)
-		if isPartial && change.Revision <= r.plan.Revision {
+		if isPartial && !r.plan.isExceededBy(object{endIndex: change.Index, revision: change.Revision}) {
 			r.capture.ApplyChange(change)
 		}
 	}

@@ -75,7 +75,9 @@ type keyRestore struct {
 // RestoreKeys makes the keys with a prefix in a running cluster equal to those of plan, which it verifies first.
 // It takes several transactions, and fails if another client changes those keys meanwhile. It can be repeated.
 func RestoreKeys(ctx context.Context, plan *Plan, options KeyRestoreOptions) error {
-	replayed, err := replayPlan(ctx, plan, plan.Revision+1, newProgressMeter(options.ReportProgress, "verifying", plan.objects))
+	replayed, err := plan.replayAroundDamage(func() (*replay, error) {
+		return replayPlan(ctx, plan, plan.Revision+1, newProgressMeter(options.ReportProgress, "verifying", plan.objects))
+	})
 	if err != nil {
 		return err
 	}

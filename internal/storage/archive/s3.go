@@ -42,6 +42,7 @@ type S3 struct {
 	client *minio.Client
 	// prefix is "" or ends with a slash.
 	bucket, prefix string
+	stallTimeout   time.Duration
 }
 
 // OpenS3 checks that the bucket of config exists, and that the credentials may list it.
@@ -62,19 +63,21 @@ func OpenS3(ctx context.Context, config S3Config) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &S3{client: client, bucket: config.Bucket, prefix: strings.TrimLeft(strings.Trim(config.Prefix, "/")+"/", "/")}
+	store := &S3{client: client, stallTimeout: downloadStallTimeout, bucket: config.Bucket, prefix: strings.TrimLeft(strings.Trim(config.Prefix, "/")+"/", "/")}
 	_, err = store.List(ctx, "")
 	return store, err
 }
 
 // List implements Store.
 func (s *S3) List(ctx context.Context, directory string) (entries []Entry, err error) {
+	ctx, cancel := context.WithTimeout(ctx, fullTimeout)
+	defer cancel()
 	prefix := s.prefix + strings.TrimLeft(directory+"/", "/")
 	for listed := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if listed.Err != nil {
 			return nil, fmt.Errorf("list s3://%s/%s: %w", s.bucket, prefix, listed.Err)
 		}
-		entries = append(entries, Entry{Name: strings.TrimSuffix(strings.TrimPrefix(listed.Key, prefix), "/"), ByteCount: listed.Size})
+		entries = append(entries, Entry{Name: strings.TrimSuffix(strings.TrimPrefix(listed.Key, prefix), "/"), ByteCount: listed.Size, Fingerprint: listed.ETag + listed.LastModified.String()})
 	}
 	// The iterator ends without an error if ctx does.
 	return entries, ctx.Err()
@@ -82,8 +85,7 @@ func (s *S3) List(ctx context.Context, directory string) (entries []Entry, err e
 
 // Open implements Store.
 func (s *S3) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
-	return content, err
+	return &s3Download{ctx: ctx, store: s, key: s.prefix + name}, nil
 }
 
 // Put implements Store. An object of less than one part takes one request.
@@ -101,11 +103,15 @@ func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
 
 // Remove implements Store.
 func (s *S3) Remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
+	defer cancel()
 	return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
 }
 
 // RemoveAbandonedUploads implements Store. It leaves the uploads of other programs.
 func (s *S3) RemoveAbandonedUploads(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, fullTimeout)
+	defer cancel()
 	for upload := range s.client.ListIncompleteUploads(ctx, s.bucket, s.prefix, true) {
 		err = errors.Join(err, upload.Err)
 		directory, _, _ := strings.Cut(strings.TrimPrefix(upload.Key, s.prefix), "/")

@@ -12,6 +12,7 @@
 //     starts at the end of another object. A member proves that before it sends one, and a rejection starts a new timeline.
 //   - A full backup lies anywhere in its timeline, so increments continue while one is written.
 //   - Two writers add overlapping increments, either of which is valid.
+//   - Any object may be lost or damaged. findChains says what the others can restore.
 //   - A restore compares its state with the cluster's own hashes at the end of each object.
 //
 // See journal/continuous-backup.md.
@@ -22,11 +23,11 @@ import (
 	"io"
 )
 
-// Store holds objects. Names are relative, with slashes.
+// Store holds objects. Names are relative, with slashes. A remote one has its own timeouts, except for Put.
 type Store interface {
 	// List returns the objects and subdirectories in directory, which is "" for the root. A missing subdirectory is empty.
 	List(ctx context.Context, directory string) ([]Entry, error)
-	// Open returns the content of an object. The caller closes it.
+	// Open returns the content of an object. The caller closes it. If it does not exist, Open or the first Read fails with fs.ErrNotExist.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// Put creates an object durably if content ends with io.EOF. It replaces one of the same name.
 	Put(ctx context.Context, name string, content io.Reader) error
@@ -40,4 +41,6 @@ type Store interface {
 type Entry struct {
 	Name      string
 	ByteCount int64
+	// Fingerprint changes when the object is overwritten.
+	Fingerprint string
 }

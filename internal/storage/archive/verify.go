@@ -3,44 +3,21 @@ package archive
 import (
 	"context"
 	"errors"
-	"slices"
 )
 
-// Verify reads every object of store, and replays each full backup up to the next one. It calls
-// reportFault for each state that cannot be restored, and returns the number of intact objects.
+// Verify reads every object of store, and replays each full backup up to the next one. It calls reportFault for
+// each damaged or missing object, and returns the number of intact ones. It fails if it cannot reach store.
 func Verify(ctx context.Context, store Store, report ProgressReporter, reportFault func(error)) (intactCount int, err error) {
 	timelines, err := listTimelines(ctx, store)
 	if err != nil {
 		return 0, err
 	}
 	for _, listed := range timelines {
-		objects, err := listed.listAllObjects(ctx, store)
+		count, err := listed.verifyObjects(ctx, store, report, reportFault)
 		if err != nil {
 			return 0, err
 		}
-		objects = listRestorable(objects)
-		meter := newProgressMeter(report, "verifying "+listed.getName(), objects)
-		isReplayed := map[object]bool{}
-		for index, next := range objects {
-			var err error
-			if next.isFull() {
-				err = verifyFromFull(ctx, store, objects, index, meter, isReplayed)
-			} else if !isReplayed[next] {
-				_, err = next.read(ctx, store, meter, ignoreVersion)
-			}
-			if err == nil {
-				intactCount++
-				continue
-			}
-			// A Writer may have removed the object as expired since the listing.
-			fulls, listErr := listed.listObjects(ctx, store, fullDirectory)
-			if listErr != nil || ctx.Err() != nil {
-				return 0, errors.Join(listErr, ctx.Err())
-			}
-			if len(fulls) > 0 && compareObjects(next, fulls[0]) >= 0 {
-				reportFault(err)
-			}
-		}
+		intactCount += count
 	}
 	if intactCount == 0 {
 		return 0, errors.New("found no intact full backup; check the location")
@@ -48,21 +25,70 @@ func Verify(ctx context.Context, store Store, report ProgressReporter, reportFau
 	return intactCount, nil
 }
 
-// verifyFromFull replays objects[index], and the increments that need it. It adds them to isReplayed if they are intact.
-func verifyFromFull(ctx context.Context, store Store, objects []object, index int, meter *progressMeter, isReplayed map[object]bool) error {
-	last := objects[len(objects)-1]
-	if distance := slices.IndexFunc(objects[index+1:], object.isFull); distance >= 0 {
-		last = objects[index+distance]
-	}
-	linked, err := linkObjects(objects[index], last, objects)
+func (t timeline) verifyObjects(ctx context.Context, store Store, report ProgressReporter, reportFault func(error)) (intactCount int, err error) {
+	objects, err := t.listAllObjects(ctx, store)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if _, err := replayPlan(ctx, &Plan{RestorePoint: last.getPoint(), store: store, objects: linked}, 0, meter); err != nil {
+	objects = listFromFirstFull(objects)
+	meter := newProgressMeter(report, "verifying "+t.getName(), objects)
+	// faults has nil for an object that was read and is intact.
+	faults := map[object]error{}
+	for index, next := range objects {
+		var err error
+		if next.isFull() {
+			err = verifyFromFull(ctx, store, objects[index:], meter, faults)
+		} else if _, isRead := faults[next]; !isRead {
+			_, err = next.read(ctx, store, meter, ignoreVersion)
+		}
+		if damage, isDamage := errors.AsType[*damageError](err); isDamage {
+			faults[damage.object] = err
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	// A Writer may have added objects during the first listing, and removed expired ones since.
+	remaining, err := t.listAllObjects(ctx, store)
+	if err != nil || len(objects) == 0 {
+		return 0, err
+	}
+	remaining = listFromFirstFull(remaining)
+	for _, next := range objects {
+		if faults[next] == nil {
+			intactCount++
+		} else if len(remaining) > 0 && compareObjects(next, remaining[0]) >= 0 {
+			reportFault(faults[next])
+		}
+	}
+	lastIndex := objects[len(objects)-1].endIndex
+	for _, found := range findChains(remaining) {
+		if err := found.checkSuccessor(remaining); err != nil && found.getLast().endIndex < lastIndex {
+			reportFault(err)
+		}
+	}
+	return intactCount, nil
+}
+
+// verifyFromFull replays objects[0] and the increments that lead from it past the next full backup. It adds them to faults if they are intact.
+func verifyFromFull(ctx context.Context, store Store, objects []object, meter *progressMeter, faults map[object]error) error {
+	candidates := []object{objects[0]}
+	hasPassedFull := false
+	for _, next := range objects[1:] {
+		if next.isFull() {
+			hasPassedFull = true
+		} else if candidates = append(candidates, next); hasPassedFull {
+			break
+		}
+	}
+	linked := findChains(candidates)[0].linkObjects()
+	last := linked[len(linked)-1]
+	if _, err := replayPlan(ctx, &Plan{RestorePoint: last.getPoint(), store: store, endIndex: last.endIndex, objects: linked}, 0, meter); err != nil {
 		return err
 	}
 	for _, replayed := range linked {
-		isReplayed[replayed] = true
+		if _, isRead := faults[replayed]; !isRead {
+			faults[replayed] = nil
+		}
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
@@ -21,6 +23,8 @@ const (
 	idleInterval = 30 * time.Second
 	// fullTimeout bounds each wait of a full backup or of retention.
 	fullTimeout = 5 * time.Minute
+	// stopTimeout bounds the delay of a stop. It leaves time to skip several frozen members.
+	stopTimeout = 15 * time.Second
 )
 
 // errMismatchedCluster stops a Writer whose Store has another cluster's backups.
@@ -47,39 +51,92 @@ type cursor struct {
 	point    backup.Point
 	// time is the last moment at which the cluster is known to have had the state of point.
 	time time.Time
+	// requestCount is what Writer.requestCount was before the increment was requested.
+	requestCount uint64
 }
 
 // Writer adds backups to a Store.
 type Writer struct {
 	config  WriterConfig
 	metrics *writerMetrics
-	// ownsStore is set once the last timeline is known to be no other cluster's. Nothing is removed before that.
-	ownsStore atomic.Bool
 	// cursor is nil until the first increment of this process is stored.
 	cursor atomic.Pointer[cursor]
-	// lastFull is the last full backup in the timeline of cursor, or an earlier one, or nil.
+	// lastFull is the last verified full backup in the timeline of cursor, or in an earlier one, or nil.
 	lastFull atomic.Pointer[object]
-	// restorableTime is the time of the latest state that can be restored, or nil.
-	restorableTime atomic.Pointer[time.Time]
-	// incrementBytes were stored since this process began its last full backup.
-	incrementBytes atomic.Int64
-	// fullCheckNeeded has a capacity of 1.
-	fullCheckNeeded chan struct{}
+	// status is nil until the first check.
+	status atomic.Pointer[chainStatus]
+	// requestCount counts the calls of requestIncrement.
+	requestCount atomic.Uint64
+	// These signals have a capacity of 1. ownershipConfirmed says that the last timeline is no other cluster's. Nothing is removed before that.
+	incrementNeeded, checkNeeded, fullCheckNeeded, ownershipConfirmed chan struct{}
 }
 
 // NewWriter returns a Writer that has not contacted the cluster or the Store.
 func NewWriter(config WriterConfig) *Writer {
-	w := &Writer{config: config, fullCheckNeeded: make(chan struct{}, 1)}
+	w := &Writer{
+		config: config, incrementNeeded: make(chan struct{}, 1), checkNeeded: make(chan struct{}, 1),
+		fullCheckNeeded: make(chan struct{}, 1), ownershipConfirmed: make(chan struct{}, 1),
+	}
 	w.metrics = newWriterMetrics(w)
 	return w
 }
 
-// Run writes backups until ctx ends. It repeats what fails, and returns an error only if an operator must act.
+// Run writes backups until ctx ends, and then saves the last changes. It repeats what fails, and
+// returns an error only if an operator must act, or if a write that preceded the end of ctx is not restorable.
 func (w *Writer) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return (&incrementLoop{Writer: w}).run(ctx) })
-	group.Go(func() error { return (&fullLoop{Writer: w}).run(ctx) })
+	loopContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	group, loopContext := errgroup.WithContext(loopContext)
+	group.Go(func() error { return (&incrementLoop{Writer: w}).run(loopContext) })
+	group.Go(func() error { return (&fullLoop{Writer: w, fulls: verifier{store: w.config.Store}}).run(loopContext) })
+	group.Go(func() error {
+		return (&checkLoop{Writer: w, increments: verifier{store: w.config.Store}}).run(loopContext)
+	})
+	group.Go(func() error { return w.runRetention(loopContext) })
+	group.Go(func() error {
+		defer cancel()
+		select {
+		case <-loopContext.Done():
+			return nil
+		case <-ctx.Done():
+			return w.saveLastChanges(loopContext)
+		}
+	})
 	return group.Wait()
+}
+
+// requestIncrement has an increment stored at once, even without changes. It is stored when cursor.requestCount reaches the result.
+func (w *Writer) requestIncrement() uint64 {
+	defer wait.Notify(w.incrementNeeded)
+	return w.requestCount.Add(1)
+}
+
+// saveLastChanges waits for the other goroutines to store and verify every earlier write.
+func (w *Writer) saveLastChanges(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	requestCount := w.requestIncrement()
+	isLast := func(current *cursor) bool { return current != nil && current.requestCount >= requestCount }
+	if wait.Until(ctx, stopTimeout, "the last increment is stored", func() bool { return isLast(w.cursor.Load()) }) != nil {
+		return fmt.Errorf("stopped without the latest writes, because no increment was stored within %v; the log has the cause", stopTimeout)
+	}
+	wait.Notify(w.checkNeeded)
+	wait.Notify(w.fullCheckNeeded)
+	revision := w.cursor.Load().point.Revision
+	if wait.Until(ctx, stopTimeout, "the last increment is verified", func() bool {
+		status := w.status.Load()
+		return status != nil && status.isIntact && isLast(status.cursor)
+	}) != nil {
+		return fmt.Errorf("stopped before revision %d was known to be restorable, because a full backup and its increments were not written and verified within %v", revision, stopTimeout)
+	}
+	w.config.Logger.Info("stopped after a last increment", "revision", revision)
+	return nil
+}
+
+// waitForSignal returns after signal, timeout or the end of ctx.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	wait.ForSignal(ctx, signal)
 }
 
 // isPermanent reports whether err must end Run.
@@ -90,12 +147,4 @@ func isPermanent(err error) bool {
 		}
 	}
 	return false
-}
-
-// updateRestorableTime follows each change of cursor or lastFull.
-func (w *Writer) updateRestorableTime() {
-	current, full := w.cursor.Load(), w.lastFull.Load()
-	if current != nil && full != nil && full.timeline.getName() == current.timeline.getName() {
-		w.restorableTime.Store(&current.time)
-	}
 }

@@ -4,41 +4,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
-const (
-	// checkInterval is the longest time between two listings of the full backups.
-	checkInterval = 30 * time.Second
-	// retentionInterval is the longest time between two removals of expired objects.
-	retentionInterval = 10 * time.Minute
-	// A full backup is also due after increments of replayFactor times its size, and at least minReplayBytes. That bounds the time of a restore.
-	replayFactor, minReplayBytes = 4, 256 << 20
-	// minFullRetryDelay doubles up to fullTimeout, because each attempt loads a member.
-	minFullRetryDelay = time.Second
-)
+// minFullRetryDelay doubles up to fullTimeout, because each attempt loads a member.
+const minFullRetryDelay = time.Second
 
-// fullLoop is the goroutine of a Writer that adds full backups and removes expired objects.
+// fullLoop is the goroutine of a Writer that adds and verifies full backups.
 type fullLoop struct {
 	*Writer
-	retentionTime time.Time
+	fulls verifier
+	// unverifiedName is that of the full backup that this process began at writeTime, until it has been read back.
+	unverifiedName string
+	writeTime      time.Time
 }
 
 func (l *fullLoop) run(ctx context.Context) error {
 	retryDelay := minFullRetryDelay
-	timer := time.NewTimer(checkInterval)
-	defer timer.Stop()
 	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-l.fullCheckNeeded:
-		case <-timer.C:
-		}
-		// Retention comes first, because it may free the space that all writes lack.
-		l.applyRetention(ctx)
+		delay := l.getCheckInterval()
 		err := l.writeFullIfDue(ctx)
 		switch {
 		case ctx.Err() != nil:
@@ -48,26 +36,11 @@ func (l *fullLoop) run(ctx context.Context) error {
 		case err != nil:
 			l.metrics.failures.WithLabelValues(kindFull).Inc()
 			l.config.Logger.Warn("a full backup failed; retrying", "delay", retryDelay, "error", err)
-			timer.Reset(retryDelay)
-			retryDelay = min(2*retryDelay, fullTimeout)
+			delay, retryDelay = retryDelay, min(2*retryDelay, fullTimeout)
 		default:
-			timer.Reset(min(checkInterval, l.config.FullInterval))
 			retryDelay = minFullRetryDelay
 		}
-	}
-}
-
-func (l *fullLoop) applyRetention(ctx context.Context) {
-	if !l.ownsStore.Load() || time.Since(l.retentionTime) < min(retentionInterval, l.config.FullInterval) {
-		return
-	}
-	l.retentionTime = time.Now()
-	ctx, cancel := context.WithTimeout(ctx, fullTimeout)
-	defer cancel()
-	err := removeExpired(ctx, l.config.Store, time.Now(), l.config.Retention)
-	if err != nil && ctx.Err() == nil {
-		l.metrics.failures.WithLabelValues(kindRetention).Inc()
-		l.config.Logger.Warn("cannot remove expired backups", "error", err)
+		waitForSignal(ctx, l.fullCheckNeeded, delay)
 	}
 }
 
@@ -76,32 +49,77 @@ func (l *fullLoop) writeFullIfDue(ctx context.Context) error {
 	if current == nil {
 		return nil
 	}
-	listContext, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
-	defer cancel()
-	if _, err := l.findLastTimeline(listContext, current.timeline.clusterID); err != nil {
-		return err
-	}
-	// The listing includes those of another Writer, and lacks those that somebody has deleted.
-	fulls, err := current.timeline.listObjects(listContext, l.config.Store, fullDirectory)
+	fulls, err := l.listFulls(ctx, current.timeline)
 	if err != nil {
 		return err
 	}
 	if len(fulls) == 0 {
-		l.lastFull.Store(nil)
+		l.setLastFull(nil)
 		return l.writeFull(ctx, current)
 	}
 	last := fulls[len(fulls)-1]
-	l.lastFull.Store(&last)
-	l.updateRestorableTime()
-	if time.Since(last.time).Abs() < l.config.FullInterval && l.incrementBytes.Load() < max(replayFactor*last.byteCount, minReplayBytes) {
-		return nil
+	err = l.verifyFull(ctx, last)
+	if l.fulls.isDamaged(last) {
+		l.metrics.failures.WithLabelValues(kindCheck).Inc()
+		l.config.Logger.Warn("a full backup is damaged, and a new one follows", "error", err)
+		return l.writeFull(ctx, current)
 	}
-	return l.writeFull(ctx, current)
+	if status := l.status.Load(); time.Since(last.time).Abs() >= l.config.FullInterval || status != nil && status.base == last && status.needsFull {
+		return l.writeFull(ctx, current)
+	}
+	return err
+}
+
+// listFulls includes those of another Writer, and omits those that are known to be damaged.
+func (l *fullLoop) listFulls(ctx context.Context, parent timeline) ([]object, error) {
+	ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
+	defer cancel()
+	if _, err := l.listOwnTimelines(ctx, parent.clusterID); err != nil {
+		return nil, err
+	}
+	fulls, err := parent.listObjects(ctx, l.config.Store, fullDirectory)
+	if err != nil {
+		return nil, err
+	}
+	l.fulls.retainResults(fulls)
+	return slices.DeleteFunc(fulls, l.fulls.isDamaged), nil
+}
+
+// verifyFull makes full the base of later checks if it is intact.
+func (l *fullLoop) verifyFull(ctx context.Context, full object) error {
+	err := l.fulls.verifyObjects(ctx, []object{full})
+	isUnverified := full.getName() == l.unverifiedName
+	if err == nil {
+		l.setLastFull(&full)
+		if isUnverified {
+			l.unverifiedName = ""
+			l.config.Logger.Info("wrote and verified a full backup", "name", full.getName(), "bytes", full.byteCount, "duration", time.Since(l.writeTime).Round(time.Millisecond))
+		}
+	}
+	if !l.fulls.isDamaged(full) {
+		return err
+	}
+	if base := l.lastFull.Load(); base != nil && *base == full {
+		l.setLastFull(nil)
+	}
+	if isUnverified {
+		// It never was intact, and retries must not fill the Store.
+		ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
+		defer cancel()
+		err = errors.Join(err, l.config.Store.Remove(ctx, full.getName()))
+	}
+	return err
+}
+
+func (l *fullLoop) setLastFull(full *object) {
+	if previous := l.lastFull.Swap(full); previous != full && (previous == nil || full == nil || *previous != *full) {
+		wait.Notify(l.checkNeeded)
+	}
 }
 
 // writeFull adds a full backup to the timeline of current, and reads it back.
 func (l *fullLoop) writeFull(ctx context.Context, current *cursor) error {
-	startTime, earlierBytes := time.Now(), l.incrementBytes.Load()
+	startTime := time.Now()
 	full, err := openTransfer(ctx, l.config.Connection, backup.SegmentRequest{IsFull: true}, maxIncrementTimeout, fullTimeout)
 	if err != nil {
 		return err
@@ -111,22 +129,22 @@ func (l *fullLoop) writeFull(ctx context.Context, current *cursor) error {
 		return fmt.Errorf("revision %d of cluster %x does not belong to timeline %s", end.Revision, full.header.ClusterID, current.timeline.getName())
 	}
 	l.config.Logger.Info("writing a full backup", "revision", full.header.End.Revision)
+	// The increments reach the full backup before it appears, so that a kill leaves no gap between them. If they fail, it is needed all the more.
+	requestCount := l.requestIncrement()
+	_ = wait.Until(ctx, MaxInterval, "an increment is stored", func() bool { return l.cursor.Load().requestCount >= requestCount })
 	saved, err := full.saveObject(l.config.Store, current.timeline)
 	if err != nil {
 		return err
 	}
 	l.metrics.writtenBytes.WithLabelValues(kindFull).Add(float64(saved.byteCount))
-	ctx, cancel := context.WithTimeout(ctx, fullTimeout+time.Since(startTime))
-	defer cancel()
-	_, err = saved.read(ctx, l.config.Store, nil, ignoreVersion)
-	if errors.Is(err, backup.ErrCorrupt) {
-		return errors.Join(err, l.config.Store.Remove(ctx, saved.getName()))
-	} else if err != nil {
+	l.unverifiedName, l.writeTime = saved.getName(), startTime
+	fulls, err := l.listFulls(ctx, current.timeline)
+	if err != nil {
 		return err
 	}
-	l.incrementBytes.Add(-earlierBytes)
-	l.lastFull.Store(&saved)
-	l.updateRestorableTime()
-	l.config.Logger.Info("wrote and verified a full backup", "name", saved.getName(), "bytes", saved.byteCount, "duration", time.Since(startTime).Round(time.Millisecond))
-	return nil
+	index := slices.IndexFunc(fulls, func(o object) bool { return o.getName() == saved.getName() })
+	if index < 0 {
+		return fmt.Errorf("%s is missing after its upload", saved.getName())
+	}
+	return l.verifyFull(ctx, fulls[index])
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,10 +19,10 @@ const (
 	// round of failures, up to maxIncrementTimeout, because a member counts all changes before it sends the first.
 	minMemberTimeout    = 2500 * time.Millisecond
 	maxIncrementTimeout = 30 * time.Second
-	// lastIncrementTimeout bounds the delay of a stop.
-	lastIncrementTimeout = 5 * time.Second
 	// The delay after a failure doubles in the same way.
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 3 * time.Second
+	// maxParallelTimelines is how many of the last timelines findStart compares. Writers that start together begin one each.
+	maxParallelTimelines = 4
 )
 
 // incrementLoop is the goroutine of a Writer that extends the timeline.
@@ -43,7 +44,6 @@ func (l *incrementLoop) run(ctx context.Context) error {
 		delay := l.config.Interval - time.Since(startTime)
 		switch {
 		case ctx.Err() != nil:
-			l.writeLastIncrement(ctx)
 			return nil
 		case isPermanent(err):
 			return err
@@ -54,22 +54,8 @@ func (l *incrementLoop) run(ctx context.Context) error {
 			l.config.Logger.Info("incremental backups continue", "revision", l.start.point.Revision)
 			l.failureCount, l.rejectionCount = 0, 0
 		}
-		_ = wait.Sleep(ctx, delay) // The next attempt notices the end of ctx.
+		waitForSignal(ctx, l.incrementNeeded, delay) // The next attempt notices the end of ctx.
 	}
-}
-
-// writeLastIncrement follows the end of ctx, so that a planned stop loses no write that preceded it.
-func (l *incrementLoop) writeLastIncrement(ctx context.Context) {
-	if l.start == nil || errors.Is(context.Cause(ctx), errMismatchedCluster) {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastIncrementTimeout)
-	defer cancel()
-	if err := l.writeIncrement(ctx); err != nil {
-		l.config.Logger.Warn("stopped without the latest writes", "revision", l.start.point.Revision, "error", err)
-		return
-	}
-	l.config.Logger.Info("stopped after a last increment", "revision", l.start.point.Revision)
 }
 
 func (l *incrementLoop) scaleByFailures(lowest, highest time.Duration) time.Duration {
@@ -103,27 +89,26 @@ func (l *incrementLoop) writeIncrement(ctx context.Context) (err error) {
 		}
 		l.saveTime = time.Time{}
 	}
+	requestCount := l.requestCount.Load()
 	increment, err := l.openIncrement(ctx, backup.SegmentRequest{ClusterID: l.start.timeline.clusterID, Start: l.start.point})
 	if err != nil {
 		return err
 	}
 	defer increment.close()
 	header, next := increment.header, *l.start
-	next.time = increment.receiveTime
+	next.time, next.requestCount = increment.receiveTime, requestCount
 	isFirst := l.saveTime.IsZero()
 	hasChanges := header.End.Revision != header.Start.Revision || len(header.Changes) > 0 || header.Capture != nil
-	if hasChanges || time.Since(l.saveTime) >= idleInterval {
+	if hasChanges || requestCount != l.start.requestCount || time.Since(l.saveTime) >= idleInterval {
 		saved, err := increment.saveObject(l.config.Store, next.timeline)
 		if err != nil {
 			return err
 		}
 		next.point, l.saveTime = header.End, time.Now()
-		l.incrementBytes.Add(saved.byteCount)
 		l.metrics.writtenBytes.WithLabelValues(kindIncrement).Add(float64(saved.byteCount))
 	}
 	l.start = &next
 	l.cursor.Store(&next)
-	l.updateRestorableTime()
 	if isFirst {
 		l.config.Logger.Info("writing incremental backups", "timeline", next.timeline.getName(), "revision", next.point.Revision)
 		wait.Notify(l.fullCheckNeeded)
@@ -131,7 +116,7 @@ func (l *incrementLoop) writeIncrement(ctx context.Context) (err error) {
 	return nil
 }
 
-// findStart returns the end of the last timeline in the Store if that may continue, and otherwise the start of a new one.
+// findStart returns the end of the timeline with the latest state if that may continue, and otherwise the start of a new one.
 func (l *incrementLoop) findStart(ctx context.Context) (*cursor, error) {
 	current, err := l.openIncrement(ctx, backup.SegmentRequest{})
 	if err != nil {
@@ -141,51 +126,61 @@ func (l *incrementLoop) findStart(ctx context.Context) (*cursor, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
 	defer cancel()
 	clusterID := current.header.ClusterID
-	last, err := l.findLastTimeline(ctx, clusterID)
+	timelines, err := l.listOwnTimelines(ctx, clusterID)
 	if err != nil {
 		return nil, err
 	}
-	l.ownsStore.Store(true)
-	if last.clusterID == clusterID && last.getName() != l.endedTimeline {
-		if end, err := l.readTimelineEnd(ctx, last); end != nil || err != nil {
-			return end, err
-		}
+	wait.Notify(l.ownershipConfirmed)
+	if end, err := l.readLatestEnd(ctx, timelines, clusterID); end != nil || err != nil {
+		return end, err
 	}
 	// The new timeline must be the last one, even if the clock has gone back.
 	created := timeline{startTime: current.receiveTime, clusterID: clusterID}
-	if !created.startTime.After(last.startTime) {
-		created.startTime = last.startTime.Add(time.Millisecond)
+	if last := len(timelines) - 1; last >= 0 && !created.startTime.After(timelines[last].startTime) {
+		created.startTime = timelines[last].startTime.Add(time.Millisecond)
 	}
 	l.metrics.newTimelines.Inc()
 	return &cursor{timeline: created, point: current.header.End}, nil
 }
 
-// readTimelineEnd returns nil if last has no readable end.
-func (l *incrementLoop) readTimelineEnd(ctx context.Context, last timeline) (*cursor, error) {
-	lastObject, isFound, err := last.findLastObject(ctx, l.config.Store)
-	if !isFound {
-		return nil, err
+// readLatestEnd returns nil unless the latest of the last timelines of clusterID may continue, and has a readable end.
+func (l *incrementLoop) readLatestEnd(ctx context.Context, timelines []timeline, clusterID uint64) (*cursor, error) {
+	var latest *object
+	for _, listed := range slices.Backward(timelines[max(len(timelines)-maxParallelTimelines, 0):]) {
+		if listed.clusterID != clusterID || listed.getName() == l.endedTimeline {
+			break
+		}
+		last, isFound, err := listed.findLastObject(ctx, l.config.Store)
+		if err != nil {
+			return nil, err
+		}
+		if isFound && (latest == nil || last.isLaterThan(*latest)) {
+			latest = &last
+		}
 	}
-	header, err := lastObject.read(ctx, l.config.Store, nil, nil)
-	if errors.Is(err, backup.ErrCorrupt) {
-		l.config.Logger.Warn("the timeline ends, and a new one follows", "timeline", last.getName(), "cause", err)
+	if latest == nil {
+		return nil, nil
+	}
+	header, err := latest.read(ctx, l.config.Store, nil, nil)
+	if _, isDamage := errors.AsType[*damageError](err); isDamage {
+		l.config.Logger.Warn("the timeline ends, and a new one follows", "timeline", latest.timeline.getName(), "cause", err)
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return &cursor{timeline: last, point: header.End}, nil
+	return &cursor{timeline: latest.timeline, point: header.End}, nil
 }
 
-// findLastTimeline returns the zero value for an empty Store. It fails if the cluster with clusterID may not follow the last timeline.
-func (w *Writer) findLastTimeline(ctx context.Context, clusterID uint64) (timeline, error) {
+// listOwnTimelines fails if the cluster with clusterID may not follow the last timeline.
+func (w *Writer) listOwnTimelines(ctx context.Context, clusterID uint64) ([]timeline, error) {
 	timelines, err := listTimelines(ctx, w.config.Store)
 	if err != nil || len(timelines) == 0 {
-		return timeline{}, err
+		return nil, err
 	}
 	last := timelines[len(timelines)-1]
 	if last.clusterID != clusterID && last.clusterID != w.config.ReplacedClusterID {
-		return timeline{}, fmt.Errorf("%w: they are of cluster %x, and --endpoints is cluster %x. Use another destination or, if this cluster replaces that one, "+
+		return nil, fmt.Errorf("%w: they are of cluster %x, and --endpoints is cluster %x. Use another destination or, if this cluster replaces that one, "+
 			"as after a restore, add --replaces-cluster %[2]x", errMismatchedCluster, last.clusterID, clusterID)
 	}
-	return last, nil
+	return timelines, nil
 }
