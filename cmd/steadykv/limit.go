@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -135,6 +136,8 @@ type quantityFlag struct {
 	field    **int64
 }
 
+var fractionalBytesPattern = regexp.MustCompile(`\.\d*\s*[Bb]?\s*$`)
+
 func isByteQuantity(quantity limit.Quantity) bool {
 	return quantity == limit.Bytes || quantity == limit.WriteByteRate
 }
@@ -146,6 +149,10 @@ func (f quantityFlag) Set(text string) error {
 	}
 	value, err := strconv.ParseUint(text, 10, 63)
 	if isByteQuantity(f.quantity) {
+		// ParseBytes drops commas, and the fraction of a number of bytes. Either mark can also separate thousands.
+		if strings.Contains(text, ",") || fractionalBytesPattern.MatchString(text) {
+			return errors.New("a size has no thousands separator, and a decimal point only before a unit, as in 1500000 or 1.5GiB")
+		}
 		value, err = humanize.ParseBytes(text)
 	}
 	if err != nil || value > math.MaxInt64 {
