@@ -222,6 +222,9 @@ func (l *link) installConnection(s *session, c *connection, isDialer bool) {
 	// Entry points of etcd's images wait for this text.
 	l.logger.Info("established TCP streaming connection with remote peer", "address", c.socket.RemoteAddr().String(), "tls", s.encoder.aead != nil)
 	l.handler.HandleReset(l.peer)
+	if s.encoder.aead != nil {
+		t.tasks.Go(s.monitorTrust)
+	}
 	t.tasks.Go(func() {
 		s.run()
 		if cause := context.Cause(s.ctx); !errors.Is(cause, context.Canceled) {

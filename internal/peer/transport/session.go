@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -31,7 +32,7 @@ const (
 var errSessionTimeout = fmt.Errorf("no traffic from the peer for %v", sessionTimeout)
 
 // session connects a channel to sockets, a timer and the Handler. It lasts until
-// either member restarts or sessionTimeout passes, and so outlives TCP
+// either member restarts, sessionTimeout passes or monitorTrust ends it, and so outlives TCP
 // connections. Locks are taken in the order link.deliveryMutex, packetMutex, mutex.
 type session struct {
 	transport *Transport
@@ -56,8 +57,9 @@ type session struct {
 
 	mutex               sync.Mutex
 	channel             *channel
-	connection          *connection // nil while there is none
-	udpSocket           *udpSocket  // nil while there is no route for UDP
+	connection          *connection         // nil while there is none
+	peerCertificates    []*x509.Certificate // of the latest connection, if that used TLS
+	udpSocket           *udpSocket          // nil while there is no route for UDP
 	udpAddress          netip.AddrPort
 	timerDeadline       time.Duration
 	tcpIdleAt           time.Duration // the last updateTunnel at which no TCP ping was due or unanswered
@@ -104,6 +106,9 @@ func (s *session) attachConnection(c *connection, isDialer bool) {
 		s.connection.socket.Close()
 	}
 	s.connection = c
+	if secured, ok := c.stream.(*tls.Conn); ok {
+		s.peerCertificates = secured.ConnectionState().PeerCertificates
+	}
 	s.channel.attachConnection(t.getTime(), c.socket.getMaxSegmentSize())
 	if isDialer {
 		// The acceptor learns the address from the first authenticated packet.
