@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/shell"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/member"
 )
@@ -78,7 +79,7 @@ func (o *acceptOptions) findUnlistedVoters(ctx context.Context, client *http.Cli
 		voter, status := voters[response.Endpoint], response.Status
 		if response.hasTimedOut && !response.isUnreachable || isStarting(response) && status.Name == voter.Name ||
 			status != nil && status.ID == voter.ID && status.ClusterID == clusterID {
-			response.Endpoint += fmt.Sprintf(" (not in --endpoints; --ignore-members=%s gives up its writes)", voter.Name)
+			response.Endpoint += fmt.Sprintf(" (not in --endpoints; --ignore-members=%s gives up its writes)", shell.Quote(voter.Name))
 			running = append(running, response)
 		}
 	}

@@ -25,6 +25,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"steadykv.example/steadykv/internal/base/shell"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -96,7 +97,7 @@ func CheckRestored(recorded, next Identity) error {
 		}
 	}
 	return fmt.Errorf("the data directory was restored for a cluster of several members; start with --initial-cluster=%s",
-		strings.Join(slices.Sorted(slices.Values(entries)), ","))
+		shell.Quote(strings.Join(slices.Sorted(slices.Values(entries)), ",")))
 }
 
 // IsInitialMember reports whether the cluster was formed with this very directory.

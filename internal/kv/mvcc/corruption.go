@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strings"
+
+	"steadykv.example/steadykv/internal/base/shell"
 )
 
 // maxListedValues bounds the values that ListUnavailableValues returns.
@@ -60,10 +63,21 @@ func (e *ValueError) Unwrap() error { return e.Cause }
 
 func (e *ValueError) describeRemedy() string {
 	if e.SupersededAt == 0 {
-		return fmt.Sprintf("replace it with `etcdctl put %q VALUE` or `etcdctl del %q`", e.Key, e.Key)
+		return describeKeyReplacement(string(e.Key))
 	}
 	// A compaction at SupersededAt retains the value, as the previous one of that event.
 	return fmt.Sprintf("discard it with `etcdctl compaction %d`, after a write has reached that revision", e.SupersededAt+1)
+}
+
+func describeKeyReplacement(key string) string {
+	if strings.Contains(key, "\x00") {
+		return "put or delete that key with a client library, because no argument of etcdctl can have its NUL byte"
+	}
+	argument := shell.Quote(key)
+	if strings.HasPrefix(key, "-") {
+		argument = "-- " + argument
+	}
+	return fmt.Sprintf("replace it with `etcdctl put %s VALUE` or `etcdctl del %s`", argument, argument)
 }
 
 // IsLocalFailure reports whether err is particular to this member's copy of the data.

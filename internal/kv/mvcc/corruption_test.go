@@ -177,7 +177,7 @@ func TestValueIsLostOnlyIfEveryPeerHasCorruption(t *testing.T) {
 			t.Fatalf("unavailable values = %v, expected one that names %q", values, expected)
 		}
 	}
-	requireRemedy(`etcdctl put "a"`)
+	requireRemedy("`etcdctl put a VALUE` or `etcdctl del a`")
 	store.mustApply(t, makePut("a", "new"))
 	store.mustApply(t, makePut("a", "newer"))
 	requireRemedy("etcdctl compaction 5")
@@ -401,5 +401,15 @@ func TestCompareOfLostValueIsDecidedAfterPeerBecomesUnreachable(t *testing.T) {
 	store.repair(t)
 	if !store.applyCompare(t, encoded, DigestAssumesEquality) {
 		t.Error("the compare fails")
+	}
+}
+
+func TestRemedyHasTheKeyAsOneLiteralArgument(t *testing.T) {
+	for key, expected := range map[string]string{
+		"/a/$(id)": "`etcdctl del '/a/$(id)'`", "/a/`id`'": "`etcdctl del $'/a/\\140id\\140\\047'`", "--prefix": "`etcdctl del -- --prefix`", "a\x00b": "with a client library",
+	} {
+		if text := (&ValueError{Key: []byte(key), IsLost: true}).Error(); !strings.Contains(text, expected) {
+			t.Errorf("the error for key=%q is %q, expected it to have %q", key, text, expected)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"steadykv.example/steadykv/internal/base/shell"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -58,7 +59,7 @@ func describeReplacement(directory string) string {
 
 func describeExport(directory string) string {
 	return fmt.Sprintf("stop all members, run `steadykv snapshot export --allow-incomplete %s FILE` on each, "+
-		"and pass the file with the highest term and index, or a backup if every export fails, to `steadykv snapshot restore`", directory)
+		"and pass the file with the highest term and index, or a backup if every export fails, to `steadykv snapshot restore`", shell.Quote(directory))
 }
 
 // openStorage repeats storage.Open while its error is recoverable.

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/shell"
 	"steadykv.example/steadykv/internal/consensus/formation"
 )
 
@@ -33,6 +34,9 @@ func (m *Member) queryFormerPeers(listed []formation.Peer) (responses []formatio
 		}
 	}
 	if len(awaited) > 0 {
+		for index, path := range paths {
+			paths[index] = shell.Quote(path)
+		}
 		err = fmt.Errorf("the data directory is empty, but this peer URL was a member of cluster %x, whose data may be on %s; "+
 			"start those members to rejoin them, or, to abandon that cluster and form an empty one, run `rm %s`",
 			record.ClusterID, formatPeers(awaited), strings.Join(paths, " "))
