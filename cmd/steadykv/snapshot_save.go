@@ -13,6 +13,9 @@ import (
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
+// A member without a quorum cannot know who may read its data, so only its files give a backup.
+const lostQuorumAdvice = "if `steadykv status` shows that the quorum is lost for good, stop the remaining members and run `steadykv snapshot export` on each"
+
 func newSnapshotSaveCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
@@ -22,11 +25,9 @@ func newSnapshotSaveCommand() *cobra.Command {
 	}
 	flags.register(command)
 	flags.registerCredentials(command)
-	lacksQuorum := command.Flags().Bool("without-quorum", false, "save the most recent state among --endpoints, which have no leader; it can lack acknowledged writes")
+	command.Flags().Bool("without-quorum", false, "")
+	_ = command.Flags().MarkDeprecated("without-quorum", "and has no effect; "+lostQuorumAdvice) // The flag exists.
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *lacksQuorum {
-			return saveFromRemainingMember(command.Context(), &flags, arguments[0], command.OutOrStdout())
-		}
 		client, err := flags.newEtcdClient(command.Context())
 		if err != nil {
 			return err
@@ -40,7 +41,7 @@ func newSnapshotSaveCommand() *cobra.Command {
 			})
 		})
 		if status.Code(err) == codes.Unavailable {
-			return fmt.Errorf("%w; if `steadykv status` shows that the quorum is lost, pass --without-quorum", err)
+			return fmt.Errorf("%w; %s", err, lostQuorumAdvice)
 		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "Saved %q.\n", arguments[0])

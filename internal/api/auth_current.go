@@ -28,6 +28,15 @@ func serveLocalRead[Request, Response any](ctx context.Context, a *authorizer, c
 	return serveRead(ctx, a, check, read, request)
 }
 
+// waitForCurrentState returns an auth state with every change that was acknowledged before the call. It fails on a member that
+// cannot know those, because it is cut off or far behind. Nothing that names a key, user or client may pass on an older state.
+func (a *authorizer) waitForCurrentState(ctx context.Context) (*auth.State, error) {
+	if a.backend.reader.WaitForAuthChanges(ctx) != nil {
+		return nil, errAuthStateUnknown
+	}
+	return a.loadState(), nil
+}
+
 // From cluster version 4, no new watch and no renewal passes on an auth state that misses an acknowledged change:
 //
 //   - A renewal carries the stamp of that state. If the leader rejects it, the member waits for the current state, and checks again.

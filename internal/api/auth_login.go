@@ -25,10 +25,6 @@ func (s authService) Authenticate(ctx context.Context, request *pb.AuthenticateR
 	if !checked.IsEnabled() {
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	}
-	// A user from etcd can have the hash of the empty password.
-	if request.Password == "" {
-		return nil, rpctypes.ErrGRPCAuthFailed
-	}
 	user, priority := checked.GetUser(request.Name), auth.PriorityNew
 	if s.tokens.RecognizeUser(checked, s.backend.getCredentials(ctx).Token, request.Name, time.Now()) {
 		priority = auth.PriorityEstablished

@@ -180,8 +180,8 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 		// The request has the password itself, so the token's login proof reveals nothing more.
 		ctx = metadata.NewOutgoingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, c.server.getCredentials(c.ctx).Token, loginSourceKey, parseSource(getClientAddress(c.ctx)).String()))
 	}
-	if c.method.unaryHandler != nil && getCallMemory(c.ctx).fairCall.DeletesRange {
-		// The peer logs a large delete.
+	if c.method.isAdministrative || c.method.unaryHandler != nil && getCallMemory(c.ctx).fairCall.DeletesRange {
+		// The peer logs these.
 		ctx = metadata.AppendToOutgoingContext(ctx, requestid.ClientAddressKey, c.getClient(&getCallMemory(c.ctx).callAdmission).Peer.String())
 	}
 	if serving.IsClientV3(c.ctx) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api/gateway"
@@ -38,6 +39,8 @@ const (
 // UserHeader has a query-escaped user name that replaces that of basic authentication, which cannot contain a colon.
 const UserHeader = "Steadykv-User"
 
+var errNoCurrentLeader = status.Error(codes.Unavailable, "the member has no current leader; run `steadykv status`")
+
 // Faults is the body of PUT /debug/faults. It replaces all injected faults.
 type Faults struct {
 	Disk vfs.DiskFault       `json:"disk"`
@@ -53,7 +56,6 @@ func (s *Server) registerMemberEndpoints(mux *http.ServeMux, options Options) {
 		serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 	})
 	mux.HandleFunc("POST "+AcceptUnverifiedDisksPath, s.handleAcceptUnverifiedDisks)
-	mux.HandleFunc("GET "+RemainingMemberBackupPath, s.handleRemainingMemberBackup)
 	mux.HandleFunc("POST "+DiskCopiesPath, s.handleDiskCopies)
 	mux.HandleFunc("POST "+PlacementPath, s.handlePlacement)
 	mux.HandleFunc("GET "+LimitsPath, s.handleListLimits)
@@ -112,30 +114,36 @@ func (s *Server) getOperatorName(request *http.Request) string {
 	return s.getUser(newOperatorContext(request))
 }
 
-// admitOperator reports whether request may run an operator's command. Otherwise it has written the error.
-func (s *Server) admitOperator(writer http.ResponseWriter, request *http.Request) bool {
+// admitOperator reports whether request has the root role in the auth state that getState returns. Otherwise it has written the error.
+func (s *Server) admitOperator(writer http.ResponseWriter, request *http.Request, getState func(context.Context) (*auth.State, error)) bool {
 	if s.reader.Machine() == nil {
 		http.Error(writer, "the member is still "+s.admin.Status().Phase, http.StatusServiceUnavailable)
 		return false
 	}
-	err := s.authorizeRoot(newOperatorContext(request), request)
+	current, err := getState(request.Context())
+	if err == nil {
+		err = s.authorizeRoot(newOperatorContext(request), request, current)
+	}
 	if err != nil {
 		writeStatusError(writer, err)
 	}
 	return err == nil
 }
 
-// admitCurrentOperator is admitOperator after a linearizable read, because the credentials of a lagging member may have been revoked.
+// admitCurrentOperator is admitOperator after a linearizable read, for a command that reads or changes the replicated state.
 func (s *Server) admitCurrentOperator(writer http.ResponseWriter, request *http.Request) bool {
-	if err := s.reader.WaitLinearizable(request.Context()); err != nil {
-		http.Error(writer, "the member has no current leader; run `steadykv status`", http.StatusServiceUnavailable)
-		return false
-	}
-	return s.admitOperator(writer, request)
+	return s.admitOperator(writer, request, func(ctx context.Context) (*auth.State, error) {
+		if s.reader.WaitLinearizable(ctx) != nil {
+			return nil, errNoCurrentLeader
+		}
+		return s.authorizer.loadState(), nil
+	})
 }
 
+// handleAcceptUnverifiedDisks must work without a leader, so it alone trusts this member's log. It reveals nothing, and
+// Admin.AcceptUnverifiedDisks fails if a longer log has other credentials.
 func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request *http.Request) {
-	if !s.admitOperator(writer, request) {
+	if !s.admitOperator(writer, request, func(context.Context) (*auth.State, error) { return s.admin.GetLoggedAuth(), nil }) {
 		return
 	}
 	query := request.URL.Query()
@@ -153,12 +161,10 @@ func (s *Server) handleAcceptUnverifiedDisks(writer http.ResponseWriter, request
 	serving.WriteJSON(writer, http.StatusOK, s.admin.Status())
 }
 
-// authorizeRoot passes if auth is disabled or the caller has the root role,
-// according to this member's own log, because there may be no leader. No token
-// can be issued then, so the request may carry a password as basic authentication.
-func (s *Server) authorizeRoot(ctx context.Context, request *http.Request) error {
+// authorizeRoot passes if auth is disabled in current or the caller has the root role. No token can be issued
+// without a leader, so the request may carry a password as basic authentication.
+func (s *Server) authorizeRoot(ctx context.Context, request *http.Request, current *auth.State) error {
 	name, password, hasPassword := getBasicCredentials(request)
-	current := s.admin.GetLoggedAuth()
 	switch {
 	case current == nil:
 		return apierror.ErrRedirect

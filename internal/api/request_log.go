@@ -92,7 +92,8 @@ func countDeletedKeys(response any) (keyCount int64) {
 }
 
 // selectLog returns nil for an ordinary request. Only the member that serves a delete knows its size.
-// All else is logged by the member that the client is connected to.
+// All else is logged by the member that the client is connected to. If that forwards an administrative request,
+// its auth state may not know the user, so the peer logs it too.
 func (a *callAdmission) selectLog(duration time.Duration, err error) *limitedLog {
 	const alarmActionField = 1
 	c, logs, settings := a.call, a.call.server.requestLogs, a.call.server.config
@@ -102,7 +103,7 @@ func (a *callAdmission) selectLog(duration time.Duration, err error) *limitedLog
 	switch {
 	case a.record.deletedKeyCount >= largeDeleteKeyCount:
 		return &logs.largeDelete
-	case c.origin == originPeer:
+	case c.origin == originPeer && !isAdministrative:
 		return nil
 	case err == nil && c.method.fullName == pb.Maintenance_Snapshot_FullMethodName && backup.IsIncrementRequested(c.getRequest()):
 		return nil

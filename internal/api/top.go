@@ -28,7 +28,7 @@ const (
 
 	// loadReportTimeout is the time after which a peer counts as missing.
 	loadReportTimeout = 2 * time.Second
-	// A row is a metric only from minMetricShare of the load, so invented names create no series.
+	// A row is a metric only from minMetricShare of the load.
 	minMetricShare    = 0.05
 	maxMetricRowCount = 10
 )
@@ -78,7 +78,7 @@ func (s *Server) fetchLoad(ctx context.Context, peer uint64, request loadRequest
 	return report, err
 }
 
-// collectLoad asks every member. It needs no leader and passes no queue of clients.
+// collectLoad asks every member. It passes no queue of clients.
 func (s *Server) collectLoad(ctx context.Context, query load.Query) load.Report {
 	members, ownID := s.reader.GetConfiguration().Members, s.reader.GetView().ID
 	reports := make([]load.Report, len(members))
@@ -118,7 +118,8 @@ func (s *Server) handleTop(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	if !s.admitOperator(writer, request) {
+	// A linearizable read would also wait for the writes of an overload.
+	if !s.admitOperator(writer, request, s.authorizer.waitForCurrentState) {
 		return
 	}
 	report := s.getClusterLoad(request.Context(), query)
@@ -127,13 +128,13 @@ func (s *Server) handleTop(writer http.ResponseWriter, request *http.Request) {
 }
 
 var (
-	topLabels      = []string{"by", "rank", "name"}
+	topLabels      = []string{"by", "rank"}
 	topShareMetric = prometheus.NewDesc("steadykv_top_load_ratio", "Share of this member's recent load, for its largest sources.", topLabels, nil)
 	topCallsMetric = prometheus.NewDesc("steadykv_top_calls_per_second", "Recent calls of those sources.", topLabels, nil)
 	topShedMetric  = prometheus.NewDesc("steadykv_top_shed_calls_per_second", "Recent refused calls of those sources.", topLabels, nil)
 )
 
-// collectLoadMetrics names no key, user or address while auth is enabled, because metrics need no credentials.
+// collectLoadMetrics names no key, user or address, because metrics need no credentials.
 func (s *Server) collectLoadMetrics(output chan<- prometheus.Metric) {
 	if s.reader.Machine() == nil {
 		return
@@ -145,10 +146,7 @@ func (s *Server) collectLoadMetrics(output chan<- prometheus.Metric) {
 			if share < minMetricShare {
 				break
 			}
-			labels := []string{string(dimension), "", row.Name.String()}
-			if s.isAuthEnabled() {
-				labels = []string{string(dimension), strconv.Itoa(index + 1), ""}
-			}
+			labels := []string{string(dimension), strconv.Itoa(index + 1)}
 			output <- prometheus.MustNewConstMetric(topShareMetric, prometheus.GaugeValue, share, labels...)
 			output <- prometheus.MustNewConstMetric(topCallsMetric, prometheus.GaugeValue, row.Calls, labels...)
 			output <- prometheus.MustNewConstMetric(topShedMetric, prometheus.GaugeValue, row.ShedCalls, labels...)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -85,12 +86,17 @@ func TestImportedUsersHaveTheAccessThatEtcdGave(t *testing.T) {
 			} {
 				expectError(t, nil, invoke(ctx, reference, sent.method, sent.message))
 			}
-			actual := connect(t, enableAuth(t, etcd).ImportSnapshot("--user=root:"+password), 0)
+			expectError(t, nil, invoke(ctx, reference, "Auth/UserGrantRole", &pb.AuthUserGrantRoleRequest{User: "empty", Role: "root"}))
+			imported := enableAuth(t, etcd).ImportSnapshot("--user=root:" + password)
+			actual := connect(t, imported, 0)
+			if served := listServedPaths(t, imported.Members[0], "empty:"); len(served) > 0 {
+				t.Errorf("the empty password got %q", served)
+			}
 
 			for _, name := range []string{"certificate", "empty", "emptied", "agent", "missing"} {
-				for _, attempt := range []string{"", password} {
+				for _, attempt := range []string{"", "\x00", strings.Repeat("\x00", 72) + "a", password} {
 					login := &pb.AuthenticateRequest{Name: name, Password: attempt}
-					if attempt == "" { // Unlike in etcd, it never works.
+					if attempt != password { // Unlike in etcd, the empty password never works. bcrypt takes the others for it.
 						expectError(t, rpctypes.ErrGRPCAuthFailed, invoke(ctx, actual, "Auth/Authenticate", login))
 					} else if expected, err := invoke(ctx, reference, "Auth/Authenticate", login), invoke(ctx, actual, "Auth/Authenticate", login); (err == nil) != (expected == nil) {
 						t.Errorf("login {%v}: error %v, but etcd returns %v", login, err, expected)

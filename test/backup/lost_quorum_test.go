@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -153,7 +152,7 @@ func TestTwoForcedMembersFormOneCluster(t *testing.T) {
 	requireServing(t, cluster, first)
 }
 
-func TestBackupOfRunningRemainingMemberRestoresWithAMajority(t *testing.T) {
+func TestExportOfRemainingMemberRestoresWithAMajority(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--bcrypt-cost=4"}})
 	behind, remainingMember, path := cluster.Members[0], cluster.Members[1], filepath.Join(t.TempDir(), "survivor.db")
@@ -165,25 +164,15 @@ func TestBackupOfRunningRemainingMemberRestoresWithAMajority(t *testing.T) {
 	runEtcdctl("user", "add", "root:secret")
 	runEtcdctl("user", "grant-role", "root", "root")
 	runEtcdctl("auth", "enable")
-	requireRejection := func(expected string, flags ...string) {
-		t.Helper()
-		arguments := append([]string{"snapshot", "save", path, "--without-quorum", "--endpoints=" + remainingMember.ClientURL}, flags...)
-		if output, err := exec.Command(harness.BuildSteadykv(t), arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
-			t.Fatalf("the command ended with %v and %q, expected an error with %q", err, output, expected)
-		}
-	}
-	requireRejection("has a leader", "--user=root:secret")
 	for _, member := range cluster.Members[2:] {
 		member.Kill()
 	}
 	startMembers(t, behind)
-	waitForStatusError(t, cluster, remainingMember, "--without-quorum")
-	waitForStatusError(t, cluster, behind, "--without-quorum")
-	requireRejection("user name is empty")
-	requireRejection("authentication failed", "--user=root:wrong")
-	runSnapshotCommand(t, "save", path, "--without-quorum", "--user=root:secret", "--endpoints="+strings.Join(cluster.Endpoints(), ","))
+	waitForStatusError(t, cluster, remainingMember, "snapshot export")
+	waitForStatusError(t, cluster, behind, "snapshot export")
 
 	cluster.Kill()
+	runSnapshotCommand(t, "export", remainingMember.DataDirectory, path)
 	restoreMembers(t, path, cluster.Members[:3])
 	cluster.StartMembers(cluster.Members[:3]...)
 	if output := harness.RunCommand(t, cluster.NewEtcdctl("--endpoints="+behind.ClientURL, "--user=root:secret", "get", "kept")); output != "kept\nvalue\n" {

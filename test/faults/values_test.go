@@ -333,7 +333,10 @@ func (c *valueCluster) requireLostValue(lost storedVersion) {
 		c.WaitForStatus(erased, "has its history", func(status harness.Status) bool { return status.CatchUp == "" })
 	}
 	for _, member := range c.Members {
-		c.waitForStatusError(member, fmt.Sprintf("is damaged on every member; replace it with `etcdctl put %q", lost.key))
+		c.waitForStatusError(member, "is damaged on every member; replace it with `etcdctl put KEY")
+		harness.WaitUntil(c.t, "the log names the key", func() bool {
+			return c.CountInLog(member, "is damaged on every member; replace it with `etcdctl put "+lost.key+" VALUE`") > 0
+		})
 		c.requireOnlyOwnReadsFail(c.NewClient(member), lost)
 	}
 	client := c.NewClient()

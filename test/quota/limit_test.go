@@ -156,7 +156,7 @@ func TestUserLimitsNeedRoot(t *testing.T) {
 	harness.RequireNoError(t, grantLease(harness.NewContext(t), agent, 5))
 
 	harness.WaitUntil(t, "the metrics have a survey", func() bool {
-		return strings.Contains(string(f.GetHTTP(f.Members[0], "/metrics")), `steadykv_prefix_keys{prefix="",rank="1"} 1`)
+		return strings.Contains(string(f.GetHTTP(f.Members[0], "/metrics")), `steadykv_prefix_keys{rank="1"} 1`)
 	})
 }
 
@@ -201,6 +201,9 @@ func TestUsageNamesTheLargestPrefixesSafely(t *testing.T) {
 		t.Errorf("the table is %q, expected it to have %s and no control character", table, escapedPrefix)
 	}
 	harness.WaitUntil(t, "the metrics have a survey", func() bool {
-		return strings.Contains(string(f.GetHTTP(f.Members[0], "/metrics")), `steadykv_prefix_keys{prefix="/tenant/other/",rank=""} 1`)
+		return strings.Contains(string(f.GetHTTP(f.Members[0], "/metrics")), `steadykv_prefix_keys{rank="2"} 1`+"\n")
 	})
+	if strings.Contains(string(f.GetHTTP(f.Members[0], "/metrics")), "/tenant/") {
+		t.Error("the metrics, which need no credentials, name a prefix")
+	}
 }

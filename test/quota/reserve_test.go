@@ -85,8 +85,11 @@ func TestElectionsContinueUnderNoSpace(t *testing.T) {
 	requireNoSpace(t, "a key beside the critical prefix", f.putValue("/critical", 1))
 	f.requireAlarmCount(1)
 	for _, member := range f.Members {
-		f.WaitForError(member, `the largest prefixes are "fill/"`)
-		harness.WaitUntil(t, "the log names the prefix", func() bool { return f.CountInLog(member, "largest_prefixes") > 0 })
+		f.WaitForError(member, "name the largest prefixes")
+		if status := f.GetHTTP(member, "/steadykv/status"); strings.Contains(string(status), "fill/") {
+			t.Errorf("the status, which needs no credentials, names a prefix: %s", status)
+		}
+		harness.WaitUntil(t, "the log names the prefix", func() bool { return f.CountInLog(member, `"largest_prefixes":"\"fill/\"`) > 0 })
 	}
 }
 

@@ -85,17 +85,20 @@ func TestTopNamesAnOffenderBehindAProxyAndAWatcherOnAReplica(t *testing.T) {
 	if table := runTop("top"); !strings.Contains(table, `"/flood\x1b[2J/"`) || strings.Contains(table, "\x1b") {
 		t.Errorf("the table %q lacks the escaped prefix", table)
 	}
-	if metrics := string(f.GetHTTP(f.Replicas[0], "/metrics")); !strings.Contains(metrics, `steadykv_top_load_ratio{by="user",name="",rank="1"}`) || strings.Contains(metrics, "/quiet/") {
-		t.Error("the metrics lack the first user's rank, or name a prefix although auth is enabled")
+	if metrics := string(f.GetHTTP(f.Replicas[0], "/metrics")); !strings.Contains(metrics, `steadykv_top_load_ratio{by="user",rank="1"}`) || strings.Contains(metrics, "/quiet/") {
+		t.Error("the metrics lack the first user's rank, or name a prefix")
 	}
 	if output := runTop("top", "--endpoints="+f.Replicas[0].ClientURL); !strings.Contains(output, "on 4 of 4 members") {
 		t.Errorf("the replica reported %q, expected all members", output)
 	}
-	f.Members[1].Kill()
 	f.Members[2].Kill()
-	if table := runTop("top"); !strings.Contains(table, "on 2 of 4 members") || !strings.Contains(table, f.Members[2].Name) {
-		t.Errorf("without a quorum the table is %q, expected the missing members", table)
-	}
+	f.Replicas[0].Kill()
+	harness.WaitUntil(t, "top names the missing members", func() bool {
+		table, err := f.newCommand("top", "--user=root:hunter2").CombinedOutput()
+		return err == nil && strings.Contains(string(table), "on 2 of 4 members") && strings.Contains(string(table), f.Members[2].Name)
+	})
+	f.Members[1].Kill()
+	f.requireCommandError("no current auth state", "top", "--user=root:hunter2")
 }
 
 func TestRequestsAreLoggedAtALimitedRateWithoutSecrets(t *testing.T) {

@@ -85,7 +85,7 @@ func (t *guessTable) admitGuess(key guessKey, digest string, isRemembered bool) 
 // AcceptRemembered reports whether login succeeds without bcrypt. Otherwise the caller passes it to Verify.
 // Its Priority becomes PriorityThrottled after too many guesses.
 func (p *Passwords) AcceptRemembered(login *Login) bool {
-	if !login.User.hasPassword() {
+	if !login.canSucceed() {
 		return false
 	}
 	digest := computePasswordDigest(p.digestKey, login.User, login.Password)

@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"net/netip"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -13,6 +14,9 @@ import (
 
 	"steadykv.example/steadykv/internal/base/processors"
 )
+
+// bcryptKeyBytes is the length after which bcrypt ignores the rest of a password.
+const bcryptKeyBytes = 72
 
 // Passwords hashes and verifies passwords on at most a quarter of the CPUs, so
 // that many logins at once cannot starve consensus. It is safe for concurrent use.
@@ -70,10 +74,16 @@ func (p *Passwords) Hash(ctx context.Context, password string) (hash []byte, err
 
 func (u *User) hasPassword() bool { return u != nil && !u.NoPassword && len(u.PasswordHash) > 0 }
 
+// canSucceed excludes the empty password, whose hash a user from etcd can have. bcrypt repeats a password and a NUL byte
+// up to bcryptKeyBytes, so it takes any password with only NUL bytes in that range for the empty one.
+func (l *Login) canSucceed() bool {
+	return l.User.hasPassword() && strings.Trim(l.Password[:min(len(l.Password), bcryptKeyBytes)], "\x00") != ""
+}
+
 // Verify returns ErrGRPCAuthFailed unless login has a user and its password. AcceptRemembered must precede it.
 func (p *Passwords) Verify(ctx context.Context, login Login) error {
 	user, isThrottled := login.User, login.Priority == PriorityThrottled
-	if !user.hasPassword() {
+	if !login.canSucceed() {
 		return rpctypes.ErrGRPCAuthFailed
 	}
 	key := groupKey{digest: computePasswordDigest(p.digestKey, user, login.Password)}

@@ -9,7 +9,7 @@ import (
 )
 
 var (
-	prefixLabels       = []string{"rank", "prefix"}
+	prefixLabels       = []string{"rank"}
 	prefixKeysMetric   = prometheus.NewDesc("steadykv_prefix_keys", "Live keys of the largest prefixes, as of a recent scan.", prefixLabels, nil)
 	prefixCurrentBytes = prometheus.NewDesc("steadykv_prefix_current_bytes", "Stored bytes of those keys.", prefixLabels, nil)
 	prefixHistoryBytes = prometheus.NewDesc("steadykv_prefix_history_bytes", "Stored bytes of those prefixes that a compaction frees.", prefixLabels, nil)
@@ -31,13 +31,10 @@ func (n *node) collectPrefixMetrics(output chan<- prometheus.Metric) {
 		return
 	}
 	for index, usage := range survey.Prefixes {
-		// Metrics need no credentials, so with auth they name no key. A rank replaces a prefix that cannot be shown.
-		rank, prefix := "", usage.Prefix.String()
-		if n.machine.Auth().IsEnabled() || len(prefix) > maxShownPrefixBytes {
-			rank, prefix = strconv.Itoa(index+1), ""
-		}
-		output <- prometheus.MustNewConstMetric(prefixKeysMetric, prometheus.GaugeValue, float64(usage.KeyCount), rank, prefix)
-		output <- prometheus.MustNewConstMetric(prefixCurrentBytes, prometheus.GaugeValue, float64(usage.CurrentBytes), rank, prefix)
-		output <- prometheus.MustNewConstMetric(prefixHistoryBytes, prometheus.GaugeValue, float64(usage.HistoryBytes), rank, prefix)
+		// Metrics need no credentials, so they name no key.
+		rank := strconv.Itoa(index + 1)
+		output <- prometheus.MustNewConstMetric(prefixKeysMetric, prometheus.GaugeValue, float64(usage.KeyCount), rank)
+		output <- prometheus.MustNewConstMetric(prefixCurrentBytes, prometheus.GaugeValue, float64(usage.CurrentBytes), rank)
+		output <- prometheus.MustNewConstMetric(prefixHistoryBytes, prometheus.GaugeValue, float64(usage.HistoryBytes), rank)
 	}
 }

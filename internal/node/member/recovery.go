@@ -51,8 +51,7 @@ func (m *Member) GetLoggedAuth() *auth.State {
 // describeRecovery returns the elements of Status.Errors that explain the lack of a quorum.
 func describeRecovery(status raft.Status) (descriptions []string) {
 	const restoreAdvice = "if they are lost for good, restart only the member whose log ends at the highest term, and then index, with --force-new-cluster, " +
-		"or restore a backup: `steadykv snapshot save --without-quorum` reads the running members, " +
-		"and `steadykv snapshot export` on every member that has data shows the highest term and index"
+		"or restore a backup: `steadykv snapshot export` on every member that has data shows the highest term and index"
 	if status.Leader == 0 && status.DiskStatus == raft.DiskStale {
 		descriptions = append(descriptions, "this member's disk is stale (empty, corrupt or an older copy) and cannot help to elect a leader")
 	}

@@ -19,13 +19,13 @@ import (
 const (
 	// growthPeriod is the period of Usage.GrowthSeconds, unless a start or a compaction was more recent.
 	growthPeriod = time.Minute
-	// The periodic survey has the surveyPrefixCount largest prefixes. Status names statusPrefixCount of them.
+	// The periodic survey has the surveyPrefixCount largest prefixes. The log names statusPrefixCount of them.
 	surveyPrefixCount = 20
 	statusPrefixCount = 3
 	// A survey follows the last one after minSurveyInterval, and after surveyIdleFactor times that one's duration.
 	minSurveyInterval = 10 * time.Second
 	surveyIdleFactor  = 100
-	// maxShownPrefixBytes bounds a prefix in a status, a log line or a metric.
+	// maxShownPrefixBytes bounds a prefix in a log line.
 	maxShownPrefixBytes = 128
 )
 
@@ -162,14 +162,11 @@ func (u *Usage) formatLargestPrefixes() string {
 	return strings.Join(parts, ", ")
 }
 
-// describeLargestPrefixes returns an element of Status.Errors under NOSPACE. Status needs no credentials, so with auth it names no key.
+// describeLargestPrefixes returns an element of Status.Errors under NOSPACE. Status needs no credentials, so it names no key.
 func (s *usageSurvey) describeLargestPrefixes() []string {
-	machine, usage := s.node.machine, s.latest.Load()
-	switch {
-	case !machine.HasAlarm(pb.AlarmType_NOSPACE) || usage == nil || len(usage.Prefixes) == 0:
+	usage := s.latest.Load()
+	if !s.node.machine.HasAlarm(pb.AlarmType_NOSPACE) || usage == nil || len(usage.Prefixes) == 0 {
 		return nil
-	case machine.Auth().IsEnabled():
-		return []string{fmt.Sprintf("there are %d leases; the log and `steadykv usage` name the largest prefixes", usage.LeaseCount)}
 	}
-	return []string{fmt.Sprintf("the largest prefixes are %s, and there are %d leases; see `steadykv usage`", usage.formatLargestPrefixes(), usage.LeaseCount)}
+	return []string{fmt.Sprintf("there are %d leases; the log and `steadykv usage` name the largest prefixes", usage.LeaseCount)}
 }

@@ -59,7 +59,7 @@ func (n *node) serveValues(ctx context.Context) error {
 func (n *node) describeUnavailableValues() (descriptions []string) {
 	store := n.machine.Store()
 	for _, value := range store.ListUnavailableValues() {
-		descriptions = append(descriptions, n.describeValue(*value))
+		descriptions = append(descriptions, describeValue(*value))
 	}
 	if count := store.Stats().UnavailableValues; count > int64(len(descriptions)) {
 		descriptions = append(descriptions, fmt.Sprintf("no member supplies %d damaged values in all; if they are too many to replace, use `steadykv snapshot restore`", count))
@@ -71,11 +71,8 @@ func (n *node) describeUnavailableValues() (descriptions []string) {
 	return descriptions
 }
 
-// describeValue omits the key while auth is enabled, because a caller of Status needs no permission.
-func (n *node) describeValue(value mvcc.ValueError) string {
-	if !n.machine.Auth().IsEnabled() {
-		return value.Error()
-	}
+// describeValue omits the key, because Status needs no credentials.
+func describeValue(value mvcc.ValueError) string {
 	value.Key = []byte("KEY")
 	return value.Error() + "; this member's log names KEY"
 }
