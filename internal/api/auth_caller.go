@@ -53,7 +53,7 @@ func (c *caller) checkLeaseWrite(id int64) error {
 		return nil
 	}
 	c.leaseIDs = append(c.leaseIDs, id)
-	return c.machine.CheckLeaseAccess(c.user, id, c.state.CanWrite)
+	return c.machine.CheckLeaseAccess(c.state, c.user, id, state.LeaseWrite)
 }
 
 func (c *caller) checkLeaseKeys(response *pb.LeaseTimeToLiveResponse) error {
@@ -67,7 +67,7 @@ func (c *caller) checkLeaseKeys(response *pb.LeaseTimeToLiveResponse) error {
 
 func (c *caller) checkLeaseList(response *pb.LeaseLeasesResponse) error {
 	for _, listed := range response.Leases {
-		if err := c.machine.CheckLeaseAccess(c.user, listed.ID, c.state.CanRead); err != nil {
+		if err := c.machine.CheckLeaseAccess(c.state, c.user, listed.ID, state.LeaseRead); err != nil {
 			return err
 		}
 	}

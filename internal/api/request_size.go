@@ -7,6 +7,13 @@ import (
 	"steadykv.example/steadykv/internal/base/admission"
 )
 
+const (
+	// maxTxnNesting bounds the stack that decodes a TxnRequest, which no budget counts. Each level also counts against --max-txn-ops.
+	maxTxnNesting = 256
+	// excessiveOperationCount exceeds every budget.
+	excessiveOperationCount = 1 << 40
+)
+
 // estimateDecodedBytes returns the memory of the decoded form of request and of its command.
 func estimateDecodedBytes(m *method, request []byte) int64 {
 	byteCount := 2 * int64(len(request))
@@ -17,10 +24,13 @@ func estimateDecodedBytes(m *method, request []byte) int64 {
 }
 
 // countOperations counts the compares and operations, up to a malformed field, in a
-// TxnRequest if depth is even, and otherwise in a RequestOp.
+// TxnRequest if depth is even, and otherwise in a RequestOp. It returns excessiveOperationCount beyond maxTxnNesting.
 func countOperations(message []byte, depth int) (count int64) {
 	const nestedTxnField, compareField = 4, 1
-	for len(message) > 0 && depth <= protowire.DefaultRecursionLimit {
+	if depth > 2*maxTxnNesting+1 {
+		return excessiveOperationCount
+	}
+	for len(message) > 0 && count < excessiveOperationCount {
 		number, kind, tagLength := protowire.ConsumeTag(message)
 		if tagLength < 0 {
 			break

@@ -16,6 +16,17 @@ func countDecodedOperations(request *pb.TxnRequest) int64 {
 	return count
 }
 
+func TestDeepNestingIsExcessiveBeforeDecoding(t *testing.T) {
+	request := &pb.TxnRequest{}
+	for nesting := range maxTxnNesting + 2 {
+		encoded, _ := proto.Marshal(request)
+		if count := countOperations(encoded, 0); (count >= excessiveOperationCount) != (nesting > maxTxnNesting) {
+			t.Fatalf("counted %d operations in %d nested transactions", count, nesting)
+		}
+		request = &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: request}}}}
+	}
+}
+
 func FuzzCountOperations(f *testing.F) {
 	inner := &pb.TxnRequest{Compare: []*pb.Compare{{}, {}}, Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{}}}}}
 	encoded, _ := proto.Marshal(&pb.TxnRequest{Success: []*pb.RequestOp{{}, {Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}}})

@@ -3,6 +3,7 @@ package auth
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -235,6 +236,7 @@ func (s *State) revokePermission(roleName string, permission Permission) error {
 }
 
 func (s *State) putUser(user User) {
+	user.summary = new(atomic.Pointer[roleSummary])
 	if previous, existed := s.users.Set(user.Name, &user); existed {
 		s.recordHash -= previous.computeHash()
 	}

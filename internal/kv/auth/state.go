@@ -30,6 +30,8 @@ type User struct {
 	// restrictionRevision is the auth revision of the last change to this
 	// record that can have taken access away.
 	restrictionRevision uint64
+	// summary is the cache of summarizeRoles.
+	summary *atomic.Pointer[roleSummary]
 }
 
 // HasRole reports whether the role with name is granted to u.
@@ -109,13 +111,8 @@ func (s *State) WithoutTokenKey() *State {
 // provisioning does not make unrelated requests repeat.
 func (s *State) CheckRevision(name string, revision uint64) (*User, error) {
 	user := s.GetUser(name)
-	if user == nil || user.restrictionRevision > revision {
+	if user == nil || user.restrictionRevision > revision || s.summarizeRoles(user).restrictionRevision > revision {
 		return nil, rpctypes.ErrGRPCAuthOldRevision
-	}
-	for _, roleName := range user.Roles {
-		if role := s.GetRole(roleName); role != nil && role.restrictionRevision > revision {
-			return nil, rpctypes.ErrGRPCAuthOldRevision
-		}
 	}
 	return user, nil
 }

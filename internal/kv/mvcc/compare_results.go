@@ -10,6 +10,7 @@ import (
 // CompareResults holds the results of the value compares of one entry, so that its replay reads no value.
 type CompareResults struct {
 	// Encoded has a uvarint for each evaluated compare: twice its number of keys, plus 1 if it holds.
+	// With an EntryBudget, a second one follows: the work that its values were charged.
 	Encoded []byte
 	// IsReplayed makes ApplyTxn consume Encoded instead of appending to it.
 	IsReplayed bool
@@ -26,18 +27,28 @@ func HasValueCompares(encoded []byte) bool {
 
 // evaluateValuesOnce is evaluateValues, unless the result is recorded.
 func (t *transaction) evaluateValuesOnce(compare *comparison) (holds bool, keyCount int, err error) {
-	results := t.options.CompareResults
+	if err := t.chargeComparedKeys(compare); err != nil {
+		return false, 0, err
+	}
+	results, earlierWork := t.options.CompareResults, t.budget.usedWork
 	if results != nil && results.IsReplayed {
-		result, length := binary.Uvarint(results.Encoded)
-		if length <= 0 {
+		reader := wire.NewReader(results.Encoded)
+		result := reader.Uvarint()
+		if t.budget.isLimited() {
+			t.budget.charge(int64(reader.Uvarint()))
+		}
+		if reader.Err() != nil {
 			return false, 0, errors.New("mvcc: the entry has more value compares than recorded results")
 		}
-		results.Encoded = results.Encoded[length:]
-		return result&1 != 0, int(result >> 1), nil
+		results.Encoded = results.Encoded[reader.Offset():]
+		return result&1 != 0, int(result >> 1), t.budget.getError()
 	}
 	holds, keyCount, err = t.evaluateValues(compare)
 	if results != nil {
 		results.Encoded = binary.AppendUvarint(results.Encoded, uint64(keyCount)<<1|uint64(getFlag(holds, 1)))
+		if t.budget.isLimited() {
+			results.Encoded = binary.AppendUvarint(results.Encoded, uint64(t.budget.usedWork-earlierWork))
+		}
 	}
 	return holds, keyCount, err
 }

@@ -76,7 +76,9 @@ func (x *session) countKeys(keys keyrange.Range, revision int64) (count int64, e
 		firstLater := sort.Search(log.length, func(i int) bool { return log.getChange(i).revision > revision })
 		if int64(log.length-firstLater) <= 2*count+minBatchWork {
 			for i := firstLater; i < log.length && err == nil; i++ {
-				if change := log.getChange(i); keys.Contains(x.getVerifiedKey(change.keyID)) {
+				change := log.getChange(i)
+				x.verifyComparedKey(change.keyID, max(len(keys.Key), len(keys.End)))
+				if keys.Contains(x.getKey(change.keyID)) {
 					count -= int64(change.delta)
 				}
 				err = x.yieldIfDue()

@@ -89,7 +89,7 @@ func TestLeaseCoverageMatchesCheckOfEachKey(t *testing.T) {
 		}
 		keys := store.GetLeaseKeys(leaseID)
 		expected := !slices.ContainsFunc(keys, func(key []byte) bool { return !permitted.Contains(key) })
-		if actual := store.AreLeaseKeysCovered(leaseID, isCovered); actual != expected {
+		if actual := store.AreLeaseKeysCovered(leaseID, Coverage{Contains: isCovered, ID: random.Uint64(), Cost: 1}); actual != expected {
 			t.Fatalf("coverage of keys %q by %q = %t, expected %t", keys, permitted, actual, expected)
 		}
 	}
@@ -101,10 +101,10 @@ func TestLeaseWithCommonPrefixNeedsOneCoverageCheck(t *testing.T) {
 		store.putWithLease(t, fmt.Sprint("/events/", number), 1)
 	}
 	var checked []string
-	store.AreLeaseKeysCovered(1, func(keys keyrange.Range) bool {
+	store.AreLeaseKeysCovered(1, Coverage{Cost: 1, Contains: func(keys keyrange.Range) bool {
 		checked = append(checked, string(keys.Key), string(keys.End))
 		return true
-	})
+	}})
 	if expected := []string{"/events/", "/events0"}; !slices.Equal(checked, expected) {
 		t.Fatalf("checked %d ranges, expected only %q", len(checked)/2, expected)
 	}

@@ -78,18 +78,22 @@ func (x *session) canCopyIntoResult(version *versionRecord) bool {
 	return x.buffer.totalBytes+int(version.length) <= uncountedResultBytes || x.buffer.totalBytes <= maxApplyCopyBytes && x.resultBytes.Load() < maxResultBytes
 }
 
-// resultCopies is the part of Store.resultBytes that one Result holds.
+// resultCopies has the parts of Store.resultBytes and Store.waitingItemBytes that one Result holds.
 type resultCopies struct {
-	store     *Store
-	byteCount atomic.Int64
+	store                *Store
+	byteCount, itemBytes atomic.Int64
 }
 
-func (c *resultCopies) release() { c.store.resultBytes.Add(-c.byteCount.Swap(0)) }
+func (c *resultCopies) release() {
+	c.store.resultBytes.Add(-c.byteCount.Swap(0))
+	c.store.waitingItemBytes.Add(-c.itemBytes.Swap(0))
+}
 
-// countCopies counts byteCount until Response is called or, if the call was canceled, r is collected.
-func (r *Result) countCopies(byteCount int) {
-	if byteCount > uncountedResultBytes {
+// countCopies counts byteCount and itemBytes until Response or Release is called or, if the call was canceled, r is collected.
+func (r *Result) countCopies(byteCount int, itemBytes int64) {
+	if byteCount > uncountedResultBytes || itemBytes > uncountedResultBytes {
 		r.copies = &resultCopies{store: r.store}
+		r.store.waitingItemBytes.Add(r.copies.itemBytes.Add(itemBytes))
 		// Any more are keys, which were reserved before the proposal.
 		r.store.resultBytes.Add(r.copies.byteCount.Add(int64(min(byteCount, 2*maxApplyCopyBytes))))
 		runtime.AddCleanup(r, (*resultCopies).release, r.copies)

@@ -163,7 +163,7 @@ func (x *index) initialize(maxRecentBytes int64, corruptedCounter *atomic.Int64,
 	for _, blocks := range [...]*arena{&x.memory, &x.keyBytes, &x.values} {
 		blocks.hasSmallSlabs = limit.maxBytes < minBytesForHugeSlabs
 	}
-	x.tree.keys, x.tree.getKey, x.tree.verifyKey, x.tree.prefetch = &x.keys, x.getKey, x.verifyKey, x.prefetchKeys
+	x.tree.keys, x.tree.getKey, x.tree.verifyKey, x.tree.prefetch = &x.keys, x.getKey, x.verifyComparedKey, x.prefetchKeys
 	x.keyIndex.getLink = func(id uint32) (uint32, *recordLink) {
 		x.verifyKey(id)
 		key := x.keys.get(id)

@@ -46,6 +46,17 @@ func verifyKeyHash(seed maphash.Seed, keyID uint32, key []byte, hash uint32) {
 	}
 }
 
+// maxUncomparedKeyBytes bounds what the verification of a key adds to the cost of a comparison with it.
+const maxUncomparedKeyBytes = 4 << 10
+
+// verifyComparedKey is verifyKey for a key that is only compared with one of otherLength. It skips a far
+// longer key, which would otherwise let each operation of a few bytes cost the applier a hash of megabytes.
+func (x *index) verifyComparedKey(keyID uint32, otherLength int) {
+	if int(x.keys.get(keyID).length) <= otherLength+maxUncomparedKeyBytes {
+		x.verifyKey(keyID)
+	}
+}
+
 // getVerifiedKey is getKey after verifyKey.
 func (x *index) getVerifiedKey(keyID uint32) []byte {
 	x.verifyKey(keyID)

@@ -74,7 +74,7 @@ func collectResponses(t *testing.T, store testStore, seed uint64) (responses []s
 		func() { recordResponse(fmt.Sprintf("%s", writeCheckpoint(store.OpenView()))) },
 		func() { recordResponse(store.GetLeaseKeys(1)) },
 		func() {
-			recordResponse(store.AreLeaseKeysCovered(1, func(keys keyrange.Range) bool { return len(keys.Key) > 1 && keys.Key[1] == '0' }))
+			recordResponse(store.AreLeaseKeysCovered(1, Coverage{Cost: 1, Contains: func(keys keyrange.Range) bool { return len(keys.Key) > 1 && keys.Key[1] == '0' }}))
 		},
 		func() { recordResponse(store.DeleteLeaseKeys(1)) },
 		func() { addResponse(store.apply(&pb.TxnRequest{Success: []*pb.RequestOp{makeDelete("k040", "k120")}})) },

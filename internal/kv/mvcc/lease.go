@@ -24,6 +24,8 @@ type leaseIndex struct {
 	lists map[int64]leaseList
 	// checksums is a second map, so that a corrupted lease ID does not read as a lease without keys.
 	checksums map[int64]uint64
+	// coverageCaches changes under the write lock, or under both mutex and the read lock.
+	coverageCaches map[int64]*coverageCache
 }
 
 func (l *leaseIndex) setList(leaseID int64, list leaseList) {
@@ -32,6 +34,7 @@ func (l *leaseIndex) setList(leaseID int64, list leaseList) {
 	if len(list.keyIDs) == 0 {
 		delete(l.lists, leaseID)
 		delete(l.checksums, leaseID)
+		delete(l.coverageCaches, leaseID)
 	} else {
 		l.lists[leaseID], l.checksums[leaseID] = list, list.computeChecksum()
 	}
@@ -40,7 +43,7 @@ func (l *leaseIndex) setList(leaseID int64, list leaseList) {
 func (l *leaseIndex) reset() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lists, l.checksums = map[int64]leaseList{}, map[int64]uint64{}
+	l.lists, l.checksums, l.coverageCaches = map[int64]leaseList{}, map[int64]uint64{}, map[int64]*coverageCache{}
 }
 
 // moveLease moves a key between the lists of two leases; 0 is no lease.
@@ -58,39 +61,28 @@ func (x *index) attachKey(keyID uint32, leaseID int64) {
 	if len(list.keyIDs) == 0 {
 		list.prefixLength = len(key)
 	} else {
-		list.prefixLength = countSharedBytes(x.getVerifiedKey(list.keyIDs[0])[:list.prefixLength], key)
+		x.verifyComparedKey(list.keyIDs[0], len(key))
+		list.prefixLength = countSharedBytes(x.getKey(list.keyIDs[0])[:list.prefixLength], key)
 	}
 	x.keys.get(keyID).leaseOffset, list.keyIDs = uint32(len(list.keyIDs)), append(list.keyIDs, keyID)
 	list.keyIDSum += uint64(keyID)
+	x.leases.recordChangedOffset(leaseID, uint32(len(list.keyIDs)-1), len(list.keyIDs))
 	x.leases.setList(leaseID, list)
 }
 
-// detachKey moves other keys only to lower offsets, which scanLeaseKeys relies on.
+// detachKey moves other keys only to lower offsets, which findUncoveredKey relies on.
 func (x *index) detachKey(keyID uint32, leaseID int64) {
 	list, offset := x.leases.getList(leaseID), x.keys.get(keyID).leaseOffset
 	requireIntactLeaseList(leaseID, int(offset) < len(list.keyIDs) && list.keyIDs[offset] == keyID)
 	list.keyIDSum -= uint64(keyID)
 	if lastID := pop(&list.keyIDs); lastID != keyID {
 		list.keyIDs[offset], x.keys.get(lastID).leaseOffset = lastID, offset
+		x.leases.recordChangedOffset(leaseID, offset, len(list.keyIDs))
 	}
 	if len(list.keyIDs) < cap(list.keyIDs)/4 {
 		list.keyIDs = slices.Clone(list.keyIDs)
 	}
 	x.leases.setList(leaseID, list)
-}
-
-// scanLeaseKeys calls visit for the keys of leaseID until it returns false. If the applier
-// runs meanwhile, it visits at least the keys that stay attached, possibly more than once.
-func (x *session) scanLeaseKeys(leaseID int64, visit func(key []byte) bool) {
-	for _, keyID := range slices.Backward(x.leases.getKeyIDs(leaseID)) {
-		version := x.getLatest(keyID)
-		if version.lease != leaseID {
-			version = x.findLiveVersion(keyID, x.baseRevision)
-		}
-		if version != nil && version.lease == leaseID && !visit(x.getVerifiedKey(keyID)) || x.yieldIfDue() != nil {
-			return
-		}
-	}
 }
 
 // CountLeaseKeys returns the number of keys attached to leaseID. It does not wait for the store's lock.
@@ -121,23 +113,6 @@ func (s *Store) GetLeaseKeys(leaseID int64) (keys [][]byte) {
 	x.end()
 	slices.SortFunc(keys, bytes.Compare)
 	return slices.CompactFunc(keys, bytes.Equal)
-}
-
-// AreLeaseKeysCovered reports whether isCovered holds for each key of leaseID. That takes
-// constant time if it holds for their common prefix. isCovered must be true for a range
-// only if it is for each key in it, and must not retain the range or call the store.
-func (s *Store) AreLeaseKeysCovered(leaseID int64, isCovered func(keyrange.Range) bool) bool {
-	x, _ := s.beginSession(modeInspect) // a closed store has no keys
-	defer x.end()
-	if list := x.leases.getList(leaseID); len(list.keyIDs) > 1 && isCovered(makePrefixRange(x.getVerifiedKey(list.keyIDs[0])[:list.prefixLength])) {
-		return true
-	}
-	areCovered := true
-	x.scanLeaseKeys(leaseID, func(key []byte) bool {
-		areCovered = isCovered(keyrange.Range{Key: key})
-		return areCovered
-	})
-	return areCovered
 }
 
 // makePrefixRange selects the keys that start with prefix.

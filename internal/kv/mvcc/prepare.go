@@ -2,11 +2,11 @@ package mvcc
 
 import (
 	"bytes"
-	"hash/crc32"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wire"
 )
 
@@ -64,15 +64,21 @@ func (s *Store) CheckTxn(encoded []byte) error {
 }
 
 // loadComparedValues fails at the first unavailable value that isOptional, unless nil, rejects.
+// It visits each key once, however many compares cover it.
 func (l *valueLoader) loadComparedValues(encoded []byte, isOptional func(*item, *comparison) bool) error {
 	compares := appendValueCompares(nil, readTxnVersion(wire.NewReader(encoded)), 0)
-	for i := range compares {
-		items, err := l.listUnloadedValues(&compares[i])
+	isRequired := func(it *item) bool {
+		return isOptional == nil || slices.ContainsFunc(compares, func(compare comparison) bool {
+			return compare.keys.Contains(it.key) && !isOptional(it, &compare)
+		})
+	}
+	for _, keys := range mergeComparedKeys(compares) {
+		items, err := l.listUnloadedValues(keys)
 		for len(items) > 0 && err == nil {
 			batch := items[:l.store.fetcher.countStepItems(items)]
 			items, err = items[len(batch):], l.updateVersions(batch, &byteBuffer{}, clientReadTimeouts, nil, l.installValueIfFits, func() {})
 			for j := 0; j < len(batch) && err == nil; j++ {
-				if it := &batch[j]; it.needsFetch() && (isOptional == nil || !isOptional(it, &compares[i])) {
+				if it := &batch[j]; it.needsFetch() && isRequired(it) {
 					err = l.store.fetcher.newValueError(it, ErrCorrupted)
 				}
 			}
@@ -83,6 +89,22 @@ func (l *valueLoader) loadComparedValues(encoded []byte, isOptional func(*item, 
 		}
 	}
 	return nil
+}
+
+// mergeComparedKeys returns disjoint ranges, in key order, with the keys of compares.
+func mergeComparedKeys(compares []comparison) (merged []keyrange.Range) {
+	slices.SortFunc(compares, func(a, b comparison) int { return bytes.Compare(a.keys.Key, b.keys.Key) })
+	for i := range compares {
+		keys := compares[i].keys
+		if len(merged) == 0 || !merged[len(merged)-1].Contains(keys.Key) {
+			if !keys.IsEmpty() {
+				merged = append(merged, keys)
+			}
+		} else if last := &merged[len(merged)-1]; !last.IsUnbounded() && !keys.IsEmpty() && (keys.IsUnbounded() || bytes.Compare(keys.End, last.End) > 0) {
+			last.End = keys.End
+		}
+	}
+	return merged
 }
 
 func appendValueCompares(compares []comparison, reader *wire.Reader, depth int) []comparison {
@@ -103,15 +125,15 @@ func appendValueCompares(compares []comparison, reader *wire.Reader, depth int) 
 	return compares
 }
 
-func (l *valueLoader) listUnloadedValues(compare *comparison) (items []item, err error) {
+func (l *valueLoader) listUnloadedValues(keys keyrange.Range) (items []item, err error) {
 	x, err := l.store.beginSession(modeRead)
 	defer x.end()
 	if err != nil {
 		return nil, err
 	}
-	err = x.scanKeys(compare.keys, x.baseRevision, func(keyID uint32, _ []byte) bool {
+	err = x.scanKeys(keys, x.baseRevision, func(keyID uint32, key []byte) bool {
 		if latest := x.getLatest(keyID); latest.needsLoad() {
-			items = append(items, item{record: *latest})
+			items = append(items, item{record: *latest, key: x.buffer.clone(key)})
 		}
 		return true
 	})
@@ -126,11 +148,11 @@ func (x *index) compareWithoutValue(record *versionRecord, compare *comparison, 
 		value, isLogged := x.loggedValues[record.address]
 		return compare.accepts(bytes.Compare(value, compare.value)), isLogged
 	}
-	if crc32.Checksum(compare.value, castagnoli) == record.digest {
+	digests := newDigestComparison(compare)
+	if digests.operandDigest == record.digest {
 		return compare.accepts(0), policy == DigestAssumesEquality && record.digest != checksumResidue
 	}
-	// A stored value is not empty, so it follows an empty operand.
-	return compare.accepts(1), len(compare.value) == 0 || compare.accepts(1) == compare.accepts(-1)
+	return digests.evaluate(record)
 }
 
 // compareUnreadableItem is compareWithoutValue for a caller that holds no lock.

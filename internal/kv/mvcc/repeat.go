@@ -27,11 +27,12 @@ func (r *Result) evaluateRepeated() {
 		err = t.repeat(r)
 	}
 	if err == nil {
+		r.countCopies(0, t.getHeldBytes())
 		r.pinValues(&t.session)
 	}
 	r.repeated = nil
 	if err != nil {
-		r.err = ErrHistoryUnavailable
+		r.steps, r.err = nil, ErrHistoryUnavailable
 	}
 }
 
@@ -107,6 +108,9 @@ func (t *transaction) repeatRead(query *rangeQuery, stepIndex int, next changeID
 	}
 	if err != nil {
 		return nil, 0, err
+	}
+	if t.steps[stepIndex].kind == kindRange {
+		return t.collectForWrite(query, revision)
 	}
 	return t.collectRange(query, revision)
 }

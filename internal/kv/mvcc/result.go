@@ -67,8 +67,11 @@ func (r *Result) pinValues(x *session) {
 	}
 }
 
-// Release ends the pin of r, which may be nil, if Response will not be called.
+// Release ends the pin of r, which may be nil, and the count of its copies, if Response will not be called.
 func (r *Result) Release() {
+	if r != nil && r.copies != nil {
+		r.copies.release()
+	}
 	if r != nil && r.releasePin != nil {
 		r.releasePin()
 	}
@@ -95,7 +98,10 @@ func (r *Result) ResponseInto(scratch *Scratch) (*pb.TxnResponse, error) {
 		// A later compaction freed a value. That error would tell the client that the transaction failed.
 		err = fmt.Errorf("%w: a compaction removed a value after the transaction", ErrHistoryUnavailable)
 	}
-	if r.hasChanges && errors.Is(err, ErrHistoryUnavailable) {
+	if !r.hasChanges && errors.Is(err, errResponseTooExpensive) {
+		return nil, ErrTxnTooExpensive
+	}
+	if r.hasChanges && (errors.Is(err, ErrHistoryUnavailable) || errors.Is(err, errResponseTooExpensive)) {
 		return nil, status.Errorf(codes.Unavailable, "transaction committed at revision %d, but its response cannot be read: %v", r.revision, err)
 	}
 	if err != nil {

@@ -59,6 +59,8 @@ type session struct {
 	isLocked, isPinned  bool
 	work                int
 	buffer              byteBuffer
+	// earlierWork is the work of the holds of the lock before the latest.
+	earlierWork int64
 	// deferredRevisions were applied during the last yield.
 	deferredRevisions int
 	// isPoint marks the session of a pointRead, which does not own the lock and never yields.
@@ -116,8 +118,10 @@ func (x *session) lock() {
 			x.isApplyWaiting.Store(false)
 		}
 	}
-	x.isLocked, x.work = true, 0
+	x.isLocked, x.earlierWork, x.work = true, x.getTotalWork(), 0
 }
+
+func (x *session) getTotalWork() int64 { return x.earlierWork + int64(x.work) }
 
 func (x *session) unlock() {
 	if !x.isLocked {
@@ -230,10 +234,13 @@ func (x *session) scanKeys(keys keyrange.Range, revision int64, visit func(keyID
 	for {
 		isPaused := false
 		x.tree.ascendBelow(&x.tree.root, start, revision, func(keyID uint32) bool {
-			key := x.getVerifiedKey(keyID)
+			key := x.getKey(keyID)
 			if !isUnbounded && bytes.Compare(key, keys.End) >= 0 {
+				x.verifyComparedKey(keyID, len(keys.End))
 				return false
 			}
+			x.verifyKey(keyID)
+			x.work += len(key) / bytesPerWork
 			if !visit(keyID, key) {
 				return false
 			}

@@ -38,7 +38,8 @@ type Cost struct {
 // GetTotalBytes returns the memory that the store itself allocates.
 func (c Cost) GetTotalBytes() int64 { return c.MemoryBytes + c.ReadBytes }
 
-// MeasureRange returns the cost of request without copying anything. It is zero for a request that fails.
+// MeasureRange returns the cost of request without copying anything. It is zero for a request that fails
+// for good. A future revision, which may exist by the time of the read, counts as the current one.
 func (s *Store) MeasureRange(scratch *Scratch, request *pb.RangeRequest) Cost {
 	m := meter{store: s, scratch: scratch}
 	return m.measureRange(request)
@@ -127,8 +128,8 @@ func (m *meter) measureCompare(request *pb.Compare) {
 		return
 	}
 	compare := comparison{result: request.Result, target: request.Target, number: getCompareNumber(request)}
-	_ = x.scanKeys(keyrange.Range{Key: request.Key, End: request.RangeEnd}, x.baseRevision, func(keyID uint32, _ []byte) bool {
-		m.work++
+	_ = x.scanKeys(keyrange.Range{Key: request.Key, End: request.RangeEnd}, x.baseRevision, func(keyID uint32, key []byte) bool {
+		m.work += getVisitWork(key)
 		version := x.findLiveVersion(keyID, x.baseRevision)
 		if version != nil && comparesValues {
 			m.work += valueCompareWork + version.estimateValueBytes()/bytesPerWork
@@ -158,7 +159,7 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	if err != nil {
 		return Cost{}
 	}
-	revision, err := x.resolveRevision(query.revision, x.baseRevision)
+	revision, err := x.resolveRevision(min(query.revision, x.baseRevision), x.baseRevision)
 	if err != nil {
 		return Cost{}
 	}
@@ -166,11 +167,12 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 	needsSort := query.isSorted() && !query.selectsExtremum()
 	if m.isWrite && query.revision > 0 {
 		// The count of an earlier revision also visits the keys that have been deleted since.
-		_ = x.scanKeys(query.keys, revision, func(uint32, []byte) bool {
-			m.work++
+		_ = x.scanKeys(query.keys, revision, func(_ uint32, key []byte) bool {
+			m.work += getVisitWork(key)
 			return !m.isExcessive()
 		})
-	} else if m.isWrite && query.selectsExtremum() {
+	} else if m.isWrite && (query.selectsExtremum() || query.hasFilters() && query.limit > 0 && !query.isCountOnly) {
+		// One change can move the last match of a filter to the end of the range.
 		m.work += x.countLatest(query.keys)
 	}
 	if query.isCountOnly {
@@ -215,7 +217,7 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 	needsNextMatch := query.hasFilters() && scanLimit < query.getScanLimit()
 	var work, count, keyBytes, valueBytes, readBytes, maxItemBytes int64
 	err = x.scanKeys(query.keys, revision, func(keyID uint32, key []byte) bool {
-		work++
+		work += getVisitWork(key)
 		if version := x.findLiveVersion(keyID, revision); version != nil && query.matches(version) {
 			if count == scanLimit {
 				return false
@@ -255,16 +257,20 @@ func (x *session) measureQuery(query *rangeQuery, revision int64, needsSort bool
 func (r *Result) MeasureResponse() (cost Cost) {
 	r.evaluateRepeated()
 	for i := range r.steps {
-		step := &r.steps[i]
-		for j := range step.items {
-			cost.MemoryBytes += int64(len(step.items[j].key) + responseItemBytes)
-			if step.query == nil || step.query.needsValues() {
-				cost.MemoryBytes += int64(step.items[j].estimateValueBytes())
-				cost.ReadBytes += int64(step.items[j].countReadBytes())
-			}
-		}
+		r.steps[i].measure(&cost, r.steps[i].items)
 	}
 	return cost
+}
+
+// measure adds the memory of items, which belong to s, to cost.
+func (s *stepResult) measure(cost *Cost, items []item) {
+	for i := range items {
+		cost.MemoryBytes += int64(len(items[i].key) + responseItemBytes)
+		if s.query == nil || s.query.needsValues() {
+			cost.MemoryBytes += int64(items[i].estimateValueBytes())
+			cost.ReadBytes += int64(items[i].countReadBytes())
+		}
+	}
 }
 
 // MeasureLeaseKeys returns the cost of GetLeaseKeys. It takes the mean length of a key from a sample.

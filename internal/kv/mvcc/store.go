@@ -161,8 +161,8 @@ type Store struct {
 	lastApplyWork int
 
 	retention retention
-	// resultBytes is the sum of all resultCopies.
-	resultBytes atomic.Int64
+	// resultBytes and waitingItemBytes are the sums of all resultCopies.
+	resultBytes, waitingItemBytes atomic.Int64
 }
 
 // New returns an empty store at revision 1.

@@ -42,8 +42,8 @@ type treeNode struct {
 type keyTree struct {
 	root   treeNode
 	getKey func(keyID uint32) []byte
-	// verifyKey, unless nil, panics for a key that is corrupted in memory.
-	verifyKey func(keyID uint32)
+	// verifyKey, unless nil, is index.verifyComparedKey.
+	verifyKey func(keyID uint32, otherLength int)
 	// prefetch is told of the keys that a scan is about to visit.
 	prefetch func(entries []treeEntry, skipsDeletedKeys bool) uint32
 	// keys is the table whose leafID fields the tree maintains.
@@ -78,7 +78,7 @@ func (t *keyTree) search(node *treeNode, key []byte) int {
 		middle := (low + high) / 2
 		switch order := bytes.Compare(t.getKey(node.entries[middle].keyID), key); {
 		case order == 0:
-			t.verifyEntries(node.entries[middle : middle+1])
+			t.verifyEntries(node.entries[middle:middle+1], len(key))
 			return middle
 		case order < 0:
 			low = middle + 1
@@ -87,16 +87,16 @@ func (t *keyTree) search(node *treeNode, key []byte) int {
 		}
 	}
 	// The result is right if its two neighbors are intact, whichever other keys the search compared.
-	t.verifyEntries(node.entries[max(low-1, 0):min(low+1, len(node.entries))])
+	t.verifyEntries(node.entries[max(low-1, 0):min(low+1, len(node.entries))], len(key))
 	if node.children != nil {
 		return max(low-1, 0)
 	}
 	return low
 }
 
-func (t *keyTree) verifyEntries(entries []treeEntry) {
+func (t *keyTree) verifyEntries(entries []treeEntry, otherLength int) {
 	for i := 0; i < len(entries) && t.verifyKey != nil; i++ {
-		t.verifyKey(entries[i].keyID)
+		t.verifyKey(entries[i].keyID, otherLength)
 	}
 }
 

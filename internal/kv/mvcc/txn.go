@@ -42,13 +42,15 @@ type ApplyOptions struct {
 	CompareResults *CompareResults
 	// MaxComparedKeys, unless 0, fails a transaction once its successful compares have covered more keys.
 	MaxComparedKeys int
+	// Budget, unless nil, is that of the transaction's entry.
+	Budget *EntryBudget
 }
 
 // ApplyTxn executes encoded, whose first byte is at address. The Result is nil
 // unless options.NeedsResponse. An error changes nothing. On an open store that
 // is not importing, and after PrepareTxn, it is the same on all members.
 func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (*Result, error) {
-	t := transaction{session: session{Store: s, mode: modeApply}, options: options, address: address}
+	t := transaction{session: session{Store: s, mode: modeApply}, options: options, address: address, budget: options.Budget.beginTxn()}
 	t.lock()
 	defer t.end()
 	if err := t.captureBase(); err != nil {
@@ -57,6 +59,7 @@ func (s *Store) ApplyTxn(encoded []byte, address uint64, options ApplyOptions) (
 	s.stats.AppliedBytes += int64(len(encoded))
 	t.steps = s.plan[:0]
 	result, err := t.run(encoded)
+	t.budget.finish()
 	clear(t.steps) // drops the references to encoded
 	s.plan, s.lastApplyWork = t.steps, t.work
 	if options.KeepsLock && t.work < maxKeptLockWork {
@@ -109,6 +112,8 @@ type transaction struct {
 	steps []operation
 	// comparedKeyCount is the sum of countComparedKeys.
 	comparedKeyCount int
+	budget           txnBudget
+	response         responseMeter
 }
 
 func readTxnVersion(reader *wire.Reader) *wire.Reader {
@@ -225,22 +230,28 @@ func (t *transaction) evaluate(compare *comparison) (holds bool, err error) {
 }
 
 func (t *transaction) evaluateNumbers(compare *comparison) (holds bool, keyCount int, err error) {
-	err = t.scanKeys(compare.keys, t.baseRevision, func(keyID uint32, _ []byte) bool {
+	err = t.scanKeys(compare.keys, t.baseRevision, func(keyID uint32, key []byte) bool {
 		version := t.findLiveVersion(keyID, t.baseRevision)
-		if version != nil {
-			holds, keyCount = compare.acceptsVersion(version), keyCount+1
+		if version == nil {
+			return true
 		}
-		return holds || version == nil
+		holds, keyCount = compare.acceptsVersion(version), keyCount+1
+		return compare.keys.IsSingleKey() || t.budget.charge(getVisitWork(key)) && holds
 	})
 	if keyCount == 0 {
 		holds = compare.acceptsVersion(&versionRecord{})
+	}
+	if err == nil {
+		err = t.budget.getError()
 	}
 	return holds, keyCount, err
 }
 
 // evaluateValues reads the values that PrepareTxn has not made resident. It holds one batch of keys at a time.
+// With a budget, it reads and charges those that digests do not decide, in key order, up to the first key that fails.
 func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount int, err error) {
 	var items []item
+	digests := newDigestComparison(compare)
 	for keys := compare.keys; ; items = items[:0] {
 		var nextKey []byte
 		err = t.scanKeys(keys, t.baseRevision, func(keyID uint32, key []byte) bool {
@@ -254,7 +265,10 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 			}
 			isDecided := false
 			keyCount++
-			if t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
+			if t.budget.isLimited() {
+				holds, isDecided = digests.evaluate(version)
+			}
+			if !isDecided && t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
 				holds, isDecided = t.compareWithoutValue(version, compare, t.options.DigestPolicy)
 			}
 			if !isDecided {
@@ -263,16 +277,17 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 			}
 			return holds
 		})
-		if err != nil || !holds {
-			return false, keyCount, err
+		if err != nil || !holds && !t.budget.isLimited() || len(items) == 0 && nextKey == nil {
+			return holds, keyCount, err
 		}
-		work := t.work
+		work, itemsHold := t.work, true
 		lockErr := t.runUnlocked(func() {
-			for i := 0; i < len(items) && holds && err == nil; i++ {
-				holds, err = t.compareValue(items[i:i+1], compare)
+			for i := 0; i < len(items) && itemsHold && err == nil; i++ {
+				itemsHold, err = t.compareValue(items[i:i+1], compare)
 				items[i].stored = nil
 			}
 		})
+		holds = holds && itemsHold
 		if t.mode == modeRead {
 			t.work = work // for the Governor
 		}
@@ -294,6 +309,10 @@ func (t *transaction) compareValue(items []item, compare *comparison) (holds boo
 	}
 	if err == nil {
 		value, err := items[0].decodeValue(&byteBuffer{})
+		// The command's own length bounds the operand's.
+		if err == nil && !t.budget.charge(int64(max(len(value)-len(compare.value), 0)/bytesPerWork)) {
+			err = t.budget.getError()
+		}
 		return compare.accepts(bytes.Compare(value, compare.value)), err
 	}
 	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
@@ -314,6 +333,7 @@ func (t *transaction) checkStep(step *operation) error {
 		} else if revision != 0 && t.isCompacted(revision) {
 			return rpctypes.ErrGRPCCompacted
 		}
+		return t.chargeRange(&step.query)
 	case kindPut:
 		if step.lease != 0 && t.options.HasLease != nil && !t.options.HasLease(step.lease) {
 			return rpctypes.ErrGRPCLeaseNotFound
@@ -350,9 +370,14 @@ func (t *transaction) execute() (*Result, error) {
 			outcome.items, err = t.executePut(step, needsPrevious)
 		case step.kind == kindDelete:
 			outcome.items, outcome.count, err = t.executeDelete(step, needsPrevious)
-		case step.kind == kindRange && result != nil:
+		case step.kind == kindRange && t.mode == modeRead:
 			outcome.query = new(step.query)
-			outcome.items, outcome.count, err = t.collectRange(&step.query, t.getCurrentRevision())
+			if outcome.items, outcome.count, err = t.collectRange(&step.query, t.baseRevision); err == nil {
+				err = t.checkReservedStep(&outcome)
+			}
+		case step.kind == kindRange && result != nil && result.err == nil:
+			outcome.query = new(step.query)
+			outcome.items, outcome.count, err = t.collectForWrite(&step.query, t.getCurrentRevision())
 			if err != nil && t.checkStore() == nil {
 				result.err, err = err, nil
 			}
@@ -371,8 +396,10 @@ func (t *transaction) execute() (*Result, error) {
 	}
 	if result != nil {
 		result.revision, result.hasChanges = revision, revision != t.baseRevision
-		if t.mode == modeApply {
-			result.countCopies(t.buffer.totalBytes)
+		if result.err != nil {
+			result.steps = nil
+		} else if t.mode == modeApply {
+			result.countCopies(t.buffer.totalBytes, t.getHeldBytes())
 			result.pinValues(&t.session)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
-	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -62,6 +61,7 @@ type batch struct {
 	outcome Outcome
 	// command is the one that is being applied.
 	command Command
+	budget  mvcc.EntryBudget
 }
 
 // Apply executes a committed entry. Entries must arrive in order without gaps.
@@ -206,6 +206,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
 			NeedsResponse: current.isLocal, HasLease: m.hasLease, Rejection: rejection, KeepsLock: true,
 			CompareResults: &m.compares.current, DigestPolicy: m.getDigestPolicy(), MaxComparedKeys: m.getMaxComparedKeys(),
+			Budget: m.getBudget(current),
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())
@@ -281,18 +282,9 @@ func (m *Machine) checkGuard(reader *wire.Reader) error {
 	user, err := authState.CheckRevision(unsafe.String(unsafe.SliceData(name), len(name)), revision)
 	for err == nil && leaseIDs.Remaining() > 0 {
 		m.store.ReleaseLock()
-		err = m.CheckLeaseAccess(user, int64(leaseIDs.Uint64()), authState.CanWriteAsStored)
+		err = m.CheckLeaseAccess(authState, user, int64(leaseIDs.Uint64()), leaseStoredWrite)
 	}
 	return err
-}
-
-// CheckLeaseAccess returns ErrGRPCPermissionDenied unless isPermitted accepts
-// user for every key that is attached to the lease with id.
-func (m *Machine) CheckLeaseAccess(user *auth.User, id int64, isPermitted func(*auth.User, keyrange.Range) bool) error {
-	if user.IsRoot() || m.store.AreLeaseKeysCovered(id, func(keys keyrange.Range) bool { return isPermitted(user, keys) }) {
-		return nil
-	}
-	return rpctypes.ErrGRPCPermissionDenied
 }
 
 func (m *Machine) grantLease(current *batch, granted lease.Lease) error {

@@ -25,7 +25,7 @@ const MaxFenceBytes = KindBytes + requestid.MaxFenceBytes
 var recordedErrors = []error{
 	nil, errUnlisted, rpctypes.ErrGRPCNoSpace, rpctypes.ErrGRPCCorrupt, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist,
 	rpctypes.ErrGRPCLeaseTTLTooLarge, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCKeyNotFound, mvcc.ErrTxnTooExpensive,
-	limit.ErrExceeded,
+	limit.ErrExceeded, rpctypes.ErrGRPCRequestTooManyRequests,
 }
 
 var errUnlisted = status.Error(codes.Unknown, "steadykv: the write failed and changed nothing")

@@ -38,6 +38,14 @@ func (m *Machine) getMaxComparedKeys() int {
 	return mvcc.MaxComparedKeys
 }
 
+// getBudget is nil, for no limit, while members of release 0.5.0 may apply the same entry.
+func (m *Machine) getBudget(current *batch) *mvcc.EntryBudget {
+	if m.ClusterVersion() < version.Cluster5 {
+		return nil
+	}
+	return &current.budget
+}
+
 // loadValues makes resident the values that entry may compare, and first evicts those beyond the memory limit.
 func (m *Machine) loadValues(entry *raft.Entry) error {
 	m.store.EvictExcessValues()
