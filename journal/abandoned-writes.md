@@ -57,11 +57,12 @@ An independent test, by a model, found two more ways past both designs. In each,
 | Count from the start of the pause | Not built. It fails calls that were sent just before the pause ended |
 | **A PING before the call starts** | Chosen: 0 of 3,000. It costs a connection one round trip for each pause, and only if a write's timeout is below twice the pause. A timer of 20 ms finds the pauses |
 
-A call that is still awaited after the pause keeps a deadline that is late by up to that pause, like one that the network delayed. A first version kept the longest recent pause, and so missed a shorter one after it.
+In 0.5.0, a call that was still awaited after the pause kept a deadline that was late by up to that pause ([bug 1210](bugs/bug-1210-pause-extends-a-deadline.md)). A first version kept the longest recent pause, and so missed a shorter one after it.
 The time in which a starved member leaves its sockets unread counts as a pause too. That follows from the code; three attempts on real processes found no late write without it.
 
 **An HTTP/1 client** cancels by closing its connection, and writes again on another. Through the proxy, 2 of 2,605 canceled JSON puts overwrote their successors; with the fix, 0 of 13,453.
-The connections with a JSON request in progress are in one epoll set, which each new request polls first. Polling each socket would be quadratic. Nothing orders two HTTP/2 connections, because that needs all their input to be parsed.
+The connections with a JSON request in progress are in one epoll set, which each new request polls first. Polling each socket would be quadratic. Two HTTP/2 connections are ordered by a wait for their input ([bug 1211](bugs/bug-1211-cancellation-on-another-connection.md)).
+These checks covered only one of two HTTP/2 servers ([bug 1208](bugs/bug-1208-second-http2-server.md)).
 
 ## What no member can fix
 

@@ -89,7 +89,7 @@ type Server struct {
 	gateway      *gateway.Gateway
 	// peerServer serves the calls that other members forward.
 	peerServer *grpcserver.Server
-	// httpCallServer serves the calls that arrive on connections of httpServers.
+	// httpCallServer serves the HTTP/2 connections that may carry both gRPC calls and other requests.
 	httpCallServer *grpcserver.Server
 	httpServers    []*http.Server
 
@@ -217,6 +217,10 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 		settings.ResponseUnknownMethod = s.respondToPing
 		settings.IsInputSuspended = s.member.GetPriorityGate().IsClosed
 	}
+	if from == originPeer {
+		// A forwarded write can be canceled during a pause of this member too.
+		settings.IsRepeatable = serving.IsRepeatable
+	}
 	server := grpcserver.New(settings)
 	for _, description := range s.describeServices(from) {
 		server.RegisterService(description, nil)
@@ -232,7 +236,7 @@ func (s *Server) Drain(ctx context.Context) {
 	s.supervisor.Wait()
 	s.routes.beginStop()
 	s.drainAllConnections(ctx)
-	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer, s.peerServer)
+	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer, s.httpCallServer, s.peerServer)
 	s.streams.close()
 	waitForCalls()
 	// A paused client can use up ctx.
@@ -247,7 +251,6 @@ func (s *Server) Close() {
 		server.Close()
 	}
 	s.frontend.Close()
-	s.httpCallServer.Stop()
 	s.pipe.Close()
 	s.peerServer.Stop()
 	s.forwarder.close()

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
@@ -28,6 +29,9 @@ import (
 // CommonNameKey is the metadata key of the name in the caller's verified certificate.
 // A server may trust it only from a Gateway or a peer.
 const CommonNameKey = "steadykv-common-name-bin"
+
+// rangePath is that of the only call with one request that is known to be a read.
+const rangePath = "/v3/kv/range"
 
 // Config holds the parameters of New.
 type Config struct {
@@ -48,11 +52,14 @@ type Gateway struct {
 	requestCount atomic.Uint64
 }
 
-// Caller describes the connection of a JSON request.
+// Caller describes the connection and the arrival of a JSON request.
 type Caller struct {
 	Account       *admission.Account
 	CommonName    string
 	ClientAddress string
+	Arrival       grpcserver.Arrival
+	// DetectCloses cancels the HTTP/1 requests whose clients have closed their connections.
+	DetectCloses func()
 }
 
 // metadataKey is the context key of the metadata.MD that the Gateway adds to a call.
@@ -91,9 +98,17 @@ func New(config Config) (*Gateway, error) {
 func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request, caller Caller) {
 	_, rest, _ := strings.Cut(request.URL.Path[1:], "/")
 	class := admission.CallWorking
+	path := "/v3/" + rest
+	isStream := path == watchPath || path == keepAlivePath
+	mayWrite := !isStream && path != rangePath && request.Method == http.MethodPost
 	// The generated handlers would count the timeout only from the end of the wait for memory and a processor.
-	if timeout, isValid := grpcserver.ParseTimeout(request.Header.Get("Grpc-Timeout")); isValid {
-		ctx, cancel := context.WithTimeout(request.Context(), timeout)
+	timeout, hasTimeout := grpcserver.ParseTimeout(request.Header.Get("Grpc-Timeout"))
+	if hasTimeout {
+		deadline := time.Now().Add(timeout)
+		if mayWrite {
+			deadline = caller.Arrival.GetDeadline(timeout)
+		}
+		ctx, cancel := context.WithDeadline(request.Context(), deadline)
 		defer cancel()
 		request = request.WithContext(ctx)
 	}
@@ -101,8 +116,6 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 		ResponseWriter: writer, ctx: request.Context(), responses: g.config.Responses, Caller: caller,
 		body: request.Body, maxBodyBytes: g.config.MaxBodyBytes, isHTTP1: request.ProtoMajor == 1,
 	}
-	path := "/v3/" + rest
-	isStream := path == watchPath || path == keepAlivePath
 	if isStream {
 		counted.startStream()
 		defer counted.finishStream()
@@ -126,7 +139,11 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 	if err == nil && !isStream {
 		// The generated handlers would report a rejection as a malformed request.
 		var body []byte
-		if body, err = io.ReadAll(counted); err == nil {
+		if body, err = io.ReadAll(counted); err == nil && mayWrite {
+			caller.DetectCloses()
+			err = caller.Arrival.ConfirmWrite(timeout)
+		}
+		if err == nil {
 			err = counted.waitForProcessor(int64(len(body)))
 		}
 		request.Body = io.NopCloser(bytes.NewReader(body))

@@ -35,10 +35,13 @@ func NewGRPCConfig(settings *config.Config, codec encoding.CodecV2, servesClient
 		result.MaxConcurrentStreams, result.MinPingInterval = uint32(settings.MaxConcurrentStreams), settings.KeepaliveMinTime
 		result.KeepaliveInterval, result.KeepaliveTimeout = settings.KeepaliveInterval, settings.KeepaliveTimeout
 		result.ConvertRejection = PreserveWatches
-		result.IsRepeatable = func(fullMethodName string) bool { return fullMethodName == pb.KV_Range_FullMethodName }
+		result.IsRepeatable = IsRepeatable
 	}
 	return result
 }
+
+// IsRepeatable implements grpcserver.Config.IsRepeatable.
+func IsRepeatable(fullMethodName string) bool { return fullMethodName == pb.KV_Range_FullMethodName }
 
 // StartGracefulStop returns a function that waits until the calls of all servers have finished or ctx ends.
 func StartGracefulStop(ctx context.Context, httpServers []*http.Server, grpcServers ...*grpcserver.Server) (waitForCalls func()) {

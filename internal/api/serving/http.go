@@ -1,12 +1,10 @@
 package serving
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -18,7 +16,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/http2"
 
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/base/config"
@@ -29,9 +26,6 @@ import (
 
 const (
 	maxHeaderListBytes = 64 << 10
-	// httpStreamWindowBytes is a small part of net/http's connection window, so that
-	// one stream that is not read does not block the others.
-	httpStreamWindowBytes = 64 << 10
 	// jsonExpansionFactor bounds the size of a JSON request relative to its protobuf form.
 	jsonExpansionFactor = 4
 )
@@ -43,7 +37,7 @@ type HTTPConfig struct {
 	Frontend *frontend.Frontend
 	Registry *prometheus.Registry
 	Gateway  *gateway.Gateway
-	// CallServer serves the gRPC calls of HTTP/2 connections.
+	// CallServer serves the HTTP/2 connections that may carry both gRPC calls and other requests. Frontend.Close stops it.
 	CallServer *grpcserver.Server
 	// NewContext adds the values that CallServer's handlers need to the context of a connection.
 	NewContext func(context.Context, *frontend.Connection) (context.Context, *Connection)
@@ -51,10 +45,18 @@ type HTTPConfig struct {
 	RegisterProbes, RegisterEndpoints func(*http.ServeMux)
 }
 
-// StartHTTP serves the HTTP connections of the client URLs and of the metrics URLs.
+// StartHTTP serves the HTTP connections of the client URLs and of the metrics URLs. The results serve those of HTTP/1.
 func StartHTTP(c HTTPConfig) []*http.Server {
+	handler := c.newClientHandler()
+	c.CallServer.HandleHTTP(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.RemoteAddr = GetHTTPConnection(request).RemoteAddr().String()
+		handler(writer, request)
+	}))
+	c.Frontend.ServeMixedHTTP2(c.CallServer, func(accepted *frontend.Connection) context.Context {
+		return c.newConnectionContext(context.Background(), accepted)
+	})
 	return []*http.Server{
-		c.startServer(c.Frontend.GetHTTPListener(), c.newClientHandler()),
+		c.startServer(c.Frontend.GetHTTPListener(), handler),
 		c.startServer(c.Frontend.GetMetricsListener(), c.newMonitoringHandler()),
 	}
 }
@@ -67,38 +69,25 @@ func GetHTTPConnection(request *http.Request) *Connection {
 	return request.Context().Value(httpConnectionKey{}).(*Connection)
 }
 
+func (c *HTTPConfig) newConnectionContext(ctx context.Context, accepted net.Conn) context.Context {
+	ctx, conn := c.NewContext(ctx, accepted.(*frontend.Connection))
+	return context.WithValue(ctx, httpConnectionKey{}, conn)
+}
+
 func (c *HTTPConfig) startServer(listener net.Listener, handler http.Handler) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	protocols.SetUnencryptedHTTP2(true) // the frontend has completed TLS
 	server := &http.Server{
 		Protocols:         &protocols,
-		HTTP2:             newHTTP2Config(c.Settings),
 		Handler:           handler,
 		ReadHeaderTimeout: frontend.HandshakeTimeout,
 		IdleTimeout:       10 * time.Minute,
 		MaxHeaderBytes:    maxHeaderListBytes,
 		ErrorLog:          slog.NewLogLogger(c.Logger.Handler(), slog.LevelWarn),
-		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
-			ctx, conn := c.NewContext(ctx, accepted.(*frontend.Connection))
-			return context.WithValue(ctx, httpConnectionKey{}, conn)
-		},
+		ConnContext:       c.newConnectionContext,
 	}
-	// The HTTP/2 server in Go 1.26.8's net/http has a data race on SETTINGS_HEADER_TABLE_SIZE, which ends the process.
-	_ = http2.ConfigureServer(server, nil) //nolint:staticcheck // Protocols selects that server. Only a TLSConfig can cause an error.
 	go func() { _ = server.Serve(listener) }()
 	return server
-}
-
-func newHTTP2Config(settings *config.Config) *http.HTTP2Config {
-	result := &http.HTTP2Config{
-		MaxConcurrentStreams:      int(min(cmp.Or(settings.MaxConcurrentStreams, math.MaxInt32), math.MaxInt32)),
-		MaxReceiveBufferPerStream: httpStreamWindowBytes,
-	}
-	if settings.KeepaliveTimeout > 0 {
-		result.SendPingTimeout, result.PingTimeout = settings.KeepaliveInterval, settings.KeepaliveTimeout
-	}
-	return result
 }
 
 // newMonitoringHandler returns the endpoints of --listen-metrics-urls.
@@ -129,27 +118,28 @@ func (c *HTTPConfig) newClientHandler() http.HandlerFunc {
 	}
 	restricted := restrictAccess(c.Settings, root)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		switch {
-		case GetHTTPConnection(request).IsCommandsOnly() && !strings.HasPrefix(path.Clean(request.URL.Path), frontend.CommandPathPrefix):
+		if GetHTTPConnection(request).IsCommandsOnly() && !strings.HasPrefix(path.Clean(request.URL.Path), frontend.CommandPathPrefix) {
 			http.Error(writer, "use --listen-client-http-urls for this path", http.StatusNotFound)
-		case grpcserver.IsCall(request):
-			c.CallServer.ServeHTTP(writer, request)
-		default:
-			restricted.ServeHTTP(writer, request)
+			return
 		}
+		restricted.ServeHTTP(writer, request)
 	}
 }
 
 func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Request) {
-	conn := GetHTTPConnection(request)
+	conn, arrival := GetHTTPConnection(request), c.CallServer.GetArrival(request.Context())
 	conn.RecordGatewayCall(time.Now())
 	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
 	if request.ProtoMajor == 1 {
 		// This runs after cancel, so a later request finds this one either watched or ended.
 		defer c.Frontend.WatchForClose(conn.Connection, cancel)()
+	} else {
+		grpcserver.CallOnEnd(request.Context(), cancel)
 	}
 	defer cancel()
-	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{Account: &conn.Account, CommonName: conn.GetCommonName(), ClientAddress: request.RemoteAddr})
+	c.Gateway.ServeRequest(writer, request.WithContext(ctx), gateway.Caller{
+		Account: &conn.Account, CommonName: conn.GetCommonName(), ClientAddress: request.RemoteAddr, Arrival: arrival, DetectCloses: c.Frontend.DetectCloses,
+	})
 }
 
 // GetMaxBodyBytes returns the limit of an HTTP request's body.

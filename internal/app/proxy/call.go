@@ -105,15 +105,19 @@ func (c *call) serveUnary() error {
 			return err
 		}
 	}
-	// After an error, net/http may still read the buffer.
-	if err = c.SendResponse(response.Data, nil); err == nil {
-		response.Release()
-	}
+	err = c.SendResponse(response.Data, nil)
+	response.Release()
 	return err
 }
 
 // callCluster makes a unary call with the caller's credentials.
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
+	if frontend := c.service.frontend; frontend != nil && !serving.IsRepeatable(fullMethodName) {
+		// A write that was canceled before this one arrived must have raised the fence, or must never be sent.
+		if err := frontend.WaitForCancellations(c.Context()); err != nil {
+			return nil, err
+		}
+	}
 	metadata := c.GetMetadata()
 	metadata.RejectedCount = c.takeRejectedCount()
 	return c.cluster.CallForClient(c.Context(), upstream.Request{

@@ -37,9 +37,8 @@ const (
 // Server is a running proxy.
 type Server struct {
 	*service
-	cluster  *upstream.Cluster
-	frontend *frontend.Frontend
-	// clientServer serves the gRPC connections of frontend, and httpCallServer the calls on those of httpServers.
+	cluster *upstream.Cluster
+	// clientServer serves the gRPC connections of frontend, and httpCallServer those that may carry JSON too.
 	clientServer, httpCallServer *grpcserver.Server
 	httpServers                  []*http.Server
 	health                       *health.Server
@@ -132,7 +131,7 @@ func (s *Server) startServers(settings *config.Proxy, descriptors admission.Desc
 	grpc_health_v1.RegisterHealthServer(s.httpCallServer, s.health)
 	s.clientServer.HandleGet(serving.NewProbeOnlyHandler(s.registerProbes))
 	s.frontend = frontend.New(frontend.Config{
-		Logger: logger, Descriptors: descriptors, IsCongested: func() bool { return false }, SocketMode: settings.SocketMode,
+		Logger: logger, Descriptors: descriptors, IsCongested: func() bool { return false }, SocketMode: settings.SocketMode, OrdersCancellations: true,
 		GRPCServer: s.clientServer, NewContext: func(accepted *frontend.Connection) context.Context {
 			ctx, _ := s.newConnectionContext(context.Background(), accepted)
 			return ctx
@@ -168,7 +167,7 @@ func formatTCPAddress(address net.Addr) string {
 func (s *Server) Drain(ctx context.Context) {
 	s.health.Shutdown()
 	s.frontend.DrainAll(ctx, drainRate)
-	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer)
+	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer, s.httpCallServer)
 	s.beginStop(upstream.ErrClosed)
 	waitForCalls()
 }
@@ -182,6 +181,5 @@ func (s *Server) Close() {
 	// This ends the deletions of canceled Lock calls, for which the handlers wait.
 	s.cluster.Close()
 	s.frontend.Close()
-	s.httpCallServer.Stop()
 	s.pipe.Close()
 }

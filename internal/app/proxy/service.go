@@ -19,6 +19,7 @@ import (
 	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -43,7 +44,8 @@ type service struct {
 	responseSizes responseSizes
 	// watchBudget pays for the state of watches.
 	watchBudget *admission.ByteBudget
-	// Sidecars have no gateway, pipe or pipeCaller.
+	// Sidecars have no frontend, gateway, pipe or pipeCaller.
+	frontend   *frontend.Frontend
 	pipe       serving.Pipe
 	gateway    *gateway.Gateway
 	pipeCaller *caller
@@ -119,7 +121,7 @@ func (s *service) addMethod(serviceName string, stream grpc.StreamDesc, class ad
 func (s *service) newGRPCServer(hasSockets bool) *grpcserver.Server {
 	settings := serving.NewGRPCConfig(s.settings, protobufCodec, hasSockets)
 	if hasSockets {
-		settings.Admit, settings.GetAccount = s.admitCall, s.getCallAccount
+		settings.Admit, settings.GetAccount, settings.OrdersCancellations = s.admitCall, s.getCallAccount, true
 	}
 	server := grpcserver.New(settings)
 	for _, m := range s.methods {

@@ -4,7 +4,7 @@ import "sync"
 
 // An HTTP/1 client cancels a request by closing its connection, and sends the next one on another. net/http reads
 // each connection on its own goroutine, so it can start the next request before it notices the cancellation.
-// The kernel has seen both in order, so each request asks it for the closed connections before it starts.
+// The kernel has seen both in order, so each write asks it for the closed connections before it starts.
 
 // closeDetector has the connections with a request in progress.
 type closeDetector struct {
@@ -17,8 +17,8 @@ type closeDetector struct {
 	lastID    int32
 }
 
-// WatchForClose runs onClose once a call of WatchForClose, for any connection, finds that the client has closed its half of conn.
-// That includes this call. onClose must not block, and stop must precede the next WatchForClose for conn.
+// WatchForClose runs onClose once DetectCloses finds that the client has closed its half of conn.
+// onClose must not block, and stop must precede the next WatchForClose for conn.
 func (f *Frontend) WatchForClose(conn *Connection, onClose func()) (stop func()) {
 	d := &f.closeDetector
 	if d.events == nil {
@@ -31,11 +31,6 @@ func (f *Frontend) WatchForClose(conn *Connection, onClose func()) (stop func())
 	d.callbacks[id] = onClose
 	// After an error, net/http alone detects the close.
 	_ = conn.socket.raw.Control(func(descriptor uintptr) { _ = d.events.addCloseInterest(int(descriptor), id) })
-	d.events.dispatchCloses(func(closedID int32) {
-		if callback := d.callbacks[closedID]; callback != nil {
-			callback()
-		}
-	})
 	return func() {
 		// Closing a descriptor removes it too.
 		_ = conn.socket.raw.Control(func(descriptor uintptr) { _ = d.events.changeInterest(int(descriptor), readable, 0) })
@@ -43,4 +38,19 @@ func (f *Frontend) WatchForClose(conn *Connection, onClose func()) (stop func())
 		defer d.mutex.Unlock()
 		delete(d.callbacks, id)
 	}
+}
+
+// DetectCloses returns once the function of WatchForClose has run for each connection that its client had closed before.
+func (f *Frontend) DetectCloses() {
+	d := &f.closeDetector
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.callbacks) == 0 {
+		return
+	}
+	d.events.dispatchCloses(func(closedID int32) {
+		if callback := d.callbacks[closedID]; callback != nil {
+			callback()
+		}
+	})
 }

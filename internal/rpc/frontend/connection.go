@@ -25,7 +25,7 @@ type Connection struct {
 	// readmissionTime is when delayReconnection released the connection, or zero.
 	readmissionTime time.Time
 
-	// The remaining fields are used only for gRPC. The first two are nil for a connection of net/http.
+	// The remaining fields are used only for HTTP/2. frontend is nil for a connection of ServeMixedHTTP2 too.
 	grpc                  *grpcserver.Connection
 	frontend              *Frontend
 	isSampled, isDraining atomic.Bool
@@ -120,12 +120,18 @@ func (c *Connection) IsClosedByClient() bool { return c.IsClosed() || isClosedBy
 
 // CloseSocket closes the connection without blocking. The kernel still sends the data that it has.
 func (c *Connection) CloseSocket() {
-	c.socket.Close()
-	if c.polled != nil {
-		// addConnection sets grpc under the mutex.
-		c.frontend.removeConnection(c)
-		c.grpc.Close()
+	if c.polled == nil {
+		c.socket.Close()
+		return
 	}
+	// attachConnection sets grpc under the mutex.
+	c.polled.poller.frontend.removeConnection(c)
+	if c.grpc.HasOpenWrites() {
+		// WaitForCancellations does not find a closed socket.
+		c.grpc.CancelOpenWrites()
+	}
+	c.socket.Close()
+	c.grpc.Close()
 }
 
 // UsesTLS reports whether the connection is encrypted.

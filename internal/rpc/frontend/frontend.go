@@ -67,6 +67,8 @@ type Config struct {
 	PriorityGate *processors.Gate
 	// GRPCServer serves the gRPC connections. Close stops it.
 	GRPCServer *grpcserver.Server
+	// OrdersCancellations enables WaitForCancellations. The servers must have the field of that name too.
+	OrdersCancellations bool
 	// NewContext returns the context whose values the calls of a gRPC connection have.
 	NewContext func(*Connection) context.Context
 	// ListEndpoints, which only a drain needs, returns the host:port that each server of the cluster advertises.
@@ -101,6 +103,9 @@ type Frontend struct {
 	// pendingCount is the number of accepted connections that no server has yet.
 	pendingCount   atomic.Int64
 	handshakeSlots *handshakeSlots
+	// mixedServer and newMixedContext are the arguments of ServeMixedHTTP2, or nil.
+	mixedServer     *grpcserver.Server
+	newMixedContext func(*Connection) context.Context
 	// poller is nil where the system has none.
 	poller         *poller
 	disconnections disconnectionQueue
@@ -137,7 +142,7 @@ func New(config Config) *Frontend {
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	var err error
-	f.poller, err = startPoller(&f.config)
+	f.poller, err = startPoller(f)
 	if err != nil {
 		config.Logger.Warn("cannot create a poller for client connections", "error", err)
 	}
@@ -146,7 +151,13 @@ func New(config Config) *Frontend {
 	return f
 }
 
-// GetHTTPListener returns the listener that yields the HTTP connections of PortShared
+// ServeMixedHTTP2 gives server the HTTP/2 connections of PortShared whose clients offer HTTP/1.1 too. It must precede
+// Listen. They are neither counted nor drained, and Close stops server. newContext is like Config.NewContext.
+func (f *Frontend) ServeMixedHTTP2(server *grpcserver.Server, newContext func(*Connection) context.Context) {
+	f.mixedServer, f.newMixedContext = server, newContext
+}
+
+// GetHTTPListener returns the listener that yields the HTTP/1 connections of PortShared
 // and PortHTTP, each as a *Connection.
 func (f *Frontend) GetHTTPListener() net.Listener { return f.httpQueue }
 
@@ -313,9 +324,9 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		return err
 	}
 	switch {
-	case kind == PortShared && socket.offersHTTP1:
+	case isGRPC && kind == PortShared && socket.offersHTTP1:
 		// gRPC libraries offer only HTTP/2. Any other client may send both kinds of request.
-		f.httpQueue.offer(conn)
+		f.serveMixedConnection(conn)
 	case isGRPC && (kind == PortShared || kind == PortGRPC):
 		if admitted != nil {
 			admitted.serve(conn)
@@ -380,12 +391,26 @@ func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 	conn.startOffset = time.Since(clockOrigin)
 	f.addedCount++
 	f.connectionCounts.addConnection(conn)
-	if ctx := f.config.NewContext(conn); f.poller != nil && f.poller.addConnection(conn) == nil {
-		conn.grpc = f.config.GRPCServer.AddTransport(ctx, conn)
-	} else {
-		conn.grpc = f.config.GRPCServer.AddConnection(ctx, conn)
-	}
+	f.attachConnection(f.config.NewContext(conn), conn, f.config.GRPCServer)
 	return f.isStopping
+}
+
+// attachConnection requires the mutex.
+func (f *Frontend) attachConnection(ctx context.Context, conn *Connection, server *grpcserver.Server) {
+	if f.poller != nil && f.poller.addConnection(conn) == nil {
+		conn.grpc = server.AddTransport(ctx, conn)
+	} else {
+		conn.grpc = server.AddConnection(ctx, conn)
+	}
+}
+
+func (f *Frontend) serveMixedConnection(conn *Connection) {
+	f.mutex.Lock()
+	f.attachConnection(f.newMixedContext(conn), conn, f.mixedServer)
+	f.mutex.Unlock()
+	if conn.polled != nil {
+		conn.startPolling()
+	}
 }
 
 func (f *Frontend) removeConnection(conn *Connection) {
@@ -433,6 +458,9 @@ func (f *Frontend) Close() {
 	f.httpQueue.Close()
 	f.metricsQueue.Close()
 	f.config.GRPCServer.Stop()
+	if f.mixedServer != nil {
+		f.mixedServer.Stop()
+	}
 	if f.poller != nil {
 		f.poller.close()
 	}

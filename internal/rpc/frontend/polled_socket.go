@@ -26,6 +26,8 @@ const errWouldBlock = syscall.EAGAIN
 // during it that its Read also takes.
 type polledSocket struct {
 	poller *poller
+	// progress is nil unless poller has a barrier.
+	progress *inputProgress
 	// remoteAddress is invalid unless the socket uses TCP.
 	remoteAddress netip.AddrPort
 	// interest holds the readiness that poller reports.
@@ -63,6 +65,9 @@ func (s *polledSocket) Read(destination []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	length, err := readDescriptor(s.descriptor, destination)
+	if s.progress != nil {
+		s.progress.readBytes += int64(length)
+	}
 	s.hasFilledBuffer = length == len(destination)
 	if length == 0 && err == nil {
 		return 0, io.EOF
@@ -164,6 +169,9 @@ func (s *polledSocket) setPaused(isPaused bool) {
 	defer s.mutex.Unlock()
 	s.isPaused = isPaused
 	s.updateInterest()
+	if s.progress != nil {
+		s.progress.publish()
+	}
 }
 
 func (s *polledSocket) setSuspended(isSuspended bool) {
@@ -201,6 +209,9 @@ func (s *polledSocket) Close() error {
 	s.releaseUnsent()
 	s.poller.removeConnection(descriptor)
 	s.descriptor = -1
+	if s.progress != nil {
+		s.progress.close()
+	}
 	return syscall.Close(descriptor)
 }
 

@@ -59,7 +59,10 @@ type socketEvent struct {
 //   - No event is lost. The queue is level-triggered, and whoever releases isHandled takes events again,
 //     or leaves that to a running reader or to the pending alarm.
 type poller struct {
-	config *Config
+	frontend *Frontend
+	config   *Config
+	// barrier is nil without Config.OrdersCancellations.
+	barrier *inputBarrier
 	// endBurst is nil without a Config.Batcher.
 	endBurst func()
 	events   *eventQueue
@@ -75,12 +78,19 @@ type poller struct {
 	connections map[int]*Connection
 }
 
-func startPoller(config *Config) (*poller, error) {
+func startPoller(frontend *Frontend) (*poller, error) {
+	config := &frontend.config
 	events, err := newPolledQueue()
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{config: config, events: events, connections: make(map[int]*Connection)}
+	p := &poller{frontend: frontend, config: config, events: events, connections: make(map[int]*Connection)}
+	if config.OrdersCancellations {
+		if p.barrier, err = newInputBarrier(); err != nil {
+			events.close()
+			return nil, err
+		}
+	}
 	if config.Batcher != nil {
 		p.pacer.isBatching, p.endBurst = config.Batcher.IsBatching, config.Batcher.EndBurst
 	}
@@ -89,7 +99,7 @@ func startPoller(config *Config) (*poller, error) {
 	defer p.wakeMutex.Unlock()
 	p.alarm, err = wait.NewAlarm(p.handleWake)
 	if err != nil {
-		events.close()
+		p.closeQueues()
 		return nil, err
 	}
 	go events.runWakeLoop(p.handleWake)
@@ -98,7 +108,14 @@ func startPoller(config *Config) (*poller, error) {
 
 func (p *poller) close() {
 	p.alarm.Close()
+	p.closeQueues()
+}
+
+func (p *poller) closeQueues() {
 	p.events.close()
+	if p.barrier != nil {
+		p.barrier.events.close()
+	}
 }
 
 // addConnection makes conn's socket a polledSocket. After an error, conn is unchanged.
@@ -108,6 +125,9 @@ func (p *poller) addConnection(conn *Connection) error {
 	defer s.closeMutex.Unlock()
 	polled := &polledSocket{poller: p}
 	polled.sent.L = &polled.mutex
+	if p.barrier != nil {
+		polled.progress = &inputProgress{barrier: p.barrier, conn: conn}
+	}
 	if address, isTCP := s.RemoteAddr().(*net.TCPAddr); isTCP {
 		polled.remoteAddress = address.AddrPort()
 	}
@@ -144,7 +164,7 @@ func (p *poller) changeInterest(descriptor int, previous, next readiness) {
 	if err := p.events.changeInterest(descriptor, previous, next); err != nil {
 		conn := p.getConnection(descriptor)
 		go func() {
-			conn.frontend.LogWarning("cannot poll a client connection", conn.RemoteAddr(), err)
+			p.frontend.LogWarning("cannot poll a client connection", conn.RemoteAddr(), err)
 			conn.CloseSocket()
 		}()
 	}
@@ -235,7 +255,7 @@ func (p *poller) handleEvent(event socketEvent, buffers *readBuffers) (isHandled
 	if ready&readable == 0 {
 		return true, false
 	}
-	conn.frontend.waitForPriorityGate()
+	p.frontend.waitForPriorityGate()
 	conn.readInput(buffers)
 	return true, conn.polled.hasFilledBuffer
 }
@@ -245,6 +265,13 @@ func (p *poller) handleEvent(event socketEvent, buffers *readBuffers) (isHandled
 func (c *Connection) startPolling() {
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
+	if p := c.polled.poller; p.barrier != nil {
+		if err := p.barrier.addConnection(c); err != nil {
+			p.frontend.LogWarning("cannot poll a client connection", c.RemoteAddr(), err)
+			c.CloseSocket()
+			return
+		}
+	}
 	c.readInput(buffers)
 	c.polled.startReading()
 }
@@ -255,6 +282,10 @@ func (c *Connection) readInput(buffers *readBuffers) {
 		c.records.attach(secured, buffers.records[:])
 		defer pool.Poison(buffers.records[:])
 		defer c.records.detach(secured)
+	}
+	if progress := c.polled.progress; progress != nil {
+		progress.startInput()
+		defer progress.finishInput()
 	}
 	c.polled.mayRead = true
 	var err error
@@ -270,6 +301,6 @@ func (c *Connection) readInput(buffers *readBuffers) {
 	}
 	if !errors.Is(err, errWouldBlock) {
 		c.polled.setPaused(true)
-		c.frontend.handleDisconnection(c)
+		c.polled.poller.frontend.handleDisconnection(c)
 	}
 }

@@ -17,6 +17,8 @@ type eventQueue struct {
 	// parent is set by newPolledQueue. It has this queue as its only entry, and the Go runtime polls it, so waiting
 	// occupies no thread. A paced poller suspends that entry, because the runtime would wake for each event.
 	parent *eventQueue
+	// inputs is the buffer of listInputs.
+	inputs []unix.EpollEvent
 }
 
 // openEventQueue returns a queue that the Go runtime polls only if isNonblocking.
@@ -89,6 +91,40 @@ func (q *eventQueue) addCloseInterest(descriptor int, id int32) error {
 	return q.changeEntry(unix.EPOLL_CTL_ADD, descriptor, unix.EpollEvent{Events: unix.EPOLLRDHUP | unix.EPOLLONESHOT, Fd: id})
 }
 
+// addInputInterest makes listInputs report id while descriptor has unread data, or its peer has closed its half.
+func (q *eventQueue) addInputInterest(descriptor int, id int32) error {
+	return q.changeEntry(unix.EPOLL_CTL_ADD, descriptor, unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP, Fd: id})
+}
+
+// listInputs calls handle for each pending event of addInputInterest, and waits for none. Its calls must not overlap.
+func (q *eventQueue) listInputs(handle func(id int32, isClosed bool)) {
+	count := 0
+	_ = q.raw.Control(func(queue uintptr) {
+		// Only a single system call returns each level-triggered event once.
+		for {
+			if len(q.inputs) > 0 {
+				if count = fillEvents(queue, q.inputs); count < len(q.inputs) {
+					return
+				}
+			}
+			q.inputs = make([]unix.EpollEvent, max(2*len(q.inputs), maxPollEvents))
+		}
+	})
+	for _, event := range q.inputs[:count] {
+		handle(event.Fd, event.Events&^unix.EPOLLIN != 0)
+	}
+}
+
+// fillEvents returns the number of pending events that it has stored in events.
+func fillEvents(queue uintptr, events []unix.EpollEvent) int {
+	// With a timeout of 0, the system call neither blocks nor is interrupted.
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, queue, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
+
 func (q *eventQueue) changeEntry(operation, descriptor int, event unix.EpollEvent) (err error) {
 	if closedErr := q.raw.Control(func(queue uintptr) { err = unix.EpollCtl(int(queue), operation, descriptor, &event) }); closedErr != nil {
 		return closedErr
@@ -151,14 +187,7 @@ type eventBatch struct {
 
 var eventBatchPool = sync.Pool{New: func() any {
 	batch := new(eventBatch)
-	batch.fill = func(queue uintptr) {
-		// With a timeout of 0, the system call neither blocks nor is interrupted.
-		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, queue, uintptr(unsafe.Pointer(&batch.events)), maxPollEvents, 0, 0, 0)
-		batch.count = 0
-		if errno == 0 {
-			batch.count = int(count)
-		}
-	}
+	batch.fill = func(queue uintptr) { batch.count = fillEvents(queue, batch.events[:]) }
 	return batch
 }}
 

@@ -13,6 +13,8 @@ func newPolledQueue() (*eventQueue, error) { return nil, errors.ErrUnsupported }
 func (*eventQueue) close()                                               {}
 func (*eventQueue) changeInterest(int, readiness, readiness) error       { return errors.ErrUnsupported }
 func (*eventQueue) addCloseInterest(int, int32) error                    { return errors.ErrUnsupported }
+func (*eventQueue) addInputInterest(int, int32) error                    { return errors.ErrUnsupported }
+func (*eventQueue) listInputs(func(int32, bool))                         {}
 func (*eventQueue) dispatchCloses(func(int32))                           {}
 func (*eventQueue) runWakeLoop(func())                                   {}
 func (*eventQueue) setWakesSuspended(bool)                               {}

@@ -14,7 +14,7 @@ const reconnectionHold = 800 * time.Millisecond
 // extendedReconnectionHold also covers the client's attempts on two other servers without a route.
 const extendedReconnectionHold = 2 * time.Second
 
-// IsPolled reports whether the gRPC server of the Frontend serves c, and not net/http. The other methods in this file require that.
+// IsPolled reports whether Config.GRPCServer serves c. The other methods in this file require that.
 func (c *Connection) IsPolled() bool { return c.frontend != nil }
 
 // RetryWindow is open while the retry of a rejected call can arrive. Pings close it, so it includes the client's round trip.

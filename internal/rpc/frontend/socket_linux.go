@@ -78,6 +78,12 @@ func countUnacknowledgedBytes(raw descriptorOwner) (queuedBytes int) {
 	return queuedBytes
 }
 
+// countUnreadBytes returns the length of the data that waits in the socket with descriptor.
+func countUnreadBytes(descriptor int) int {
+	byteCount, _ := unix.IoctlGetInt(descriptor, unix.SIOCINQ) // It fails only for a listener.
+	return byteCount
+}
+
 // readNetworkIdentity returns a string that is equal for processes that share a loopback interface.
 func readNetworkIdentity() string {
 	hostname, _ := os.Hostname()

@@ -14,6 +14,8 @@ func readLinkSample(descriptorOwner) (linkSample, bool) { return linkSample{}, f
 
 func countUnacknowledgedBytes(descriptorOwner) int { return 0 }
 
+func countUnreadBytes(int) int { return 0 }
+
 func isClosedByPeer(descriptorOwner) bool { return false }
 
 func readNetworkIdentity() string {

@@ -14,24 +14,12 @@ import (
 	"steadykv.example/steadykv/internal/base/timeline"
 )
 
-// callTransport carries one call.
-type callTransport interface {
-	waitForMessage() (receivedMessage, error)
-	// pollMessage may return neither a message nor an error, and then calls Call.wakeReceiver later.
-	pollMessage() (received receivedMessage, isReady bool, err error)
-	// sendMessage frees message.tail.
-	sendMessage(message outgoingMessage) error
-	flush()
-	// sendStatus ends the call.
-	sendStatus(result error)
-}
-
 // Call is the grpc.ServerStream that each handler gets.
 type Call struct {
-	server    *Server
-	method    *method
-	transport callTransport
-	ctx       callContext
+	server *Server
+	method *method
+	stream *stream
+	ctx    callContext
 	// compressor is nil unless the client names one. It applies to responses too.
 	compressor encoding.Compressor
 	session    atomic.Pointer[sessionState]
@@ -43,14 +31,10 @@ type Call struct {
 	decompressedBytes int
 }
 
-func (c *Call) initialize(values context.Context, headers *requestHeaders, transport callTransport) {
-	c.server, c.method, c.compressor, c.transport = headers.server, headers.method, headers.compressor, transport
-	c.ctx.values, c.ctx.metadata = values, headers.metadata
-	now := time.Now()
+func (c *Call) initialize(s *stream, headers *requestHeaders, now time.Time) {
+	c.server, c.method, c.compressor, c.stream = headers.server, headers.method, headers.compressor, s
+	c.ctx.values, c.ctx.metadata = s.connection.ctx, headers.metadata
 	c.ctx.readAt = timeline.GetTimestamp(now)
-	if headers.hasTimeout {
-		c.ctx.deadline = now.Add(headers.timeout)
-	}
 }
 
 // run runs the handler. The call must be counted in Server.tasks.
@@ -66,7 +50,7 @@ func (c *Call) run() {
 }
 
 func (c *Call) finish(result error) {
-	c.transport.sendStatus(result)
+	c.stream.sendStatus(result)
 	c.memory.Close()
 	c.server.tasks.Done()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -28,6 +29,9 @@ type Connection struct {
 	parserMutex sync.Mutex
 	parser      parser
 
+	// openWriteCount changes under mutex.
+	openWriteCount atomic.Int32
+
 	// mutex guards the fields below and those of the streams.
 	mutex                sync.Mutex
 	isClosed, isStopping bool
@@ -45,7 +49,7 @@ type Connection struct {
 	unaryCallCount int
 	// rejectsIncompleteCalls is set by DrainPromptly.
 	rejectsIncompleteCalls bool
-	// unacknowledgedBytes were received since the last WINDOW_UPDATE of the connection.
+	// unacknowledgedBytes were received since the last WINDOW_UPDATE of the connection, and are not in httpStream.unread.
 	unacknowledgedBytes int
 	// sendWindow is the connection's window, and initialSendWindow that of a new stream.
 	sendWindow, initialSendWindow int
@@ -98,6 +102,10 @@ func (c *Connection) removeStream(s *stream) {
 	}
 	s.isRemoved = true
 	s.call.Interrupt(context.Canceled)
+	s.removeOpenWrite()
+	if s.http != nil {
+		s.http.closeBody()
+	}
 	s.changed.Broadcast()
 	c.closeIfDrained()
 }

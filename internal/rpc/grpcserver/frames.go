@@ -54,7 +54,8 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 		c.handleViolation(err)
 	}
 	p.unparsed.KeepSuffix(rest)
-	if readDelay := p.finishFloodInput(len(data)); readDelay > 0 && !isPaused {
+	// The writes of all connections would wait for the end of that delay on one with an open write.
+	if readDelay := p.finishFloodInput(len(data)); readDelay > 0 && !isPaused && !c.HasOpenWrites() {
 		isPaused = true
 		time.AfterFunc(readDelay, c.resumeReading)
 	}
@@ -66,7 +67,7 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 			s.changed.Broadcast()
 		}
 	}
-	c.pings.hasReceivedData = true
+	c.pings.hasReceivedData, c.pausePings.hasReceivedData = true, true
 	c.startFlush()
 	return isPaused
 }
@@ -142,12 +143,15 @@ func (c *Connection) handleFrame(f grpcwire.Frame) error {
 	return nil
 }
 
-func (c *Connection) handleData(f grpcwire.Frame) {
-	c.unacknowledgedBytes += f.PaddedBytes
+func (c *Connection) acknowledgeData() {
 	if c.unacknowledgedBytes >= connectionWindowBytes/4 {
 		c.output.AddWindowUpdate(0, c.unacknowledgedBytes)
 		c.unacknowledgedBytes = 0
 	}
+}
+
+func (c *Connection) handleData(f grpcwire.Frame) {
+	c.unacknowledgedBytes += f.PaddedBytes
 	if s := c.streams[f.StreamID]; s != nil {
 		s.receivedBytes += int64(len(f.Payload))
 		if s.receivedBytes >= maxReplayedBytes && !s.call.method.hasClientStream {
@@ -155,6 +159,7 @@ func (c *Connection) handleData(f grpcwire.Frame) {
 		}
 		s.receiveData(f)
 	}
+	c.acknowledgeData()
 }
 
 func (c *Connection) handleWindowUpdate(f grpcwire.Frame) error {

@@ -166,7 +166,7 @@ func (c *Connection) rejectIncompleteCalls() {
 // Reject ends a call of a Connection with REFUSED_STREAM, which tells the client that it had no effect.
 // Nothing may have been sent, and the handler's result is discarded.
 func (c *Call) Reject() {
-	s := c.transport.(*stream)
+	s := c.stream
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	if !s.isRemoved {

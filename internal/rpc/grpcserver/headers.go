@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,8 +55,9 @@ type requestHeaders struct {
 	// violatesHTTP2 is set by a forbidden field.
 	violatesHTTP2 bool
 
-	encodedMetadata, authority []byte
-	scratch                    bytes.Buffer
+	// encodedFields has all fields in the format of Metadata if Server.servesAllHTTP.
+	encodedMetadata, encodedFields, authority []byte
+	scratch                                   bytes.Buffer
 }
 
 var (
@@ -70,11 +72,11 @@ func newRequestHeaders(server *Server) *requestHeaders {
 }
 
 func (h *requestHeaders) release() {
-	*h = requestHeaders{encodedMetadata: h.encodedMetadata[:0], authority: h.authority[:0], scratch: h.scratch}
+	*h = requestHeaders{encodedMetadata: h.encodedMetadata[:0], encodedFields: h.encodedFields[:0], authority: h.authority[:0], scratch: h.scratch}
 	requestHeadersPool.Put(h)
 }
 
-// addDecodedField is addField after the checks that net/http also makes.
+// addDecodedField is addField after the checks of HTTP/2.
 func (h *requestHeaders) addDecodedField(field grpcwire.HeaderField) {
 	h.listBytes += len(field.Name) + len(field.Value) + grpcwire.FieldOverheadBytes
 	if h.listBytes > grpcwire.MaxHeaderListBytes {
@@ -91,6 +93,9 @@ func (h *requestHeaders) addDecodedField(field grpcwire.HeaderField) {
 		} else {
 			h.pseudoFields |= 1 << index
 		}
+	}
+	if h.server.servesAllHTTP {
+		h.encodedFields = appendMetadataString(appendMetadataString(h.encodedFields, field.Name), field.Value)
 	}
 	h.addField(field.Name, field.Value)
 }
@@ -156,21 +161,22 @@ func ParseTimeout(text string) (time.Duration, bool) {
 var errNotGRPC = status.Error(codes.InvalidArgument, "this HTTP/2 connection serves only gRPC; use HTTP/1.1")
 
 // admitCall follows the last field, and returns the status error that rejects the call.
-// It sets h.metadata, to previous if that is equal. It opens memory, with transportBytes, unless it fails.
-func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memory *admission.Call, transportBytes int) error {
-	isServedGet := h.isGet && !h.isGRPC && h.server.getMethod != nil
-	if isServedGet {
-		h.method = h.server.getMethod
-		h.encodedMetadata = appendMetadataString(appendMetadataString(h.encodedMetadata[:0], []byte(getPathKey)), []byte(h.unknownPath))
+// It sets h.metadata, to previous if that is equal. It opens memory, unless it fails or the handler of HandleHTTP does that.
+func (h *requestHeaders) admitCall(ctx context.Context, previous Metadata, memory *admission.Call) error {
+	isHTTP, transportBytes := !h.isGRPC && (h.server.servesAllHTTP || h.isGet && h.server.httpMethod != nil), 0
+	if isHTTP {
+		h.method, h.encodedMetadata = h.server.httpMethod, h.encodedMetadata[:0]
 	}
 	h.metadata = previous
 	if previous.encoded != string(h.encodedMetadata) {
-		h.metadata, transportBytes = Metadata{string(h.encodedMetadata)}, transportBytes+len(h.encodedMetadata)
+		h.metadata, transportBytes = Metadata{string(h.encodedMetadata)}, len(h.encodedMetadata)
 	}
 	switch {
 	case h.listBytes > grpcwire.MaxHeaderListBytes:
 		return status.Errorf(codes.ResourceExhausted, "request headers exceed %d bytes", grpcwire.MaxHeaderListBytes)
-	case isServedGet:
+	case isHTTP && h.server.servesAllHTTP:
+		return nil
+	case isHTTP:
 	case !h.isGRPC || !h.isPost:
 		return errNotGRPC
 	case h.err != nil:
@@ -222,6 +228,12 @@ func (c *Connection) handleHeaders(f grpcwire.Frame) error {
 	if c.lastStreamID == 0 {
 		c.authority = string(headers.authority)
 	}
+	if s := c.streams[f.StreamID]; s != nil && s.http != nil && f.EndsStream() {
+		// These are the trailers of a request, which no handler reads.
+		f.Payload, f.PaddedBytes = nil, 0
+		s.receiveData(f)
+		return nil
+	}
 	if isAccepted, err := c.acceptStream(f.StreamID); !isAccepted {
 		return err
 	}
@@ -252,7 +264,7 @@ func (c *Connection) acceptStream(id uint32) (isAccepted bool, err error) {
 func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 	headers.timeout -= c.parser.getReadDelay()
 	s := &stream{connection: c, id: f.StreamID, isRequestComplete: f.EndsStream()}
-	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory, 0)
+	err := headers.admitCall(c.ctx, c.parser.metadata, &s.call.memory)
 	c.parser.metadata, c.parser.pausesBeforeCall = headers.metadata, headers.pausesInput
 	if err != nil {
 		c.parser.recordRejection(headers, err)
@@ -260,10 +272,27 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		return
 	}
 	s.changed.L = &c.mutex
-	s.call.initialize(c.ctx, headers, s)
-	if headers.hasTimeout {
-		s.checkForPause(headers.timeout)
-		c.scheduleScan(s.call.ctx.deadline)
+	arrival := Arrival{readTime: time.Now(), stream: s}
+	s.call.initialize(s, headers, arrival.readTime)
+	if headers.method == c.server.httpMethod {
+		request, err := headers.newHTTPRequest(f.EndsStream())
+		if err != nil {
+			s.call.memory.Close()
+			c.resetStream(s.id, http2.ErrCodeProtocol)
+			return
+		}
+		if request.Method == http.MethodPost {
+			arrival = s.recordArrival(arrival.readTime)
+		}
+		s.http = &httpStream{stream: s, request: request, arrival: arrival, expectsContinue: strings.EqualFold(request.Header.Get("Expect"), "100-continue")}
+	} else {
+		if headers.method.isUnrepeatable {
+			arrival = s.recordArrival(arrival.readTime)
+		}
+		if headers.hasTimeout {
+			s.call.ctx.deadline, s.isTooOld = arrival.GetDeadline(headers.timeout), arrival.isTooOld(headers.timeout)
+			c.scheduleScan(s.call.ctx.deadline)
+		}
 	}
 	c.streams[s.id] = s
 	if !headers.method.hasServerStream {

@@ -2,188 +2,215 @@ package grpcserver
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
-	"strings"
-	"sync"
+	"runtime/debug"
+	"strconv"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/internal/rpc/grpcwire"
 )
 
-// bodyReadBytes bounds the part of a request body that is read ahead of its handler.
-const bodyReadBytes = 4 << 10
+// A request that is no gRPC call is a stream like any other, whose handler is an http.Handler. So
+// no second HTTP/2 server exists, and the checks in pause.go and open_writes.go apply to every client.
 
-// HTTPCallBytes is the memory that net/http needs for a call: goroutines, headers and a stream window of 64 KiB.
+// HTTPCallBytes is the memory of an HTTP request: goroutines, headers and a stream window of 64 KiB.
 const HTTPCallBytes = 32<<10 + streamWindowBytes
 
-// IsCall reports whether request is a gRPC call.
-func IsCall(request *http.Request) bool {
-	return request.ProtoMajor == 2 && isGRPCContentType(request.Header.Get("Content-Type"))
+// HandleGet lets handler serve the GET requests on gRPC connections, such as a load balancer's health
+// checks. They are admitted like calls, and have no header fields. It must precede the first connection.
+func (s *Server) HandleGet(handler http.Handler) {
+	s.httpMethod = &method{fullName: http.MethodGet, handle: newHTTPHandle(handler)}
 }
 
-// ServeHTTP serves a call on a connection of net/http, which may also carry other
-// requests. That server owns flow control, pings and GOAWAY, and must be closed before Stop.
-func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	stream := &httpStream{writer: writer, controller: http.NewResponseController(writer), body: request.Body, finished: make(chan struct{})}
-	// net/http would add both to a response that consists of trailers.
-	writer.Header()["Date"], writer.Header()["Content-Length"] = nil, nil
-	if !s.addTask() {
-		stream.sendStatus(status.Error(codes.Unavailable, "the server is stopping"))
-		return
-	}
-	if err := s.admitHTTPCall(stream, request); err != nil {
-		stream.sendStatus(err)
-		s.tasks.Done()
-		return
-	}
-	call := &stream.call
-	defer context.AfterFunc(request.Context(), func() { call.Interrupt(context.Canceled) })()
-	if deadline, hasDeadline := call.ctx.Deadline(); hasDeadline {
-		_ = stream.controller.SetReadDeadline(deadline) // HTTP/2 supports it
-		defer time.AfterFunc(time.Until(deadline), func() { call.Interrupt(context.DeadlineExceeded) }).Stop()
-	}
-	call.run()
-	<-stream.finished
+// HandleHTTP lets handler serve all requests that are not gRPC calls. That must count their memory
+// itself. HandleHTTP requires Config.IsRepeatable, and must precede the first connection.
+func (s *Server) HandleHTTP(handler http.Handler) {
+	s.HandleGet(handler)
+	// Go's HTTP client sends a PING with a cancellation.
+	s.servesAllHTTP, s.config.MinPingInterval = true, 0
 }
 
-func (s *Server) admitHTTPCall(stream *httpStream, request *http.Request) error {
-	headers := newRequestHeaders(s)
-	defer headers.release()
-	headers.addField([]byte(":method"), []byte(request.Method))
-	headers.addField([]byte(":path"), []byte(request.URL.Path))
-	for name, values := range request.Header {
-		for _, value := range values {
-			headers.addField([]byte(strings.ToLower(name)), []byte(value))
-		}
-	}
-	err := headers.admitCall(request.Context(), Metadata{}, &stream.call.memory, HTTPCallBytes)
-	stream.call.initialize(context.WithoutCancel(request.Context()), headers, stream)
-	return err
-}
-
-// addTask counts a handler in s.tasks, unless the Server is stopping.
-func (s *Server) addTask() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.isStopping {
-		s.tasks.Add(1)
-	}
-	return !s.isStopping
-}
-
-// httpStream is the callTransport of ServeHTTP.
+// httpStream is the request body and the http.ResponseWriter of a stream.
 type httpStream struct {
-	call Call
-	// finished is closed by sendStatus.
-	finished   chan struct{}
-	controller *http.ResponseController
+	stream  *stream
+	request *http.Request
+	arrival Arrival
 
-	body              io.Reader
-	readBuffer        [bodyReadBytes]byte
-	input             input
-	isRequestComplete bool
+	// The connection's mutex guards the next four fields.
 
-	// sendMutex guards the fields below, because a SendMsg may outlast the handler.
-	sendMutex                  sync.Mutex
-	writer                     http.ResponseWriter
-	hasSentHeaders, isFinished bool
+	// unread is withheld from the connection's window too, which therefore bounds the bodies of all streams.
+	unread []byte
+	// isBodyClosed discards further data.
+	isBodyClosed bool
+	// expectsContinue is set until the first Read of a request with `Expect: 100-continue`.
+	expectsContinue bool
+	readDeadline    httpDeadline
+
+	httpResponse
 }
 
-func (s *httpStream) waitForMessage() (receivedMessage, error) {
-	for {
-		if received, isReady, err := s.input.takeMessage(s.isRequestComplete, &s.call); isReady || err != nil {
-			return received, err
+// httpDeadline runs a function at a time that can change. The connection's mutex guards it.
+type httpDeadline struct {
+	// time is zero without a deadline.
+	time  time.Time
+	timer *time.Timer
+}
+
+func (d *httpDeadline) set(deadline time.Time, onExpiry func()) {
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	if d.time, d.timer = deadline, nil; !deadline.IsZero() {
+		d.timer = time.AfterFunc(time.Until(deadline), onExpiry)
+	}
+}
+
+func (d *httpDeadline) hasExpired() bool { return !d.time.IsZero() && time.Until(d.time) <= 0 }
+
+// newHTTPRequest returns the request of h, without a body and a context. It fails for a malformed one.
+func (h *requestHeaders) newHTTPRequest(isComplete bool) (*http.Request, error) {
+	request := &http.Request{
+		Method: http.MethodGet, RequestURI: h.unknownPath, Proto: "HTTP/2.0", ProtoMajor: 2, Header: http.Header{}, Host: string(h.authority), ContentLength: -1,
+	}
+	for rest := string(h.encodedFields); rest != ""; {
+		var name, value string
+		name, rest = cutMetadataString(rest)
+		switch value, rest = cutMetadataString(rest); {
+		case name == ":method":
+			request.Method = value
+		case name == ":path":
+			request.RequestURI = value
+		case name == "host" && request.Host == "":
+			request.Host = value
+		case name[0] != ':':
+			request.Header.Add(name, value)
 		}
-		if s.input.needsReservation() {
-			// Waiting streams would fill net/http's connection window, and block those that have their memory.
-			if err := s.call.memory.ReserveBody(&s.call.ctx, s.input.getReservationBytes(&s.call.server.config), false); err != nil {
-				return receivedMessage{}, err
+	}
+	if text := request.Header.Get("Content-Length"); isComplete {
+		request.ContentLength = 0
+	} else if text != "" {
+		byteCount, err := strconv.ParseUint(text, 10, 63)
+		if err != nil {
+			return nil, err
+		}
+		request.ContentLength = int64(byteCount)
+	}
+	var err error
+	request.URL, err = url.ParseRequestURI(request.RequestURI)
+	return request, err
+}
+
+// httpStreamKey is the context key of a request's *stream.
+type httpStreamKey struct{}
+
+func newHTTPHandle(handler http.Handler) func(grpc.ServerStream) error {
+	return func(serverStream grpc.ServerStream) (err error) {
+		call := serverStream.(*Call)
+		s := call.stream
+		ctx, end := WithCallOnEnd(context.WithValue(s.connection.ctx, httpStreamKey{}, s))
+		defer end()
+		if CallOnEnd(&call.ctx, end); call.GetCause() != nil {
+			end()
+		}
+		request := s.http.request.WithContext(ctx)
+		request.Body = s.http
+		// As in net/http, a panic ends only its request.
+		defer func() {
+			if value := recover(); value != nil {
+				if err = fmt.Errorf("the handler has panicked: %v", value); value != http.ErrAbortHandler { //nolint:errorlint // value may be no error.
+					slog.Error("cannot serve an HTTP request", "path", request.URL.Path, "error", err, "stack", string(debug.Stack()))
+				}
 			}
-			s.input.isUnreserved = false
+		}()
+		handler.ServeHTTP(s.http, request)
+		return s.http.finishBody()
+	}
+}
+
+// receiveBody takes a DATA frame whose window stream.receiveData has checked. It requires the connection's mutex.
+func (h *httpStream) receiveBody(f grpcwire.Frame) {
+	s, declaredBytes := h.stream, h.request.ContentLength
+	if declaredBytes >= 0 && (s.receivedBytes > declaredBytes || f.EndsStream() && s.receivedBytes < declaredBytes) {
+		s.connection.resetStream(s.id, http2.ErrCodeProtocol)
+		return
+	}
+	if !h.isBodyClosed {
+		h.unread = append(h.unread, f.Payload...)
+		s.connection.unacknowledgedBytes -= len(f.Payload)
+	}
+	s.isRequestComplete = f.EndsStream()
+	h.releaseBody(0)
+	s.changed.Broadcast()
+}
+
+// releaseBody removes the first byteCount unread bytes, and reopens the windows. It requires the connection's mutex.
+func (h *httpStream) releaseBody(byteCount int) {
+	s := h.stream
+	if h.unread = h.unread[byteCount:]; len(h.unread) == 0 {
+		h.unread = nil
+	}
+	s.connection.unacknowledgedBytes += byteCount
+	s.connection.acknowledgeData()
+	if readBytes := s.input.unacknowledgedBytes - len(h.unread); readBytes >= streamWindowBytes/4 && !h.isBodyClosed {
+		s.extendWindow(readBytes)
+	}
+	s.connection.startFlush()
+}
+
+// closeBody requires the connection's mutex.
+func (h *httpStream) closeBody() {
+	h.isBodyClosed = true
+	h.releaseBody(len(h.unread))
+	h.stream.changed.Broadcast()
+}
+
+// Read reads the request's body.
+func (h *httpStream) Read(destination []byte) (int, error) {
+	s := h.stream
+	c := s.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if h.expectsContinue && !s.hasSentHeaders && !s.isRemoved {
+		c.output.AddHeaders(s.id, 0, []hpack.HeaderField{{Name: ":status", Value: "100"}})
+		c.startFlush()
+	}
+	for h.expectsContinue = false; ; s.changed.Wait() {
+		switch {
+		case h.isBodyClosed:
+			return 0, http.ErrBodyReadAfterClose
+		case len(h.unread) > 0:
+			length := copy(destination, h.unread)
+			h.releaseBody(length)
+			return length, nil
+		case s.isRequestComplete:
+			return 0, io.EOF
+		case h.readDeadline.hasExpired():
+			return 0, os.ErrDeadlineExceeded
 		}
-		s.call.memory.ExpectRequest()
-		length, err := s.body.Read(s.readBuffer[:])
-		s.input.addData(s.readBuffer[:length], &s.call)
-		s.isRequestComplete = errors.Is(err, io.EOF)
-		if err != nil && !s.isRequestComplete {
-			return receivedMessage{}, s.handleTransportError(err)
-		}
 	}
 }
 
-// pollMessage waits, because net/http cannot report that a body is readable.
-func (s *httpStream) pollMessage() (receivedMessage, bool, error) {
-	received, err := s.waitForMessage()
-	return received, err == nil, err
-}
-
-// flush does nothing, because sendMessage flushes.
-func (*httpStream) flush() {}
-
-// handleTransportError ends the call's context after a failed read or write, and returns the status error.
-func (s *httpStream) handleTransportError(err error) error {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		s.call.Interrupt(context.DeadlineExceeded)
-		return errDeadlineExceeded
-	}
-	s.call.Interrupt(context.Canceled)
-	return status.Error(codes.Canceled, err.Error())
-}
-
-func (s *httpStream) sendMessage(message outgoingMessage) error {
-	body := message.tail
-	s.sendMutex.Lock()
-	defer s.sendMutex.Unlock()
-	if s.isFinished {
-		body.Free()
-		return s.call.getEndError()
-	}
-	if !s.hasSentHeaders {
-		s.hasSentHeaders = true
-		s.setFields("", appendResponseHeaders(nil, "200", s.call.compressor))
-	}
-	_, err := s.writer.Write(message.prefix[message.prefixOffset:])
-	for i := 0; i < len(body) && err == nil; i++ {
-		_, err = s.writer.Write(body[i].ReadOnlyData())
-	}
-	if err == nil {
-		err = s.controller.Flush()
-	}
-	if err != nil {
-		// net/http may still be reading body, so it does not return to its pool.
-		return s.handleTransportError(err)
-	}
-	body.Free()
+// Close discards the rest of the request's body.
+func (h *httpStream) Close() error {
+	h.stream.connection.mutex.Lock()
+	defer h.stream.connection.mutex.Unlock()
+	h.closeBody()
 	return nil
 }
 
-// setFields sets response headers, or trailers with http.TrailerPrefix. The status is always 200.
-func (s *httpStream) setFields(namePrefix string, fields []hpack.HeaderField) {
-	for _, field := range fields {
-		if !field.IsPseudo() {
-			s.writer.Header().Set(namePrefix+field.Name, field.Value)
-		}
-	}
-}
-
-// sendStatus resets the stream if a SendMsg is blocked.
-func (s *httpStream) sendStatus(result error) {
-	defer close(s.finished)
-	s.call.Interrupt(context.Canceled)
-	if !s.sendMutex.TryLock() {
-		_ = s.controller.SetWriteDeadline(time.Now()) // HTTP/2 supports it
-		s.sendMutex.Lock()
-	}
-	defer s.sendMutex.Unlock()
-	s.isFinished = true
-	if s.hasSentHeaders {
-		s.setFields(http.TrailerPrefix, appendStatus(nil, result))
-	} else {
-		s.setFields("", appendStatus(appendResponseHeaders(nil, "200", nil), result))
-	}
+// SetReadDeadline is used by http.ResponseController.
+func (h *httpStream) SetReadDeadline(deadline time.Time) error {
+	h.stream.connection.mutex.Lock()
+	defer h.stream.connection.mutex.Unlock()
+	h.readDeadline.set(deadline, h.stream.wakeWaiters)
+	return nil
 }

@@ -3,7 +3,6 @@ package grpcserver
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -15,23 +14,16 @@ import (
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
-// startHTTPServer is startListener with net/http as the transport.
+// startHTTPServer is startListener for a server that serves HTTP requests too.
 func startHTTPServer(t *testing.T, server *Server) string {
-	httpServer := httptest.NewUnstartedServer(server)
-	httpServer.Config.Protocols = new(http.Protocols)
-	httpServer.Config.Protocols.SetUnencryptedHTTP2(true)
-	httpServer.Start()
-	t.Cleanup(func() {
-		httpServer.Close()
-		server.Stop()
-	})
-	return httpServer.Listener.Addr().String()
+	server.HandleHTTP(http.NotFoundHandler())
+	return startListener(t, server)
 }
 
 // runOnEachTransport runs test with each function that starts a Server and returns its address.
 func runOnEachTransport(t *testing.T, test func(t *testing.T, start func(*testing.T, *Server) string)) {
-	t.Run("own transport", func(t *testing.T) { test(t, startListener) })
-	t.Run("net/http", func(t *testing.T) { test(t, startHTTPServer) })
+	t.Run("only gRPC", func(t *testing.T) { test(t, startListener) })
+	t.Run("with HTTP", func(t *testing.T) { test(t, startHTTPServer) })
 }
 
 func TestDeadlineEndsTheWaitForARequest(t *testing.T) {

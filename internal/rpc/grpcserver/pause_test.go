@@ -17,9 +17,31 @@ func TestSuspendedInputCountsAsAPause(t *testing.T) {
 			time.Sleep(time.Second)
 			isSuspended.Store(false)
 			time.Sleep(pauseTickInterval)
-			if pauseID := server.pauses.findPause(time.Now(), time.Second); (pauseID != 0) != isExpected {
-				t.Errorf("isSuspended=%t: findPause returned %d", isExpected, pauseID)
+			if found := server.pauses.findPause(time.Now()); (found != nil) != isExpected {
+				t.Errorf("isSuspended=%t: findPause returned %v", isExpected, found)
 			}
+		}
+	})
+}
+
+func TestConsecutivePausesAddUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isSuspended atomic.Bool
+		detector := startPauseDetector(isSuspended.Load)
+		defer detector.stop()
+		startTime := time.Now()
+		for range 3 {
+			isSuspended.Store(true)
+			time.Sleep(time.Second)
+			isSuspended.Store(false)
+			time.Sleep(2 * pauseTickInterval)
+		}
+		if now := time.Now(); detector.findPause(now).getMaxWait(now) < now.Sub(startTime)-pauseTickInterval {
+			t.Errorf("the longest wait is %v after pauses of %v", detector.findPause(now).getMaxWait(now), now.Sub(startTime))
+		}
+		time.Sleep(2 * pauseBacklogDuration)
+		if found := detector.findPause(time.Now()); found != nil {
+			t.Errorf("findPause returned %v long after the last pause", found)
 		}
 	})
 }

@@ -63,6 +63,10 @@ func (s *stream) receiveData(f grpcwire.Frame) {
 		s.connection.resetStream(s.id, http2.ErrCodeFlowControl)
 		return
 	}
+	if s.http != nil {
+		s.http.receiveBody(f)
+		return
+	}
 	in.addData(f.Payload, &s.call)
 	s.isRequestComplete = f.EndsStream()
 	s.acknowledgeData()
@@ -218,6 +222,7 @@ func (s *stream) takeMessage() (receivedMessage, bool, error) {
 	return receivedMessage{}, false, s.call.getEndError()
 }
 
+// pollMessage may return neither a message nor an error, and then calls Call.wakeReceiver later.
 func (s *stream) pollMessage() (receivedMessage, bool, error) {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
@@ -231,7 +236,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 		if received, isReady, err := s.takeMessage(); err != nil {
 			return received, err
 		} else if isReady {
-			err = s.waitForPauseResponse()
+			err = s.confirmCall()
 			if err == nil {
 				err = s.confirmHeaders()
 			}
@@ -250,7 +255,7 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 
 // WaitForRequestData waits up to timeout until a call of a Connection has received a part of a request, or the end of all.
 func (c *Call) WaitForRequestData(timeout time.Duration) {
-	s, deadline := c.transport.(*stream), time.Now().Add(timeout)
+	s, deadline := c.stream, time.Now().Add(timeout)
 	defer time.AfterFunc(timeout, s.wakeWaiters).Stop()
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
@@ -264,7 +269,7 @@ func (c *Call) WaitForRequestData(timeout time.Duration) {
 // Receive waits for the next message, and does not decode it. The caller frees it.
 // Its memory is counted until the next Receive or the end of the call.
 func (c *Call) Receive() (mem.Buffer, error) {
-	received, err := c.transport.waitForMessage()
+	received, err := c.stream.waitForMessage()
 	c.memory.FinishBody()
 	if err != nil {
 		return nil, err

@@ -80,7 +80,7 @@ func (c *Call) Send(body mem.BufferSlice) error {
 		body.Free()
 		return err
 	}
-	return c.transport.sendMessage(message)
+	return c.stream.sendMessage(message)
 }
 
 // SendFrom sends the first byteCount bytes of body as one uncompressed message, of which it
@@ -94,18 +94,15 @@ func (c *Call) SendFrom(body io.Reader, byteCount int) error {
 		byteCount -= len(*part)
 		if _, err = io.ReadFull(body, *part); err == nil {
 			message.isContinued = byteCount > 0
-			err = c.transport.sendMessage(message)
+			err = c.stream.sendMessage(message)
 		}
 	}
-	// After an error, net/http may still read the buffer.
-	if err == nil {
-		buffer.Release()
-	}
+	buffer.Release()
 	return err
 }
 
 // Flush writes the messages of a Session, which share a write until then. It can block.
-func (c *Call) Flush() { c.transport.flush() }
+func (c *Call) Flush() { c.stream.flush() }
 
 // Compress takes over an encoded message, and applies the call's compression, if any.
 func (c *Call) Compress(data mem.BufferSlice) (mem.BufferSlice, error) {
@@ -134,6 +131,7 @@ func compress(compressor encoding.Compressor, data mem.BufferSlice) (mem.BufferS
 	return mem.BufferSlice{mem.SliceBuffer(compressed.Bytes())}, err
 }
 
+// sendMessage frees message.tail.
 func (s *stream) sendMessage(message outgoingMessage) error {
 	defer message.tail.Free()
 	message.byteCount = grpcwire.MessagePrefixBytes - message.prefixOffset + message.tail.Len()
@@ -211,12 +209,15 @@ func (c *Connection) removeSender(s *stream) {
 	c.wakeFirstSender()
 }
 
+// sendStatus ends the call.
 func (s *stream) sendStatus(result error) {
 	c := s.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
 	case s.isRemoved:
+	case s.http != nil:
+		s.http.endResponse(result)
 	case s.isInsideMessage && status.Code(result) == codes.Unavailable && !s.call.HasExpired():
 		c.resetStream(s.id, http2.ErrCodeInternal) // clientv3 reopens a watch stream after this code.
 	case s.isInsideMessage:
@@ -235,7 +236,7 @@ func (s *stream) sendStatus(result error) {
 
 // CanSendAtOnce reports whether the connection of the call has written all its output, and both windows have room for byteCount.
 func (c *Call) CanSendAtOnce(byteCount int) bool {
-	s := c.transport.(*stream)
+	s := c.stream
 	conn := s.connection
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()

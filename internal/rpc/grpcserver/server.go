@@ -5,8 +5,8 @@
 // which never blocks. A handler writes its own responses to the socket, and blocks
 // while the client does not read them, so no response waits in a queue. A long-lived
 // call can become a Session, which has a goroutine only while it works. Handlers
-// cannot send metadata. ServeHTTP serves the same handlers on a connection of
-// net/http. See journal/grpc-server.md and journal/idle-connections.md.
+// cannot send metadata. HandleHTTP adds the requests that are not gRPC calls.
+// See journal/grpc-server.md and journal/idle-connections.md.
 package grpcserver
 
 import (
@@ -45,8 +45,11 @@ type Config struct {
 	ResponseUnknownMethod func(fullMethodName string) error
 	// IsRepeatable, if not nil, is asked about each grpc.StreamDesc with one request and one response. If it
 	// returns false, no balancer makes a client repeat such a call, and none starts after it has
-	// timed out in a pause of the process. See balancer.go and pause.go.
+	// timed out in a pause of the process. See balancer.go and arrival.go.
 	IsRepeatable func(fullMethodName string) bool
+	// OrdersCancellations, which requires IsRepeatable, is for a proxy, where a canceled
+	// write must not follow a later one either. See open_writes.go.
+	OrdersCancellations bool
 	// IsInputSuspended, if not nil, reports whether the owner leaves the sockets unread. It must not block.
 	IsInputSuspended func() bool
 	// MinPingInterval is the period below which pings on an idle connection end it.
@@ -67,8 +70,9 @@ type method struct {
 type Server struct {
 	config  Config
 	methods map[string]*method
-	// getMethod is nil before HandleGet.
-	getMethod *method
+	// httpMethod is nil before HandleGet and HandleHTTP, of which the latter sets servesAllHTTP.
+	httpMethod    *method
+	servesAllHTTP bool
 
 	workers workerPool
 	// pauses is nil without Config.IsRepeatable.

@@ -100,7 +100,7 @@ func (j *receiveJob) run() {
 // receiveRequests returns nil once it has handled the messages that have arrived.
 func (j *receiveJob) receiveRequests() error {
 	for j.call.GetCause() == nil {
-		received, isReady, err := j.call.transport.pollMessage()
+		received, isReady, err := j.call.stream.pollMessage()
 		if !isReady {
 			return err
 		}

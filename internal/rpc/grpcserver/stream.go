@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// stream is the callTransport of a call on a Connection.
+// stream carries a call on a Connection.
 type stream struct {
 	call       Call
 	connection *Connection
-	id         uint32
+	// http is nil for a gRPC call.
+	http *httpStream
+	id   uint32
 
 	// The connection's mutex guards the fields below.
 
@@ -19,8 +21,8 @@ type stream struct {
 	hasSentHeaders, isInsideMessage bool
 	// isConfirmed is set by handleConfirmation.
 	isConfirmed bool
-	// pauseID is set by checkForPause.
-	pauseID uint32
+	// isTooOld is the result of Arrival.isTooOld for a gRPC call, and isOpenWrite is set by addOpenWrite.
+	isTooOld, isOpenWrite bool
 	// changed is signaled when waitForMessage or sendMessage may be able to continue.
 	changed sync.Cond
 	input   input

@@ -1,0 +1,113 @@
+package grpcserver
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"steadykv.example/steadykv/internal/base/apierror"
+)
+
+// A timeout is a duration, which counts from the call's arrival. After a pause of the process (pause.go), that time is
+// unknown. These rules hold for each call that may write, in gRPC and JSON, over HTTP/1 and HTTP/2:
+//
+//  1. Its deadline counts from the earliest time at which it may have arrived.
+//  2. If that would take over half of its timeout, it is rejected without an effect. A gRPC client then sends
+//     it again with the time that really remains.
+//  3. Unless a deadline of rule 1 ends it in time, it waits for the response to a PING, which follows its cancellation.
+
+var errUnknownArrival = status.Error(codes.Unavailable,
+	"steadykv: the server was paused, and cannot tell how much of this request's timeout remains; it had no effect, so send it again")
+
+// Arrival is what a Server knows about the arrival of a request.
+type Arrival struct {
+	// readTime is when its headers were read, and maxWait for how long they may have waited in a pause.
+	readTime time.Time
+	maxWait  time.Duration
+	// stream is nil for a request that another server has read.
+	stream *stream
+}
+
+// GetArrival takes the context of a request of HandleHTTP, or that of an HTTP/1 request whose handler has just started.
+func (s *Server) GetArrival(ctx context.Context) Arrival {
+	if found, isHTTP2 := ctx.Value(httpStreamKey{}).(*stream); isHTTP2 {
+		return found.http.arrival
+	}
+	now := time.Now()
+	return Arrival{readTime: now, maxWait: s.pauses.findPause(now).getMaxWait(now)}
+}
+
+// isTooOld implements rule 2. A timeout of 0 or less has expired in any case.
+func (a Arrival) isTooOld(timeout time.Duration) bool { return timeout > 0 && timeout < 2*a.maxWait }
+
+// GetDeadline returns the deadline of a write, which may start only after ConfirmWrite.
+func (a Arrival) GetDeadline(timeout time.Duration) time.Time {
+	if a.isTooOld(timeout) {
+		return a.readTime.Add(timeout)
+	}
+	return a.readTime.Add(timeout - a.maxWait)
+}
+
+// ConfirmWrite follows the last byte of an HTTP request, and returns nil if its write may start. timeout is 0 without one.
+func (a Arrival) ConfirmWrite(timeout time.Duration) error {
+	if s := a.stream; s != nil {
+		s.connection.mutex.Lock()
+		defer s.connection.mutex.Unlock()
+		if err := s.waitForCancellation(timeout > 0 && !a.isTooOld(timeout)); err != nil {
+			return err
+		}
+	}
+	// An HTTP client would follow REFUSED_STREAM with the same timeout.
+	if a.isTooOld(timeout) {
+		return errUnknownArrival
+	}
+	return nil
+}
+
+// recordArrival takes a new stream that may write. It requires the connection's mutex, as do the functions below.
+func (s *stream) recordArrival(now time.Time) Arrival {
+	c := s.connection
+	if c.server.config.OrdersCancellations {
+		s.addOpenWrite()
+	}
+	return Arrival{now, c.checkForPause(now), s}
+}
+
+// waitForCancellation implements rule 3. It returns nil unless the client has canceled the call in a pause.
+func (s *stream) waitForCancellation(hasSafeDeadline bool) error {
+	c := s.connection
+	if hasSafeDeadline && !c.server.config.OrdersCancellations {
+		return nil
+	}
+	// The pause may have followed the headers.
+	c.checkForPause(time.Now())
+	c.startFlush()
+	for pauseID := c.pausePings.sent.getID(); pauseID > c.pausePings.respondedID; {
+		if err := s.waitForChange(); err != nil {
+			return err
+		}
+	}
+	if s.isRemoved {
+		return s.call.getEndError()
+	}
+	return nil
+}
+
+// confirmCall is ConfirmWrite for a gRPC call.
+func (s *stream) confirmCall() error {
+	if !s.call.method.isUnrepeatable {
+		return nil
+	}
+	if err := s.waitForCancellation(!s.call.ctx.deadline.IsZero() && !s.isTooOld); err != nil || !s.isTooOld {
+		return err
+	}
+	// gRPC repeats a refused call only once, and not a large one. clientv3 repeats any after this error.
+	if _, isClientV3 := s.call.ctx.metadata.Lookup(rpctypes.MetadataClientAPIVersionKey); !isClientV3 {
+		s.connection.resetStream(s.id, http2.ErrCodeRefusedStream)
+	}
+	return apierror.ErrRedirect
+}
