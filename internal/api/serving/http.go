@@ -79,7 +79,7 @@ func (c *HTTPConfig) startServer(listener net.Listener, handler http.Handler) *h
 	protocols.SetHTTP1(true)
 	server := &http.Server{
 		Protocols:         &protocols,
-		Handler:           handler,
+		Handler:           trackRequests(handler),
 		ReadHeaderTimeout: frontend.HandshakeTimeout,
 		IdleTimeout:       10 * time.Minute,
 		MaxHeaderBytes:    maxHeaderListBytes,
@@ -88,6 +88,18 @@ func (c *HTTPConfig) startServer(listener net.Listener, handler http.Handler) *h
 	}
 	go func() { _ = server.Serve(listener) }()
 	return server
+}
+
+// trackRequests tells the frontend which HTTP/1 connections are idle.
+func trackRequests(next http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		conn := GetHTTPConnection(request)
+		if conn.StartRequest() {
+			writer.Header().Set("Connection", "close")
+		}
+		defer conn.FinishRequest()
+		next.ServeHTTP(writer, request)
+	}
 }
 
 // newMonitoringHandler returns the endpoints of --listen-metrics-urls.

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/url"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -28,4 +29,24 @@ func TestEveryClosedConnectionReturnsItsDescriptor(t *testing.T) {
 		conn.Close()
 	}
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, testhttp2.Dial(t, address))
+}
+
+func TestSilentConnectionGivesItsDescriptorToANewOneAndAGRPCConnectionDoesNot(t *testing.T) {
+	f := newTestFrontend(t, 2)
+	if err := f.Listen([]url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}, PortShared, nil); err != nil {
+		t.Fatal(err)
+	}
+	address := f.listeners[0].getSocket().Addr().String()
+	oldest := testhttp2.Dial(t, address)
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, oldest)
+	silent, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	latest := testhttp2.Dial(t, address)
+	_ = latest.Conn.SetDeadline(time.Now().Add(HandshakeTimeout / 2))
+	testhttp2.ReadFrame[*http2.SettingsFrame](t, latest)
+	_ = oldest.WritePing(false, [8]byte{1})
+	testhttp2.ReadFrame[*http2.PingFrame](t, oldest)
 }

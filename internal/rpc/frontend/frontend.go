@@ -101,8 +101,9 @@ type Frontend struct {
 	drainedCount atomic.Uint64
 	heldCount    atomic.Int64
 	// pendingCount is the number of accepted connections that no server has yet.
-	pendingCount   atomic.Int64
-	handshakeSlots *handshakeSlots
+	pendingCount                  atomic.Int64
+	handshakeSlots                *handshakeSlots
+	clientEvictor, metricsEvictor idleEvictor
 	// mixedServer and newMixedContext are the arguments of ServeMixedHTTP2, or nil.
 	mixedServer     *grpcserver.Server
 	newMixedContext func(*Connection) context.Context
@@ -133,12 +134,17 @@ func New(config Config) *Frontend {
 		connectionCounts: newConnectionCounts(readNetworkIdentity()),
 		checkLimiter:     rate.NewLimiter(checksPerSecond, unpacedCount),
 		timing:           defaultDrainTiming,
-		httpQueue:        newConnectionQueue(),
-		metricsQueue:     newConnectionQueue(),
-		handshakeSlots:   newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
-		warningLimiter:   rate.NewLimiter(warningsPerSecond, 10),
-		disconnections:   disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
-		connections:      make(map[*Connection]struct{}),
+		clientEvictor:    idleEvictor{idle: evictionQueue{timeout: clientIdleTimeout, backlogTimeout: clientIdleTimeout}},
+		metricsEvictor: idleEvictor{
+			idle:    evictionQueue{timeout: metricsIdleTimeout, backlogTimeout: backlogIdleTimeout},
+			working: evictionQueue{timeout: metricsIdleTimeout, backlogTimeout: metricsIdleTimeout},
+		},
+		httpQueue:      newConnectionQueue(),
+		metricsQueue:   newConnectionQueue(),
+		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
+		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
+		disconnections: disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
+		connections:    make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	var err error
@@ -230,9 +236,9 @@ func removeStaleSocket(path string) {
 }
 
 func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
-	budget := f.config.Descriptors.Clients
+	budget, evictor := f.config.Descriptors.Clients, &f.clientEvictor
 	if owner.kind == PortMetrics {
-		budget = f.config.Descriptors.Monitoring
+		budget, evictor = f.config.Descriptors.Monitoring, &f.metricsEvictor
 	}
 	for pacer := newConnectionPacer(f.config.IsCongested); ; {
 		// handshakeSlots paces TLS clients. Accepting them at once keeps the kernel's backlog
@@ -258,14 +264,14 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 				fmt.Errorf("%d connections are open, which is this listener's share of RLIMIT_NOFILE", budget.Capacity()))
 		}
 		// Further connections wait in the kernel's backlog, where they hold no descriptor.
-		if budget.Acquire(f.ctx) != nil {
+		if evictor.acquireDescriptor(f.ctx, budget) != nil {
 			conn.Close()
 			return
 		}
 		f.pendingCount.Add(1)
 		go func() {
 			defer f.pendingCount.Add(-1)
-			socket, err := newSocket(conn, budget)
+			socket, err := newSocket(conn, budget, evictor)
 			if err == nil {
 				err = f.routeConnection(socket, owner)
 			}
@@ -300,7 +306,11 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		}
 	}()
 	hold := func() (err error) {
-		if kind == PortShared || kind == PortGRPC {
+		if kind != PortShared && kind != PortGRPC {
+			return nil
+		}
+		// A held client waits for this server.
+		if err = socket.evictor.moveSocket(socket, nil); err == nil {
 			admitted, err = f.holdConnection(conn)
 		}
 		return err
@@ -322,6 +332,11 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 	isCommand := kind == PortGRPC && !isGRPC && conn.readCommandPrefix()
 	if err := socket.SetDeadline(time.Time{}); err != nil {
 		return err
+	}
+	if isGRPC {
+		if err := socket.evictor.moveSocket(socket, nil); err != nil {
+			return err
+		}
 	}
 	switch {
 	case isGRPC && kind == PortShared && socket.offersHTTP1:

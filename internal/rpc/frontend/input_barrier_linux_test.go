@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/url"
+	"syscall"
 	"testing"
 	"time"
 
@@ -94,9 +95,9 @@ func TestClientThatReadsNothingBlocksNoBarrier(t *testing.T) {
 }
 
 func getRawSocket(t *testing.T, client testhttp2.Client) descriptorOwner {
-	s, err := newSocket(client.Conn, nil)
+	raw, err := client.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
 		t.Fatal(err)
 	}
-	return s.raw
+	return raw
 }

@@ -33,6 +33,8 @@ type socket struct {
 	// budget gets the descriptor back from the first Close, which sets it to nil.
 	budget       atomic.Pointer[admission.Budget]
 	writtenBytes atomic.Int64
+	evictor      *idleEvictor
+	eviction     evictionState
 
 	// readAhead holds the bytes that arrived during a hold.
 	readAhead []byte
@@ -43,10 +45,11 @@ type socket struct {
 	handshake *handshake
 }
 
-func newSocket(conn net.Conn, budget *admission.Budget) (*socket, error) {
+func newSocket(conn net.Conn, budget *admission.Budget, evictor *idleEvictor) (*socket, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
-	s := &socket{Conn: conn, raw: raw}
+	s := &socket{Conn: conn, raw: raw, evictor: evictor}
 	s.budget.Store(budget)
+	_ = evictor.moveSocket(s, &evictor.idle) // It fails only after Close.
 	return s, err
 }
 
@@ -78,6 +81,7 @@ func (s *socket) Close() error {
 	defer s.closeMutex.Unlock()
 	err := s.Conn.Close()
 	if budget := s.budget.Swap(nil); budget != nil {
+		s.evictor.removeSocket(s)
 		budget.Release()
 	}
 	return err
