@@ -118,13 +118,13 @@ func (p *Policy) SetMembership(members []Advertisement, now time.Time) {
 	p.wakeAt(now)
 }
 
-// learnEndpoints adds one URL for each member, so that all members have the same chance.
+// learnEndpoints adds one URL for each member, so that all members have the same chance. Without hasUniqueID, it only describes the given ones.
 func (p *Policy) learnEndpoints(members []Advertisement) {
 	for _, member := range members[:min(len(members), maxLearnedEndpoints)] {
 		urls := slices.DeleteFunc(slices.Clone(member.URLs), func(url string) bool {
 			return slices.ContainsFunc(members, func(other Advertisement) bool {
 				return other.MemberID != member.MemberID && slices.Contains(other.URLs, url)
-			})
+			}) || !p.hasUniqueID && !p.isGivenURL(url)
 		})
 		if len(urls) == 0 {
 			continue
@@ -141,6 +141,11 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 	if first := p.endpoints[0]; p.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
 		p.endpoints = slices.Insert(p.endpoints, 1, &Endpoint{URL: first.URL, weight: first.weight + 1, isGiven: true, isLocal: first.isLocal})
 	}
+}
+
+func (p *Policy) isGivenURL(url string) bool {
+	e := p.findEndpoint(url)
+	return e != nil && e.isGiven
 }
 
 func (p *Policy) countGivenEndpoints() int {

@@ -14,6 +14,7 @@ const minorityDelay = 5 * time.Second
 var (
 	// ErrMismatchedCluster is wrapped by the Err of a member of another cluster.
 	ErrMismatchedCluster = errors.New("the endpoint belongs to another cluster")
+	errNotGiven          = errors.New("the endpoint was not given, and the cluster ID does not prove that it leads to the same cluster")
 	errDuplicate         = errors.New("the endpoint leads to a member that is connected already")
 )
 
@@ -24,7 +25,17 @@ type Identity struct {
 	Members []Advertisement
 	// Succession is set for another cluster than the proxy's.
 	Succession Succession
+	// IsForeign is set for a server that cannot report a Succession, such as etcd. Clusters with equal flags then have equal IDs.
+	IsForeign bool
+	// MayReportEarlyProgress is set if the server's progress for a whole watch stream can precede events that it covers.
+	MayReportEarlyProgress bool
 }
+
+// GetIdentity returns what m's connection has reported, without the members.
+func (m *Member) GetIdentity() Identity { return m.identity }
+
+// HasUniqueID reports whether no other cluster has the result of GetClusterID. Otherwise only the given URLs are known to lead to this one.
+func (p *Policy) HasUniqueID() bool { return p.hasUniqueID }
 
 // GetClusterID returns the ID of the cluster of all members, or 0 before the first.
 func (p *Policy) GetClusterID() uint64 { return p.clusterID }
@@ -86,24 +97,25 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 	return cmp.Or(p.findRestoredCluster(), p.clusterID)
 }
 
-// findRestoredCluster returns the ID of a restored cluster at the URL of a current member, if the latest
-// dial of each endpoint has failed or reached that cluster. Otherwise it returns 0.
+// findRestoredCluster returns the ID of a restored cluster at a given URL of a current member, if the latest dial of each endpoint has
+// failed or reached that cluster. Otherwise it returns 0. A URL that is only advertised can lead to any cluster from this network.
 func (p *Policy) findRestoredCluster() uint64 {
 	index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool {
-		return e.isAdvertised && e.clusterID != 0 && p.history.mayFollow(e.clusterID, e.succession)
+		return e.isGiven && e.isAdvertised && e.clusterID != 0 && p.history.mayFollow(e.clusterID, e.succession)
 	})
 	if index < 0 || slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool {
-		return e.clusterID != p.endpoints[index].clusterID && (e.clusterID != 0 || !e.hasFailed())
+		hasRival := e.clusterID == p.clusterID || e.isGiven && e.clusterID != 0
+		return e.clusterID != p.endpoints[index].clusterID && (hasRival || !e.hasFailed())
 	}) {
 		return 0
 	}
 	return p.endpoints[index].clusterID
 }
 
-// findSuccession returns the latest one that an endpoint of clusterID has reported.
+// findSuccession returns the latest one that a given endpoint of clusterID has reported.
 func (p *Policy) findSuccession(clusterID uint64) (latest Succession) {
 	for _, e := range p.endpoints {
-		if e.clusterID == clusterID && cmp.Or(cmp.Compare(e.succession.Epoch, latest.Epoch), compareBools(e.succession.IsRestored, latest.IsRestored)) > 0 {
+		if e.isGiven && e.clusterID == clusterID && cmp.Or(cmp.Compare(e.succession.Epoch, latest.Epoch), compareBools(e.succession.IsRestored, latest.IsRestored)) > 0 {
 			latest = e.succession
 		}
 	}
@@ -121,7 +133,9 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	}
 	if p.clusterID != formerID {
 		p.history.replaceCluster(formerID, p.findSuccession(p.clusterID))
+		p.hasUniqueID = false
 	}
+	p.hasUniqueID = p.hasUniqueID || slices.ContainsFunc(p.arrivals, func(m *Member) bool { return m.identity.ClusterID == p.clusterID && !m.identity.IsForeign })
 	if formerID == 0 {
 		// The dials may have been slow, but a delay that is too short costs only copies within the budget.
 		distance := min(p.arrivals[0].roundTrip, minDelay)
@@ -138,8 +152,11 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	switch e := m.Endpoint; {
 	case m.identity.ClusterID != p.clusterID:
-		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x; the proxy follows only a restore, and uses any other cluster after a restart",
+		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x; the proxy follows only a restore at a given endpoint, and uses any other cluster after a restart",
 			ErrMismatchedCluster, m.identity.ClusterID, p.clusterID), now)
+		return false
+	case !e.isGiven && !p.hasUniqueID:
+		p.RemoveMember(m, errNotGiven, now)
 		return false
 	case p.isMemberConnected(m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)

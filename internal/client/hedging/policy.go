@@ -39,10 +39,11 @@ type Policy struct {
 	// members are the connections in use, at most maxMembers. arrivals await Maintain.
 	members, arrivals []*Member
 	// clusterID is 0 until the first member is admitted.
-	clusterID uint64
-	history   clusterHistory
-	dialing   dialState
-	urgent    urgentDials
+	clusterID   uint64
+	hasUniqueID bool
+	history     clusterHistory
+	dialing     dialState
+	urgent      urgentDials
 
 	// primary got the first copy of the latest call.
 	primary *Member

@@ -79,6 +79,11 @@ func (s *Slots) AddSession(session requestid.Session, slotCount int) {
 // GetFenceSession returns requestid.Fence.Session for the ID that Acquire has just returned.
 func (s *Slots) GetFenceSession() requestid.Session { return s.sessions[0].Session }
 
+// HasSession reports whether session was added, and not removed.
+func (s *Slots) HasSession(session requestid.Session) bool {
+	return slices.ContainsFunc(s.sessions, func(known sessionSlots) bool { return known.Session == session })
+}
+
 // RemoveSession forgets a session that the cluster does not know. Its IDs may still be released.
 // With the fence's session it forgets all. Their writes are rejected, so none can pass those behind the next fence.
 // That holds only if the log has shown the eviction of session.

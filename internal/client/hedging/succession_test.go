@@ -43,3 +43,28 @@ func TestProxyFollowsOnlyLaterRestoredClusters(t *testing.T) {
 		}
 	}
 }
+
+// The given URL is down, and another cluster answers at the advertised one.
+func TestProxyFollowsNoClusterAtAnAdvertisedURL(t *testing.T) {
+	for name, other := range map[string]Identity{
+		"restored": {ClusterID: 2, MemberID: 9, Succession: Succession{IsRestored: true, Epoch: 200}}, "etcd with the same IDs": {ClusterID: 1, MemberID: 1, IsForeign: true},
+	} {
+		p := New([]string{"given"}, 1, startTime)
+		own := Identity{ClusterID: 1, MemberID: 1, Members: []Advertisement{{MemberID: 1, URLs: []string{"advertised"}}}, IsForeign: other.IsForeign}
+		member := p.RecordConnection(p.Maintain(startTime).Dials[0], own, 0, startTime)
+		p.Maintain(startTime)
+		p.RemoveMember(member, errFailed, startTime)
+		for now := startTime; now.Sub(startTime) < time.Minute; now = now.Add(100 * time.Millisecond) {
+			for _, e := range p.Maintain(now).Dials {
+				if e.URL == "given" {
+					p.RecordDialFailure(e, now)
+				} else {
+					p.RecordConnection(e, other, 0, now)
+				}
+			}
+			if len(p.ListMembers()) > 0 || p.GetClusterID() != 1 {
+				t.Fatalf("%s: the proxy has %d members of cluster %d, expected none of cluster 1", name, len(p.ListMembers()), p.GetClusterID())
+			}
+		}
+	}
+}

@@ -34,7 +34,8 @@ func (c Call) NewWatchSession(ctx context.Context, isClientV3 bool, budget watch
 	s := &Session{call: c, method: pb.Watch_Watch_FullMethodName, isClientV3: isClientV3}
 	s.relay = watchrelay.New(watchrelay.Config{
 		Send: c.Client.SendResponse, Budget: budget, GetSeenRevision: c.Cluster.GetSeenRevision, IsClientV3: isClientV3,
-		SetIdleTimeout: func(timeout time.Duration) { s.route.SetIdleTimeout(timeout) },
+		SetIdleTimeout:         func(timeout time.Duration) { s.route.SetIdleTimeout(timeout) },
+		MayReportEarlyProgress: func() bool { return s.route.MayReportEarlyProgress() },
 	})
 	s.driver = watchrelay.NewDriver(s.relay)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)

@@ -14,9 +14,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
-// fakeMember answers MemberList, and any other method with Unimplemented unless isHung.
+// fakeMember answers MemberList and requestid.SuccessionMethod, and any other method with Unimplemented unless isHung.
 type fakeMember struct {
 	pb.UnimplementedClusterServer
 	listed     *pb.Member
@@ -45,6 +48,11 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 		m.server = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			if m.isHung.Load() {
 				<-stream.Context().Done()
+			}
+			if method, _ := grpc.MethodFromServerStream(stream); method == requestid.SuccessionMethod {
+				var notRestored emptypb.Empty
+				notRestored.ProtoReflect().SetUnknown(make([]byte, 9))
+				return stream.SendMsg(&notRestored)
 			}
 			return status.Error(codes.Unimplemented, "unknown method")
 		}))

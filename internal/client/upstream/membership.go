@@ -93,26 +93,29 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 		return hedging.Identity{}, fmt.Errorf("read the cluster ID: %w", err)
 	}
 	identity := hedging.Identity{ClusterID: list.Header.ClusterId, MemberID: list.Header.MemberId, Members: c.convertMembers(&list, source.isLocal())}
-	var currentID uint64
-	c.update(func(time.Time) { currentID = c.policy.GetClusterID() })
-	if currentID != identity.ClusterID {
-		identity.Succession, err = c.fetchSuccession(ctx, connection)
+	var isKnown bool
+	c.update(func(time.Time) { isKnown = c.policy.GetClusterID() == identity.ClusterID && c.policy.HasUniqueID() })
+	if !isKnown {
+		err = c.fetchSuccession(ctx, connection, &identity)
 	}
 	return identity, err
 }
 
-func (c *Cluster) fetchSuccession(ctx context.Context, connection *grpcclient.Connection) (hedging.Succession, error) {
+func (c *Cluster) fetchSuccession(ctx context.Context, connection *grpcclient.Connection, identity *hedging.Identity) error {
 	response, err := fetchResponse(ctx, connection, requestid.SuccessionMethod, nil)
 	if status.Code(err) == codes.Unimplemented {
 		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
-		return hedging.Succession{IsRestored: c.config.PresumesRestore || header.GetRevision() >= minRestoredRevision}, nil
+		identity.Succession.IsRestored = c.config.PresumesRestore || header.GetRevision() >= minRestoredRevision
+		identity.IsForeign, identity.MayReportEarlyProgress = true, mayReportEarlyProgress(ctx, connection)
+		return nil
 	}
 	if err != nil {
-		return hedging.Succession{}, fmt.Errorf("read whether the cluster was restored: %w", err)
+		return fmt.Errorf("read whether the cluster was restored: %w", err)
 	}
 	defer response.Release()
 	reader := wire.NewReader(response.Data)
-	return hedging.Succession{IsRestored: reader.Bool(), Epoch: reader.Uint64()}, reader.Err()
+	identity.Succession = hedging.Succession{IsRestored: reader.Bool(), Epoch: reader.Uint64()}
+	return reader.Err()
 }
 
 // fetchHeader needs no user. Unlike that of MemberList, the header has a revision.

@@ -18,13 +18,14 @@ const routeRetryDelay = 100 * time.Millisecond
 
 // Route opens streams on one member. It is a grpc.ClientConnInterface.
 type Route struct {
-	link            *link
-	metadata        Metadata
-	clusterID       uint64
-	acceptsRedirect bool
-	proxyValue      string
-	ctx             context.Context
-	cancel          context.CancelCauseFunc
+	link                   *link
+	metadata               Metadata
+	clusterID              uint64
+	acceptsRedirect        bool
+	mayReportEarlyProgress bool
+	proxyValue             string
+	ctx                    context.Context
+	cancel                 context.CancelCauseFunc
 }
 
 // OpenRoute waits until a member is connected or ctx ends. The caller closes the Route.
@@ -53,7 +54,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 		return nil, context.Cause(c.ctx)
 	}
 	r := &Route{link: c.findLink(m), metadata: caller, clusterID: c.policy.GetClusterID(), acceptsRedirect: !m.IsSuspect()}
-	r.proxyValue = getProxyValue(m, r.acceptsRedirect)
+	r.proxyValue, r.mayReportEarlyProgress = getProxyValue(m, r.acceptsRedirect), m.GetIdentity().MayReportEarlyProgress
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if r.link.routes == nil {
 		r.link.routes = make(map[*Route]struct{})
@@ -70,6 +71,9 @@ func (r *Route) Context() context.Context { return r.ctx }
 
 // GetClusterID returns the cluster of r's member. A stream must not continue in another one, which follows a restore.
 func (r *Route) GetClusterID() uint64 { return r.clusterID }
+
+// MayReportEarlyProgress is that of the hedging.Identity of r's member.
+func (r *Route) MayReportEarlyProgress() bool { return r.mayReportEarlyProgress }
 
 // Close ends Context.
 func (r *Route) Close() {

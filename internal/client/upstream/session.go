@@ -91,7 +91,8 @@ func (c *Cluster) releaseID(id requestid.ID, fenceSession requestid.Session, err
 	case errors.Is(err, requestid.ErrUnknownSession):
 		c.sessions.slots.RemoveSession(id.Session)
 	default:
-		return false
+		// The session was dropped with its cluster, and the next one may have no request IDs.
+		return status.Code(err) == codes.Unimplemented && !c.sessions.slots.HasSession(id.Session)
 	}
 	return true
 }

@@ -57,6 +57,9 @@ type Config struct {
 	GetSeenRevision func() int64
 	// SetIdleTimeout, unless nil, learns how often each stream of the upstream member may probe it.
 	SetIdleTimeout func(time.Duration)
+	// MayReportEarlyProgress, unless nil, reports whether the upstream's progress for the whole stream can precede events that it covers.
+	// The client still gets the progress that it requests, but no watch advances by it.
+	MayReportEarlyProgress func() bool
 	// IsClientV3 has the effect of watch.Stream.MarkClientV3.
 	IsClientV3 bool
 }
@@ -409,8 +412,9 @@ func (r *Relay) handleCreation(response *pb.WatchResponse, isIdleCreation bool) 
 		return r.finishCreation(takeFirst(&r.creating), response, isIdleCreation)
 	case !response.Canceled:
 		return nil
-	case response.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error():
-		// No watch can move, and the client cannot replace the token of an open stream.
+	case response.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error(), r.config.IsClientV3:
+		// The client cannot replace the token of an open stream, and clientv3 hides the reason of a cancellation.
+		// After this error it logs in and resumes its watches itself, and reports a rejection that remains.
 		return rpctypes.ErrGRPCInvalidAuthToken
 	}
 	r.removeWatch(w)
@@ -451,7 +455,10 @@ func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 		}
 		return nil
 	}
-	r.progressID, r.progressRevision = r.createdID, revision
+	// Only steadykv reports a stream count.
+	if r.streamCount > 0 || r.config.MayReportEarlyProgress == nil || !r.config.MayReportEarlyProgress() {
+		r.progressID, r.progressRevision = r.createdID, revision
+	}
 	// The progress does not cover a watch that is being resumed.
 	if r.progressCount == 0 || len(r.pending)+len(r.unsent) > len(r.creating) || r.fragmented != nil || revision < r.sentRevision {
 		return nil

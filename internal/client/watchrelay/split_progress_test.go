@@ -11,19 +11,12 @@ func TestProgressOfClientV3IsSplitAfterACancellation(t *testing.T) {
 	revokeWatch := func(r *steppedRelay) {
 		r.respond(5, &pb.WatchResponse{WatchId: 1, Canceled: true, CancelReason: "denied"})
 	}
-	rejectResumedWatch := func(r *steppedRelay) {
-		r.Restart()
-		r.respond(5, &pb.WatchResponse{WatchId: noWatchID, Created: true, Canceled: true, CancelReason: "denied"})
-		r.respond(5, &pb.WatchResponse{WatchId: 2, Created: true})
-		r.respond(5, &pb.WatchResponse{WatchId: 3, Created: true})
-	}
 	for name, test := range map[string]struct {
 		isClientV3  bool
 		endWatch    func(*steppedRelay)
 		expectedIDs []int64
 	}{
 		"revoked":      {true, revokeWatch, []int64{0, 1, 2}},
-		"rejected":     {true, rejectResumedWatch, []int64{0, 1, 2}},
 		"requested":    {true, func(r *steppedRelay) { r.submit(cancelRequest, true) }, []int64{0, 1, 2}},
 		"other client": {false, revokeWatch, []int64{0, noWatchID}},
 	} {

@@ -222,3 +222,17 @@ func TestMemberWithManyStreamsSlowsProgressRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestClientV3RepeatsARejectedResumptionItself(t *testing.T) {
+	for _, isClientV3 := range []bool{false, true} {
+		r := newSteppedRelay(t, 1)
+		r.config.IsClientV3 = isClientV3
+		r.Restart()
+		err := r.HandleResponse(encodeMessage(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 5}, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: "denied"}))
+		isCanceled := err == nil && len(r.responses) == 1 && r.responses[0].CancelReason == "denied"
+		isEnded := errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && len(r.responses) == 0
+		if isEnded != isClientV3 || isCanceled == isClientV3 {
+			t.Errorf("isClientV3=%t gave err=%v and responses %v, expected only clientv3's stream to end", isClientV3, err, r.responses)
+		}
+	}
+}
