@@ -3,13 +3,17 @@ package main
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"os"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/app/statefulset"
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/node/member"
 )
 
 func newPodCommand() *cobra.Command {
@@ -30,8 +34,12 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 				flags.endpoints = []string{endpoint}
 				return flags.newEtcdClient(ctx)
 			}
+			checkStop := func(ctx context.Context, endpoint string, isStopping func(string) bool) statefulset.StopCheck {
+				flags.endpoints = []string{endpoint}
+				return checkPodStop(ctx, &flags, isStopping)
+			}
 			return runServer(command.Context(), settings, func(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(string)) error {
-				return statefulset.Run(ctx, statefulset.Options{Settings: settings, Logger: logger, Notify: notify, NewClient: newClient})
+				return statefulset.Run(ctx, statefulset.Options{Settings: settings, Logger: logger, Notify: notify, NewClient: newClient, CheckStop: checkStop})
 			})
 		},
 	}
@@ -39,4 +47,30 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 	flags.registerCredentials(command)
 	_ = command.Flags().MarkHidden("endpoints") // The flag exists.
 	return command
+}
+
+// checkPodStop is `member can-stop` by the status of the pod's own member, which is the only endpoint of flags.
+func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name string) bool) (check statefulset.StopCheck) {
+	client, err := flags.newHTTPClient()
+	if err != nil {
+		return check
+	}
+	defer client.CloseIdleConnections()
+	_ = wait.Sleep(ctx, inactivityDelay) // The request fails if ctx has ended.
+	view := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)[0].Status
+	if view == nil || view.IsLearner {
+		return check
+	}
+	var stopped []member.MemberStatus
+	for _, known := range view.Members {
+		if known.Role != "learner" {
+			check.VoterCount++
+		}
+		if isStopping(known.Name) {
+			stopped = append(stopped, known)
+		}
+	}
+	check.HasLeader = view.Leader != 0
+	_, check.Err = checkStop(view, stopped)
+	return check
 }

@@ -32,6 +32,15 @@ func parseNames(settings *config.Config) (names, error) {
 
 func (n names) formatPodName(ordinal int) string { return fmt.Sprintf("%s-%d", n.setName, ordinal) }
 
+// parseOrdinal is the inverse of formatPodName. It returns -1 for any other name.
+func (n names) parseOrdinal(name string) int {
+	ordinal, err := strconv.Atoi(strings.TrimPrefix(name, n.setName+"-"))
+	if err != nil || name != n.formatPodName(ordinal) {
+		return -1
+	}
+	return ordinal
+}
+
 // formatURL returns the counterpart of ownURL for the pod with ordinal.
 func (n names) formatURL(ownURL url.URL, ordinal int) string {
 	ownURL.Host = n.formatPodName(ordinal) + strings.TrimPrefix(ownURL.Host, n.formatPodName(n.ordinal))

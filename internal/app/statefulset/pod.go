@@ -5,6 +5,7 @@
 //     Nor does it while a claim beyond the replica count has a volume or a data source.
 //   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
 //   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it.
+//   - A terminating pod keeps running while the quorum needs it, unless the count is 0 or the StatefulSet is deleted.
 //   - A pod with data starts without the Kubernetes API.
 package statefulset
 
@@ -35,8 +36,6 @@ const (
 	// scaleInterval is the period at which a pod reads the replica count, and retryInterval the delay after a failure.
 	scaleInterval = 5 * time.Second
 	retryInterval = 500 * time.Millisecond
-	// removalTimeout bounds how long a terminating pod beyond the replica count votes for its own removal.
-	removalTimeout = 30 * time.Second
 	// warningInterval is the least time between two log lines about failed attempts.
 	warningInterval = 10 * time.Second
 	// removedDirectoryName has the state of a removed member while it is deleted.
@@ -52,6 +51,8 @@ type Options struct {
 	Notify   func(state string)
 	// NewClient returns a client of one endpoint, with the right to change the membership.
 	NewClient func(ctx context.Context, endpoint string) (*clientv3.Client, error)
+	// CheckStop asks the member at endpoint about the stop of the members whose names satisfy isStopping.
+	CheckStop func(ctx context.Context, endpoint string, isStopping func(name string) bool) StopCheck
 }
 
 type pod struct {
@@ -106,12 +107,17 @@ func (p *pod) retryUntilSuccess(ctx context.Context, attempt func() error) bool 
 		if wait.Sleep(ctx, retryInterval) != nil {
 			return false
 		}
-		if time.Since(p.warnTime) > warningInterval {
-			p.warnTime = time.Now()
-			p.Logger.Warn("cannot match the membership to the StatefulSet yet", "error", err)
-		}
+		p.logWarning("cannot match the membership to the StatefulSet yet", err)
 	}
 	return true
+}
+
+// logWarning writes at most one line in each warningInterval.
+func (p *pod) logWarning(message string, err error) {
+	if time.Since(p.warnTime) > warningInterval {
+		p.warnTime = time.Now()
+		p.Logger.Warn(message, "error", err)
+	}
 }
 
 // runMember runs the server once, and reconciles the membership meanwhile.
@@ -142,7 +148,7 @@ func (p *pod) runMember(ctx context.Context) error {
 		context.AfterFunc(serverCtx, cancel)
 		err := p.followScale(followCtx, plan)
 		if err == nil {
-			p.leaveIfExcess(serverCtx)
+			p.delayStop(serverCtx)
 		}
 		stopServer(err)
 	})
@@ -179,20 +185,6 @@ func (p *pod) followScale(ctx context.Context, initialPlan startPlan) error {
 		}
 	}
 	return nil
-}
-
-// leaveIfExcess delays the stop of a pod beyond the replica count, because its removal may need its vote.
-func (p *pod) leaveIfExcess(ctx context.Context) {
-	replicaCount, err := p.scale.readReplicaCount(ctx)
-	if err != nil || replicaCount == 0 || p.ordinal < replicaCount {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
-	defer cancel()
-	p.retryUntilSuccess(ctx, func() error {
-		_, err := p.reconcileMembers(ctx, replicaCount)
-		return err
-	})
 }
 
 // discardRemovedState waits until the replica count includes this pod again, or ctx ends.

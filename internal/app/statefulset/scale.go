@@ -27,6 +27,9 @@ const (
 	claimPhasePending       = "Pending"
 )
 
+// errInaccessible follows an uninstallation, which deletes the StatefulSet, the service account and its role in any order.
+var errInaccessible = errors.New("the resource or the permission does not exist")
+
 // scaleReader reads one StatefulSet's scale subresource and claims with the pod's service account.
 type scaleReader struct {
 	client                     *http.Client
@@ -128,8 +131,11 @@ func (r *scaleReader) getJSON(ctx context.Context, address string, result any) e
 	if err != nil {
 		return err
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: status %s: %s", address, response.Status, body)
+	switch response.StatusCode {
+	case http.StatusOK:
+		return json.Unmarshal(body, result)
+	case http.StatusNotFound, http.StatusUnauthorized, http.StatusForbidden:
+		return fmt.Errorf("GET %s: %w: status %s: %s", address, errInaccessible, response.Status, body)
 	}
-	return json.Unmarshal(body, result)
+	return fmt.Errorf("GET %s: status %s: %s", address, response.Status, body)
 }

@@ -22,8 +22,8 @@ spec:
       serviceAccountName: {{ $name }}
       # A Service named etcd would set ETCD_* variables.
       enableServiceLinks: false
-      # A surplus member waits up to 30 s for its removal, and then drains its clients.
-      terminationGracePeriodSeconds: 45
+      # A member keeps running while the quorum needs it. Otherwise it stops within seconds.
+      terminationGracePeriodSeconds: 86400
       imagePullSecrets: {{ toJson .Values.imagePullSecrets }}
       nodeSelector: {{ toJson .Values.nodeSelector }}
       tolerations: {{ toJson .Values.tolerations }}
@@ -116,11 +116,13 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 15
             failureThreshold: 120
+            terminationGracePeriodSeconds: 45
           livenessProbe:
             httpGet: {port: metrics, path: /livez}
             periodSeconds: 10
             timeoutSeconds: 15
             failureThreshold: 8
+            terminationGracePeriodSeconds: 45
           readinessProbe:
             httpGet: {port: metrics, path: /readyz}
             periodSeconds: 1

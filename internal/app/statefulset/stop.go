@@ -1,0 +1,54 @@
+package statefulset
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
+)
+
+const (
+	// stopTimeout bounds how long a terminating pod waits for a leader, or for its own removal while the quorum does not need it.
+	stopTimeout = 30 * time.Second
+	// minRedundantVoterCount is the size from which a cluster can serve without one voter.
+	minRedundantVoterCount = 3
+)
+
+// StopCheck is what a member knows about the effect of a stop. It is zero if the member does not vote.
+type StopCheck struct {
+	VoterCount int
+	HasLeader  bool
+	// Err says why the remaining voters would not serve.
+	Err error
+}
+
+// delayStop keeps a terminating pod running while the quorum needs it, because the StatefulSet controller replaces a pod whatever
+// the state of those with lower ordinals. A pod beyond the replica count also waits for its removal. The grace period bounds the wait.
+func (p *pod) delayStop(ctx context.Context) {
+	for deadline := time.Now().Add(stopTimeout); ; {
+		replicaCount, scaleErr := p.scale.readReplicaCount(ctx)
+		if errors.Is(scaleErr, errInaccessible) || scaleErr == nil && replicaCount == 0 {
+			return
+		}
+		isExcess := scaleErr == nil && p.ordinal >= replicaCount
+		var removalErr error
+		if isExcess {
+			_, removalErr = p.reconcileMembers(ctx, replicaCount)
+		}
+		check := p.CheckStop(ctx, p.clientURL.String(), func(name string) bool {
+			return name == p.Settings.Name || isExcess && p.parseOrdinal(name) >= replicaCount
+		})
+		if !isExcess && check.VoterCount < minRedundantVoterCount {
+			return
+		}
+		if check.Err != nil && check.HasLeader {
+			deadline = time.Now().Add(stopTimeout)
+		}
+		err := errors.Join(check.Err, removalErr)
+		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
+			return
+		}
+		p.logWarning("delaying the stop of this pod", err)
+	}
+}

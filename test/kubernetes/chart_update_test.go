@@ -1,0 +1,43 @@
+package kubernetes
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/test/harness"
+)
+
+// The controller deletes the highest pod, although the lowest is down.
+func TestChartUpdateTakesNoPodThatTheQuorumNeeds(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=3")
+		r.requireCluster(3)
+		r.setPendingPrefix(releaseName)
+		r.runKubectl("deleted", "delete", "pod", releaseName+"-0", "--force")
+		r.waitForReadyCount(2)
+		r.runKubectl("restarted", "rollout", "restart", "statefulset/"+releaseName)
+		r.waitForReadyCount(1)
+		client := r.newClient(r.listReadyAddresses()...)
+		defer client.Close()
+		for endTime := time.Now().Add(12 * time.Second); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+			_, err := client.Put(harness.NewContext(t), "probe", "value")
+			harness.RequireNoError(t, err)
+		}
+		r.setPendingPrefix("")
+		r.waitForReadyCount(3)
+		r.requireCluster(3)
+	})
+}
+
+func TestChartUninstallsWhileAPodIsDown(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=3")
+		r.requireCluster(3)
+		r.setPendingPrefix(releaseName)
+		r.runKubectl("deleted", "delete", "pod", releaseName+"-0", "--force")
+		r.waitForReadyCount(2)
+		// The garbage collector does not run.
+		r.runKubectl("deleted", "delete", "statefulset", releaseName)
+		r.runKubectl("deleted", "delete", "pod", releaseName+"-1", releaseName+"-2", "--timeout=25s")
+	})
+}
