@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"container/heap"
 	"math/bits"
 	"time"
 )
@@ -11,6 +10,8 @@ const (
 	// maxClassifiedLeases those that one TakeExpired adds. The others wait in order of deadline.
 	maxDueLeases        = 1 << 16
 	maxClassifiedLeases = 1 << 13
+	// maxSweptQueues keeps a call that updates deadlines to a few milliseconds.
+	maxSweptQueues = 1 << 11
 	// maxOverdueCount bounds the result of CountOverdue, and so its cost.
 	maxOverdueCount = 10_000
 )
@@ -34,13 +35,13 @@ const (
 // value is empty.
 //
 // Leases with the same TTL, checkpoint and carrier expire in the order of their last renewal, so
-// they share a queue, and a heap orders only the queues. A renewal takes constant
-// time for a fixed number of distinct TTLs.
+// they share a queue, and heaps order only the queues. A renewal takes constant
+// time for a fixed number of distinct TTLs. Only Restart visits all queues.
 type ExpiryTracker struct {
 	timers   map[int64]*timer    // by lease ID
 	queues   map[queueKey]*queue // only queues that are not empty
 	carriers map[uint64]*carrier // by member ID
-	heap     queueHeap
+	order    queueSet
 	// expiring lists the timers that TakeExpired returned, and retries those
 	// that it must return again.
 	expiring, retries queue
@@ -68,7 +69,7 @@ type timer struct {
 // which leases were expiring, so it is only for the start of a term, after an
 // entry of that term was applied. Within a term, use Extend.
 func (k *ExpiryTracker) Restart(now time.Duration, leases []Lease) {
-	*k = ExpiryTracker{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, restartTime: now, usesCheckpoints: k.usesCheckpoints}
+	*k = ExpiryTracker{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, order: newQueueSet(), restartTime: now, usesCheckpoints: k.usesCheckpoints}
 	timers := make([]timer, len(leases))
 	for index, lease := range leases {
 		timers[index].lease = lease
@@ -113,11 +114,23 @@ func (k *ExpiryTracker) Extend(now time.Duration) {
 	k.updateAllDeadlines()
 }
 
+// updateAllDeadlines follows a change that affects many queues. HasDue continues it beyond maxSweptQueues.
 func (k *ExpiryTracker) updateAllDeadlines() {
-	for _, queue := range k.heap {
-		queue.deadline = k.getDeadline(queue.head)
+	k.order.needsSweep = true
+	k.advanceSweep()
+}
+
+// advanceSweep corrects some of the times that updateAllDeadlines has left outdated. Those only delay an expiry.
+func (k *ExpiryTracker) advanceSweep() {
+	for range maxSweptQueues {
+		swept := k.order.takeUnswept()
+		if swept == nil {
+			return
+		}
+		k.updateDeadline(swept)
+		// An outdated first queue hides those that are due.
+		k.updateDeadline(k.order.getFirst(orderByDeadline))
 	}
-	heap.Init(&k.heap)
 }
 
 // Apply applies changes in order.
@@ -199,13 +212,15 @@ func (k *ExpiryTracker) GetRemaining(now time.Duration, id int64) (remaining tim
 	}
 }
 
-// HasDue reports whether TakeExpired at now would return a lease.
+// HasDue reports whether TakeExpired at now would return a lease. A leader must call it periodically.
 func (k *ExpiryTracker) HasDue(now time.Duration) bool {
+	k.advanceSweep()
 	return k.retries.head != nil || k.hasUnclassified(now) || k.countClassified() > 0
 }
 
 func (k *ExpiryTracker) hasUnclassified(now time.Duration) bool {
-	return len(k.heap) > 0 && k.heap[0].deadline <= now
+	first := k.order.getFirst(orderByDeadline)
+	return first != nil && k.getDeadline(first.head) <= now
 }
 
 func (k *ExpiryTracker) countClassified() (count int) {
@@ -227,7 +242,7 @@ func (k *ExpiryTracker) TakeExpired(roundStart time.Duration, maxCost int, count
 		return countKeys(due.lease.ID)
 	}
 	for count := min(maxClassifiedLeases, maxDueLeases-k.countClassified()); count > 0 && k.hasUnclassified(roundStart); count-- {
-		due := k.heap[0].head
+		due := k.order.getFirst(orderByDeadline).head
 		k.unlink(due)
 		due.pendingSeconds = pendingExpiry
 		if seconds, isLast := k.getPeriod(due); !isLast {
@@ -270,12 +285,22 @@ func (k *ExpiryTracker) Len() int { return len(k.timers) }
 // or Extend moved their deadline, or they have grace. It counts up to maxOverdueCount.
 func (k *ExpiryTracker) CountOverdue(now time.Duration) int {
 	count := 0
-	for _, queue := range k.heap {
-		for current := queue.head; current != nil && count < maxOverdueCount && current.renewTime+time.Duration(k.getRemainingSeconds(current))*time.Second < now; current = current.next {
+	k.order.heaps[orderByTTLEnd].visitBefore(now, 0, func(visited *queue) bool {
+		for current := visited.head; current != nil && count < maxOverdueCount && k.getTTLEnd(current) < now; current = current.next {
 			count++
 		}
-	}
+		return count < maxOverdueCount
+	})
 	return count
+}
+
+// getTTLEnd returns the expiry of live without grace and without a restart.
+func (k *ExpiryTracker) getTTLEnd(live *timer) time.Duration {
+	return live.renewTime + time.Duration(k.getRemainingSeconds(live))*time.Second
+}
+
+func (k *ExpiryTracker) getTimes(q *queue) [heapOrderCount]time.Duration {
+	return [...]time.Duration{orderByDeadline: k.getDeadline(q.head), orderByTTLEnd: k.getTTLEnd(q.head)}
 }
 
 func (k *ExpiryTracker) getStatus(found *timer) Status {
@@ -307,9 +332,9 @@ func (k *ExpiryTracker) enqueue(started *timer) {
 	}
 	created := &queue{queueKey: key}
 	created.push(started)
-	created.deadline = k.getDeadline(started)
+	created.times = k.getTimes(created)
 	k.queues[key] = created
-	heap.Push(&k.heap, created)
+	k.order.add(created)
 }
 
 func (k *ExpiryTracker) unlink(linked *timer) {
@@ -318,7 +343,7 @@ func (k *ExpiryTracker) unlink(linked *timer) {
 	switch {
 	case queue.ttl == 0:
 	case queue.head == nil:
-		heap.Remove(&k.heap, queue.heapIndex)
+		k.order.remove(queue)
 		delete(k.queues, queue.queueKey)
 	default:
 		k.updateDeadline(queue)
@@ -326,8 +351,5 @@ func (k *ExpiryTracker) unlink(linked *timer) {
 }
 
 func (k *ExpiryTracker) updateDeadline(changed *queue) {
-	if deadline := k.getDeadline(changed.head); deadline != changed.deadline {
-		changed.deadline = deadline
-		heap.Fix(&k.heap, changed.heapIndex)
-	}
+	k.order.setTimes(changed, k.getTimes(changed))
 }

@@ -12,9 +12,11 @@ type queueKey struct {
 type queue struct {
 	queueKey
 	head, tail *timer
-	deadline   time.Duration // of the next checkpoint or the expiry of head
-	heapIndex  int
-	length     int
+	// times and heapIndexes are indexed by heapOrder.
+	times       [heapOrderCount]time.Duration
+	heapIndexes [heapOrderCount]int
+	// sweepIndex is the index in queueSet.all.
+	sweepIndex, length int
 }
 
 func (q *queue) push(added *timer) {
@@ -41,29 +43,4 @@ func (q *queue) remove(removed *timer) {
 	}
 	removed.queue, removed.previous, removed.next = nil, nil, nil
 	q.length--
-}
-
-// queueHeap implements heap.Interface, ordered by deadline.
-type queueHeap []*queue
-
-func (h queueHeap) Len() int           { return len(h) }
-func (h queueHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
-
-func (h queueHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *queueHeap) Push(element any) {
-	added := element.(*queue)
-	added.heapIndex = len(*h)
-	*h = append(*h, added)
-}
-
-func (h *queueHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	removed := (*h)[lastIndex]
-	(*h)[lastIndex] = nil
-	*h = (*h)[:lastIndex]
-	return removed
 }

@@ -62,7 +62,7 @@ func (r *Replica) logHealthStatusChange(previous health.HealthStatus) {
 func (r *Replica) updateHandoffSignals() {
 	signals, slowness := &r.serving.signals, r.serving.output.Slowness
 	signals.Configuration = r.peers
-	// The count visits each queue of leases, so only a leader that may soon be slow takes it.
+	// The count may visit thousands of leases, so only a leader that may soon be slow takes it.
 	signals.HasOverdueLease = r.isLeader() && slowness.Time > slowness.Threshold/4 && r.leases.expiryTracker.CountOverdue(r.leases.clock.Now()-maxLeaseOverdueTime) > 0
 }
 
