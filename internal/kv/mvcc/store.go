@@ -157,6 +157,8 @@ type Store struct {
 	// keptLockWork is positive while the applier holds mutex between two calls,
 	// and is the work done under it. Only the applier accesses it.
 	keptLockWork int
+	// keptValueBytes is the next result of TakeKeptValueBytes.
+	keptValueBytes int64
 	// lastApplyWork is the work of the applier's latest hold of mutex.
 	lastApplyWork int
 

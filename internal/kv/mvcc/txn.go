@@ -430,6 +430,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 		if step.flags&flagIgnoreValue != 0 {
 			record.repeatCount = previous.getNextRepeatCount()
 			stored = t.shareValue(&record, previous)
+			t.keptValueBytes += int64(record.length)
 		}
 		if needsPrevious {
 			previousItems = []item{t.copyResponseItem(previous, true)}

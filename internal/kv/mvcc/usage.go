@@ -59,7 +59,7 @@ type Put struct {
 	// Key aliases the transaction.
 	Key   []byte
 	Lease int64
-	// KeepsValue is set for a put with ignore_value. Size then has no value.
+	// KeepsValue is set for a put with ignore_value. Size then has no value, until MeasureKeptValues adds its StoredBytes.
 	KeepsValue bool
 	Size       KeySize
 }
@@ -102,6 +102,24 @@ func (o *operation) describePut() Put {
 		put.Size.ValueBytes = int64(getDecodedLength(o.stored))
 	}
 	return put
+}
+
+// MeasureKeptValues adds the current stored value to the size of each of puts that keeps it, and returns the sum of those.
+func (s *Store) MeasureKeptValues(puts []Put) (keptBytes int64) {
+	for i := range puts {
+		if put := &puts[i]; put.KeepsValue {
+			previous, _ := s.GetKeySize(put.Key)
+			valueBytes := max(previous.StoredBytes-put.Size.StoredBytes, 0)
+			put.Size.StoredBytes, keptBytes = put.Size.StoredBytes+valueBytes, keptBytes+valueBytes
+		}
+	}
+	return keptBytes
+}
+
+// TakeKeptValueBytes returns the stored bytes that puts with ignore_value have repeated since the last call. Only the applier may call it.
+func (s *Store) TakeKeptValueBytes() (byteCount int64) {
+	byteCount, s.keptValueBytes = s.keptValueBytes, 0
+	return byteCount
 }
 
 // GetKeySize returns the size of the latest version of key, or zeros if that is not live.

@@ -33,6 +33,8 @@ type Addition struct {
 	IsGrant      bool
 	LeaseTTL     int64
 	CommandBytes int64
+	// KeptBytes is 0 until MeasureKeptValues is called.
+	KeptBytes int64
 }
 
 // ParseAddition reports whether c is an Addition. It reuses the memory of puts.
@@ -59,16 +61,12 @@ func (a *Addition) EstimateGrowth() int64 {
 	if a.IsGrant {
 		return LeaseMemoryBytes
 	}
-	return a.CommandBytes + int64(len(a.Puts))*mvcc.PutOverheadBytes
+	return a.CommandBytes + a.KeptBytes + int64(len(a.Puts))*mvcc.PutOverheadBytes
 }
 
-// EstimateGrowth is Addition.EstimateGrowth, or 0 for another command.
-func (c Command) EstimateGrowth() int64 {
-	var puts [4]mvcc.Put
-	if addition, isAddition := c.ParseAddition(puts[:0]); isAddition {
-		return addition.EstimateGrowth()
-	}
-	return 0
+// MeasureKeptValues adds the values that puts with ignore_value repeat to a. Their sizes may differ between members.
+func (a *Addition) MeasureKeptValues(store *mvcc.Store) {
+	a.KeptBytes += store.MeasureKeptValues(a.Puts)
 }
 
 // VisitMismatchedAdditions calls visit for each Addition in entry, unless member proposed that. visit must not retain it.

@@ -50,6 +50,17 @@ func (m *Machine) setAlarm(alarm Alarm, isActive bool) []Alarm {
 	return []Alarm{alarm}
 }
 
+// ParseDisarm reports whether c clears an alarm, and which.
+func (c Command) ParseDisarm() (alarm Alarm, isDisarm bool) {
+	kind, payload := c.splitKind()
+	if kind != kindAlarm {
+		return Alarm{}, false
+	}
+	reader := wire.NewReader(payload)
+	isActive := reader.Bool()
+	return readAlarm(reader), !isActive
+}
+
 func appendAlarm(destination []byte, alarm Alarm) []byte {
 	return binary.AppendVarint(binary.LittleEndian.AppendUint64(destination, alarm.MemberID), int64(alarm.Type))
 }

@@ -28,18 +28,20 @@ const (
 
 // growthWindow bounds what the proposals that precede a NOSPACE alarm can still add.
 type growthWindow struct {
-	// unparsedBytes sums the lengths of the commands that were admitted without an
+	// unparsedBytes sums the lengths of the commands that were admitted without their
 	// estimate. Up to maxUnparsedBytes of them fit a second window, whatever they contain.
 	unparsedBytes    atomic.Int64
 	maxUnparsedBytes int64
 	budget           *admission.ByteBudget
 	// isPaused makes puts and grants wait, until disk space is freed or the alarm is raised.
 	isPaused atomic.Bool
+	keptKeys keptKeyCounters
 }
 
 // growthReservation is one command's part of a growthWindow.
 type growthReservation struct {
 	unparsedBytes, growthBytes int64
+	keptKeys                   keptKeys
 }
 
 func newGrowthWindow(limit mvcc.Usage) *growthWindow {
@@ -47,24 +49,29 @@ func newGrowthWindow(limit mvcc.Usage) *growthWindow {
 	return &growthWindow{maxUnparsedBytes: windowBytes / maxGrowthFactor, budget: admission.NewByteBudget(windowBytes)}
 }
 
-// reserve never makes a command of up to maxExemptBytes wait that is no state.Addition.
-func (w *growthWindow) reserve(ctx context.Context, command state.Command) (growthReservation, error) {
+// reserve takes a nil addition for a command that is none, and never makes such a command of up to maxExemptBytes wait.
+func (w *growthWindow) reserve(ctx context.Context, command state.Command, addition *state.Addition) (growthReservation, error) {
 	length := int64(len(command))
-	if length <= w.maxUnparsedBytes && !w.isPaused.Load() {
+	var reserved growthReservation
+	if addition != nil {
+		reserved.keptKeys, reserved.growthBytes = w.keptKeys.addPuts(addition)
+		reserved.growthBytes += addition.EstimateGrowth()
+	}
+	if length <= w.maxUnparsedBytes && reserved.keptKeys == nil && !w.isPaused.Load() {
 		if w.unparsedBytes.Add(length) <= w.maxUnparsedBytes {
 			return growthReservation{unparsedBytes: length}, nil
 		}
 		w.unparsedBytes.Add(-length)
 	}
-	growthBytes := command.EstimateGrowth()
 	if length > maxExemptBytes {
 		// The log entry takes disk space even if the command stores nothing.
-		growthBytes = max(growthBytes, length)
+		reserved.growthBytes = max(reserved.growthBytes, length)
 	}
-	if growthBytes > 0 && (w.isPaused.Load() || !w.budget.TryReserve(growthBytes)) && w.waitAndReserve(ctx, growthBytes) != nil {
+	if growthBytes := reserved.growthBytes; growthBytes > 0 && (w.isPaused.Load() || !w.budget.TryReserve(growthBytes)) && w.waitAndReserve(ctx, growthBytes) != nil {
+		reserved.keptKeys.release()
 		return growthReservation{}, rpctypes.ErrGRPCRequestTooManyRequests
 	}
-	return growthReservation{growthBytes: growthBytes}, nil
+	return reserved, nil
 }
 
 func (w *growthWindow) waitAndReserve(ctx context.Context, growthBytes int64) error {
@@ -80,6 +87,7 @@ func (w *growthWindow) waitAndReserve(ctx context.Context, growthBytes int64) er
 }
 
 func (w *growthWindow) release(reserved growthReservation) {
+	reserved.keptKeys.release()
 	if reserved.growthBytes > 0 {
 		w.budget.Release(reserved.growthBytes)
 	} else {

@@ -23,14 +23,16 @@ type commandAdmission struct {
 // admitCommand applies the limits and NOSPACE to command, and reserves its growth. It rejects what the applier
 // would reject, because the log entry alone would take disk space. Unless it fails, releaseCommand must follow.
 func (n *node) admitCommand(ctx context.Context, command state.Command) (admitted commandAdmission, err error) {
-	admitted.growth, err = n.growth.reserve(ctx, command)
-	if err != nil || n.machine.GetLimits() == nil && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) {
-		return admitted, err
-	}
 	var puts [4]mvcc.Put
 	addition, isAddition := command.ParseAddition(puts[:0])
 	if !isAddition {
-		return admitted, nil
+		admitted.growth, err = n.growth.reserve(ctx, command, nil)
+		return admitted, err
+	}
+	addition.MeasureKeptValues(n.machine.Store())
+	admitted.growth, err = n.growth.reserve(ctx, command, &addition)
+	if err != nil || n.machine.GetLimits() == nil && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) && admitted.growth.keptKeys == nil {
+		return admitted, err
 	}
 	err = n.admitAddition(ctx, &addition, &admitted)
 	if errors.Is(err, limit.ErrExceeded) || errors.Is(err, rpctypes.ErrGRPCNoSpace) {
@@ -50,6 +52,11 @@ func (n *node) admitCommand(ctx context.Context, command state.Command) (admitte
 // admitAddition sets the other fields of admitted, unless it fails.
 func (n *node) admitAddition(ctx context.Context, addition *state.Addition, admitted *commandAdmission) error {
 	if err := n.machine.CheckCounts(addition); err != nil {
+		return err
+	}
+	// The values may have grown during a wait.
+	addition.MeasureKeptValues(n.machine.Store())
+	if err := n.checkKeptValues(addition.KeptBytes); err != nil {
 		return err
 	}
 	meters := n.quota.limits.getMeters()
@@ -110,6 +117,7 @@ func (q *quota) countMismatchedAdditions(entry *raft.Entry) {
 	}
 	now := n.getTime()
 	state.VisitMismatchedAdditions(entry, n.identity.ID, func(addition *state.Addition) {
+		addition.MeasureKeptValues(n.machine.Store())
 		meters.recordMismatchedAddition(now, addition)
 		if hasAlarm {
 			q.reserve.recordMismatchedAddition(now, addition)

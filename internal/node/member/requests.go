@@ -102,6 +102,10 @@ func (m *Member) Propose(ctx context.Context, command state.Command) (state.Resu
 	if err := n.checkCommandSize(command); err != nil {
 		return state.Result{}, err
 	}
+	if alarm, isDisarm := command.ParseDisarm(); isDisarm && n.quota.isFutileDisarm(ctx, alarm) {
+		n.logger.Warn("NOSPACE stays after a disarm, because the members are still full; delete keys and compact first")
+		return state.Result{Revision: n.machine.Store().Revision(), Alarms: []state.Alarm{alarm}}, nil
+	}
 	admitted, err := n.admitCommand(ctx, command)
 	if err != nil {
 		return state.Result{}, err

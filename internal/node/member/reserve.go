@@ -132,8 +132,7 @@ func (r *reserve) measureGrowth(write *reserveWrite, addition *state.Addition) (
 		previous, isLive := r.machine.Store().GetKeySize(put.Key)
 		switch growthBytes := max(put.Size.ValueBytes-previous.ValueBytes, 0); {
 		case put.KeepsValue:
-			// The new version counts the value again.
-			write.cost += previous.StoredBytes
+			// The cost has its value, which does not grow.
 		case isLive && growthBytes <= maxValueGrowthBytes:
 			write.growthBytes += growthBytes
 		case isLive && write.tier == &r.ordinary:
