@@ -47,6 +47,7 @@ type node struct {
 	startStatus raft.Status
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
+	location         locationState
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -80,6 +81,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
 		isRepair: store.GetQuarantineReason() != "",
 	}
+	n.location.listed = formation.NewLocation(identity)
 	n.backPressure.stepFinished = make(chan struct{}, 1)
 	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
@@ -119,13 +121,13 @@ func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
 
 // run starts the goroutines, and releases everything after Stop. Their errors go to fail.
 func (n *node) run() {
-	n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
+	n.confirmLocation()
 	var workers sync.WaitGroup
 	scrubber := valueScrubber{n.machine.Store(), n.logger}
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
-		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory,
+		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.monitorLocation,
 		scrubber.run, scrubber.verifySkippedValues,
 	} {
 		workers.Go(func() {

@@ -70,6 +70,7 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 			if err := n.checkMismatchedDial(dial, dialerIDs); err != nil {
 				return err
 			}
+			n.confirmLocation()
 		case <-ctx.Done():
 			return nil
 		}
@@ -79,10 +80,11 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 // checkMismatchedDial stops an erased initial member, an outdated single voter, and a member on another
 // machine's directory. dialerIDs collects the members of a previous cluster.
 func (n *node) checkMismatchedDial(dial transport.MismatchedDial, dialerIDs map[uint64]bool) error {
+	dialer, hasName := n.member.identifyDialer(dial)
+	n.recordDial(dialer, dial.ExpectedID)
 	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
 		return n.checkDeferredDial(dial)
 	}
-	dialer, hasName := n.member.identifyDialer(dial)
 	if err := n.checkDialOfPredecessor(dialer); err != nil {
 		return err
 	}

@@ -149,7 +149,7 @@ func (m *Member) describeState() Status {
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
-	status.Recovery, status.Errors = core.Recovery.String(), append(status.Errors, describeRecovery(core)...)
+	status.Recovery, status.Errors = core.Recovery.String(), slices.Concat(status.Errors, n.describeLocation(), describeRecovery(core))
 	for _, alarm := range n.machine.Alarms() {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}

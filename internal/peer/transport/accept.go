@@ -73,6 +73,7 @@ func (t *Transport) serveConnection(socket *peerSocket, serverTLS *tls.Config) {
 // acceptRequest completes the handshake, or returns a Rejection unsent.
 func (t *Transport) acceptRequest(socket *peerSocket, stream net.Conn, request *handshakeRequest) error {
 	if request.purpose == purposeQuery {
+		t.queriedURLs.addDigest(request.clusterID)
 		response := t.respondToQuery(request)
 		if response == nil {
 			return RejectionUnavailable

@@ -255,7 +255,7 @@ func Query(ctx context.Context, peerURL string, clientTLS *tls.Config) ([]byte, 
 }
 
 func (d peerDialer) queryURL(ctx context.Context, peerURL string, request handshakeRequest) (reply []byte, err error) {
-	request.purpose = purposeQuery
+	request.purpose, request.clusterID = purposeQuery, computeURLDigest(peerURL)
 	err = d.dialURL(ctx, peerURL, func(socket *peerSocket, stream net.Conn) error {
 		defer socket.Close()
 		response, err := exchangeHandshake(stream, &request)

@@ -52,6 +52,7 @@ type Transport struct {
 
 	hasCreatedLink atomic.Bool
 	dialerSockets  dialerSockets
+	queriedURLs    queriedURLs
 
 	mismatchedDials chan MismatchedDial
 	tunnelPackets   chan tunnelPacket

@@ -1,0 +1,62 @@
+package formation
+
+import (
+	"cmp"
+	"slices"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// Location has the peer URLs that the latest known membership lists for one member.
+// A copy of a data directory has the member's ID and keys, so only its address distinguishes it from the original.
+type Location struct {
+	clusterID, id uint64
+	// writeEnd and index are those of the description from which PeerURLs is.
+	writeEnd raft.LogEnd
+	index    uint64
+
+	PeerURLs []string
+}
+
+// NewLocation returns the location of the formed member own, according to its own description.
+func NewLocation(own Identity) Location {
+	location := Location{clusterID: own.ClusterID, id: own.ID}
+	location.Update(own)
+	return location
+}
+
+// findPeerURLs returns the member's peer URLs in description, or nil if that is of another cluster or lacks the member.
+func (l *Location) findPeerURLs(description Identity) []string {
+	if !description.IsFormed || description.ClusterID != l.clusterID {
+		return nil
+	}
+	if member := description.Position.Configuration.FindMember(l.id); member != nil {
+		return member.PeerURLs
+	}
+	return nil
+}
+
+// Update takes PeerURLs from description, which can be any member's, unless its log is an earlier one.
+func (l *Location) Update(description Identity) {
+	order := cmp.Compare(description.Position.Index, l.index)
+	// An importing member, a new one and release 0.4.0 report no term.
+	if description.WriteEnd.Term != 0 && l.writeEnd.Term != 0 {
+		order = cmp.Or(cmp.Compare(description.WriteEnd.Term, l.writeEnd.Term), order)
+	}
+	if peerURLs := l.findPeerURLs(description); peerURLs != nil && order >= 0 {
+		l.writeEnd, l.index, l.PeerURLs = description.WriteEnd, description.Position.Index, peerURLs
+	}
+}
+
+// ListDialedURLs returns the URLs at one of which dialer has reached the process that it took for expectedID, or nil if that is another member.
+func (l *Location) ListDialedURLs(dialer Identity, expectedID uint64) []string {
+	if expectedID != l.id {
+		return nil
+	}
+	return l.findPeerURLs(dialer)
+}
+
+// IsConfirmedBy reports whether a process at an unknown one of dialedURLs is at one of PeerURLs.
+func (l *Location) IsConfirmedBy(dialedURLs []string) bool {
+	return len(dialedURLs) > 0 && !slices.ContainsFunc(dialedURLs, func(url string) bool { return !slices.Contains(l.PeerURLs, url) })
+}

@@ -1,0 +1,55 @@
+package formation
+
+import (
+	"slices"
+	"testing"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+func describeLocation(clusterID, term, index uint64, peerURLs ...string) Identity {
+	configuration := raft.NewConfiguration([]raft.Member{{ID: 1, PeerURLs: peerURLs}})
+	return Identity{
+		ID: 1, ClusterID: clusterID, IsFormed: true, WriteEnd: raft.LogEnd{Term: term, Index: index},
+		Position: raft.Position{Index: index, Configuration: configuration},
+	}
+}
+
+func TestLocationFollowsLatestLogOfItsCluster(t *testing.T) {
+	for name, test := range map[string]struct {
+		description Identity
+		expectedURL string
+	}{
+		"longer log":                {describeLocation(7, 2, 11, "other"), "other"},
+		"shorter log":               {describeLocation(7, 2, 9, "other"), "own"},
+		"shorter log of later term": {describeLocation(7, 3, 9, "other"), "other"},
+		"longer log of an old term": {describeLocation(7, 1, 11, "other"), "own"},
+		"longer log without a term": {describeLocation(7, 0, 11, "other"), "other"},
+		"another cluster":           {describeLocation(8, 3, 11, "other"), "own"},
+		"no description":            {Identity{}, "own"},
+	} {
+		location := NewLocation(describeLocation(7, 2, 10, "own"))
+		location.Update(test.description)
+		if !slices.Equal(location.PeerURLs, []string{test.expectedURL}) {
+			t.Errorf("%s: PeerURLs is %q, expected %q", name, location.PeerURLs, test.expectedURL)
+		}
+	}
+}
+
+func TestOnlyDialOfListedURLsConfirmsLocation(t *testing.T) {
+	location := NewLocation(describeLocation(7, 2, 10, "first", "second"))
+	for name, test := range map[string]struct {
+		dialer      Identity
+		expectedID  uint64
+		isConfirmed bool
+	}{
+		"listed URL":      {describeLocation(7, 2, 9, "second"), 1, true},
+		"also former URL": {describeLocation(7, 2, 9, "second", "former"), 1, false},
+		"another member":  {describeLocation(7, 2, 9, "second"), 2, false},
+		"another cluster": {describeLocation(8, 2, 9, "second"), 1, false},
+	} {
+		if isConfirmed := location.IsConfirmedBy(location.ListDialedURLs(test.dialer, test.expectedID)); isConfirmed != test.isConfirmed {
+			t.Errorf("%s: IsConfirmedBy is %t, expected %t", name, isConfirmed, test.isConfirmed)
+		}
+	}
+}

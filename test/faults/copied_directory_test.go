@@ -1,0 +1,192 @@
+package faults
+
+import (
+	"context"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/testcert"
+	"steadykv.example/steadykv/test/harness"
+)
+
+const (
+	unlistedURLText = "do not lead to this process"
+	sessionText     = "established TCP streaming connection"
+)
+
+// copyMember returns a stopped member with the name and a copy of the directory of original, at other URLs.
+// Its --initial-cluster lists only itself. original must be stopped. The copy is appended to cluster.Members.
+func copyMember(t *testing.T, cluster *harness.Cluster, original *harness.Member) *harness.Member {
+	t.Helper()
+	copied, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	copied.Name, copied.InitialClusterState = original.Name, "new"
+	copied.InitialCluster = copied.Name + "=" + copied.PeerURL
+	harness.RequireNoError(t, os.CopyFS(copied.DataDirectory, os.DirFS(original.DataDirectory)))
+	return copied
+}
+
+// requireNoSession starts copied, sends it a delete of key, and requires that it has connected to no peer.
+func requireNoSession(t *testing.T, cluster *harness.Cluster, copied *harness.Member, key string) {
+	t.Helper()
+	warningCount := cluster.CountInLog(copied, unlistedURLText)
+	startWithoutWaiting(t, copied)
+	harness.WaitUntil(t, "the copy waits or connects", func() bool {
+		return cluster.CountInLog(copied, unlistedURLText) > warningCount || cluster.CountInLog(copied, sessionText) > 0
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	// Only the copy of a single voter can apply it.
+	_, _ = cluster.NewClient(copied).Delete(ctx, key)
+	if cluster.CountInLog(copied, sessionText) > 0 {
+		t.Fatal("the copy has a session with a member of the original's cluster")
+	}
+	cluster.WaitForError(copied, unlistedURLText)
+}
+
+func updatePeerURL(t *testing.T, cluster *harness.Cluster, id uint64, peerURL string, endpoints ...*harness.Member) {
+	t.Helper()
+	client := cluster.NewClient(endpoints...)
+	harness.WaitUntil(t, "the peer URL is updated", func() bool {
+		_, err := client.MemberUpdate(harness.NewContext(t), id, []string{peerURL})
+		return err == nil
+	})
+}
+
+func TestCopiedDirectoryGetsNoSession(t *testing.T) {
+	t.Parallel()
+	for name, configureCopy := range map[string]func(copied, original *harness.Member){
+		"flags that list only the copy": func(_, _ *harness.Member) {},
+		"flags that list the original's peers": func(copied, original *harness.Member) {
+			copied.InitialCluster = strings.Replace(original.InitialCluster, original.PeerURL, copied.PeerURL, 1)
+		},
+		"the original's flags": func(copied, original *harness.Member) {
+			copied.InitialCluster = original.InitialCluster
+			copied.Arguments = append(copied.Arguments, "--initial-advertise-peer-urls="+original.PeerURL)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+			putKey(t, cluster, "kept", cluster.Members...)
+			original := cluster.ListOthers(cluster.WaitForLeader())[0]
+			original.Kill()
+			copied := copyMember(t, cluster, original)
+			configureCopy(copied, original)
+			requireNoSession(t, cluster, copied, "kept")
+			copied.Kill()
+
+			cluster.StartMembers(original)
+			requireNoSession(t, cluster, copied, "kept")
+			requireKey(t, cluster, "kept", cluster.ListOthers(copied)...)
+		})
+	}
+}
+
+func TestCopiedReplicaGetsNoSession(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithReplicas(t, 1)
+	putKey(t, cluster, "kept", cluster.Members...)
+	cluster.Replicas[0].Kill()
+	copied := copyMember(t, cluster, cluster.Replicas[0])
+	copied.JoinEndpoints = cluster.Replicas[0].JoinEndpoints
+	requireNoSession(t, cluster, copied, "kept")
+	requireKey(t, cluster, "kept", cluster.ListOthers(copied)...)
+}
+
+func TestMovedSingleVoterServesAndReachesItsReplicaAfterUpdate(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 1, nil))
+	original, replica := cluster.Members[0], cluster.Replicas[0]
+	putKey(t, cluster, "kept", replica)
+	id := cluster.GetMemberID(original)
+	original.Kill()
+	moved := copyMember(t, cluster, original)
+	requireNoSession(t, cluster, moved, "other")
+	requireKey(t, cluster, "kept", moved)
+	updatePeerURL(t, cluster, id, moved.PeerURL, moved)
+	putKey(t, cluster, "new", moved)
+	requireKey(t, cluster, "new", replica)
+}
+
+func TestMovedMemberJoinsAfterUpdateAndItsFormerDirectoryDoesNot(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Authority: testcert.NewAuthority(t)})
+	putKey(t, cluster, "kept", cluster.Members...)
+	original := cluster.ListOthers(cluster.WaitForLeader())[0]
+	id, others := cluster.GetMemberID(original), cluster.ListOthers(original)
+	original.Kill()
+	moved, former := copyMember(t, cluster, original), copyMember(t, cluster, original)
+	requireNoSession(t, cluster, moved, "kept")
+	// The flags do not have this name.
+	updatePeerURL(t, cluster, id, strings.Replace(moved.PeerURL, "127.0.0.1", "localhost", 1), others...)
+	requireKey(t, cluster, "kept", moved)
+
+	// Its log lacks the update.
+	former.PeerURL, former.InitialCluster = original.PeerURL, original.InitialCluster
+	requireNoSession(t, cluster, former, "kept")
+	requireKey(t, cluster, "kept", moved)
+}
+
+func TestMemberExitsOnceItRunsAtItsUpdatedURL(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	original := cluster.ListOthers(cluster.WaitForLeader())[0]
+	original.Kill()
+	moved := copyMember(t, cluster, original)
+	cluster.StartMembers(original)
+	updatePeerURL(t, cluster, cluster.GetMemberID(original), moved.PeerURL, original)
+	putKey(t, cluster, "kept", original)
+	startWithoutWaiting(t, moved)
+	waitForExitMessage(t, cluster, original, "where another process runs it")
+	requireKey(t, cluster, "kept", moved)
+}
+
+func TestCopiesOfAllMembersContinueWithForcedCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	putKey(t, cluster, "kept", cluster.Members...)
+	leader := cluster.WaitForLeader()
+	cluster.WaitForStatus(leader, "has synced its log", func(status harness.Status) bool { return status.DurableIndex >= status.CommitIndex })
+	cluster.Kill()
+	var copies []*harness.Member
+	for _, original := range append([]*harness.Member{leader}, cluster.ListOthers(leader)...) {
+		copies = append(copies, copyMember(t, cluster, original))
+	}
+	cluster.StartMembers(cluster.ListOthers(copies...)...)
+	for _, copied := range copies {
+		copied.InitialCluster = localcluster.FormatInitialCluster(copies)
+	}
+	startWithoutWaiting(t, copies[1:]...)
+	requireNoSession(t, cluster, copies[0], "kept")
+
+	cluster.Kill()
+	copies[0].Arguments = append(copies[0].Arguments, "--force-new-cluster")
+	cluster.StartMembers(copies[0])
+	requireKey(t, cluster, "kept", copies[0])
+}
+
+func TestMembersWithWildcardListenersAndHostNamesRestart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.NewCluster(t, harness.Options{MemberCount: 3})
+	for _, member := range cluster.Members {
+		parsed, err := url.Parse(member.PeerURL)
+		harness.RequireNoError(t, err)
+		member.Arguments = append(member.Arguments, "--listen-peer-urls=http://"+net.JoinHostPort("0.0.0.0", parsed.Port()))
+		member.PeerURL = "http://" + net.JoinHostPort("localhost", parsed.Port())
+	}
+	for _, member := range cluster.Members {
+		member.InitialCluster = localcluster.FormatInitialCluster(cluster.Members)
+	}
+	cluster.StartMembers(cluster.Members...)
+	putKey(t, cluster, "kept", cluster.Members...)
+	cluster.Kill()
+	cluster.StartMembers(cluster.Members...)
+	requireKey(t, cluster, "kept", cluster.Members...)
+}
