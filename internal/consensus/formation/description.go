@@ -16,7 +16,8 @@ const descriptionVersion = 2
 //
 //	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
 //	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64 |
-//	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64
+//	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64 |
+//	after release 0.5.0: URL listings
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -29,7 +30,8 @@ func AppendDescription(destination []byte, identity Identity) []byte {
 		return destination
 	}
 	destination = appendUint64s(appendSuccession(destination, identity.Succession), uint64(identity.SuccessionAge), uint64(identity.ServingDuration))
-	return appendUint64s(append(destination, byte(identity.InitialCopyLimit)), identity.WriteEnd.Index, identity.WriteEnd.Term)
+	destination = appendUint64s(append(destination, byte(identity.InitialCopyLimit)), identity.WriteEnd.Index, identity.WriteEnd.Term)
+	return AppendURLListings(destination, identity.URLListings)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -52,6 +54,9 @@ func DecodeDescription(data []byte) (Identity, error) {
 		identity.SuccessionAge, identity.ServingDuration = time.Duration(reader.Uint64()), time.Duration(reader.Uint64())
 		identity.InitialCopyLimit = raft.CopyLimit(reader.Byte())
 		identity.WriteEnd = raft.LogEnd{Index: reader.Uint64(), Term: reader.Uint64()}
+	}
+	if reader.Remaining() > 0 {
+		identity.URLListings = ReadURLListings(reader)
 	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)

@@ -53,6 +53,8 @@ type Identity struct {
 	InitialCopyLimit raft.CopyLimit
 	// WriteEnd is raft.Status.WriteEnd. It is zero during an import, and until the log is loaded.
 	WriteEnd raft.LogEnd
+	// URLListings is nil up to release 0.5.0.
+	URLListings URLListings
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -1,6 +1,7 @@
 package formation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,8 +36,7 @@ func (i Identity) Replaces(other Identity) bool {
 	if !i.IsFormed || !other.IsFormed || i.ClusterID == other.ClusterID {
 		return false
 	}
-	isMember := func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil }
-	if !slices.ContainsFunc(i.Succession.Replaced, isMember) {
+	if !i.hasTakenURLOf(other) {
 		return false
 	}
 	// A generation is random, so a cluster that knows one is later, whatever the clocks were.
@@ -45,6 +45,14 @@ func (i Identity) Replaces(other Identity) bool {
 		return knowsOther
 	}
 	return i.Succession.Epoch > other.Succession.Epoch
+}
+
+// hasTakenURLOf reports whether i's cluster was restored or reinstated at a peer URL of other's.
+// A restore does not know the members that were added or moved after its backup, so other's own record of that URL counts too.
+func (i Identity) hasTakenURLOf(other Identity) bool {
+	isMember := func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil }
+	return slices.ContainsFunc(i.Succession.Replaced, isMember) ||
+		i.StateDigest != 0 && other.URLListings.listedBefore(cmp.Or(i.FirstConfiguration, i.Position.Configuration), i.Succession.Epoch)
 }
 
 func (i Identity) knowsGeneration(other Identity) bool {
@@ -98,6 +106,9 @@ func (s Survey) FindReplacement() *Identity {
 	// A member that was down can lack a removal or a reinstatement.
 	cluster := *s.Own.FindNewestResponse(members)
 	cluster.Succession = s.Own.MergeSuccessions(members)
+	for _, member := range members {
+		cluster.URLListings = cluster.URLListings.Merge(member.URLListings)
+	}
 	isServing := slices.ContainsFunc(members, func(member Identity) bool { return member.IsServing })
 	isReinstating := s.Reinstatement.Epoch != 0
 	// An equal ID is too little here, because a developer runs unrelated clusters at one URL in turn.

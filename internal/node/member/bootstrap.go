@@ -70,6 +70,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 		n := newNode(m, store, recorded, restored, false)
+		n.loadURLListings()
 		// No response may precede the node, because a single voter relies on the first one that it gets.
 		m.loadedNode.Store(n)
 		m.identity.Store(&recorded)
@@ -135,7 +136,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		return nil
 	}
 	identity := *recorded
-	identity.InitialCopyLimit, identity.WriteEnd = m.config.InitialCopyLimit, raft.LogEnd{}
+	identity.InitialCopyLimit, identity.WriteEnd, identity.URLListings = m.config.InitialCopyLimit, raft.LogEnd{}, nil
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.config.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
 	lineage := m.lineage.current.Load()
@@ -149,7 +150,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {
 			position = n.machine.Applied()
 		}
-		identity.CommitIndex = status.CommitIndex
+		identity.CommitIndex, identity.URLListings = status.CommitIndex, n.network.history.getListings()
 		if !status.IsImporting {
 			identity.WriteEnd = status.WriteEnd
 		}

@@ -1,0 +1,55 @@
+package formation
+
+import (
+	"maps"
+	"testing"
+	"time"
+)
+
+func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
+	restoreTime := formationTime.Add(time.Hour)
+	for name, test := range map[string]struct {
+		ownOffset, peerOffset  time.Duration
+		isRestored, isReplaced bool
+	}{
+		"listed before the restore": {-time.Minute, -time.Minute, true, true},
+		"only a peer knew in time":  {time.Minute, -time.Minute, true, true},
+		"only this member knew":     {-time.Minute, time.Minute, true, true},
+		"listed after the restore":  {time.Minute, time.Minute, true, false},
+		"new, empty cluster":        {-time.Minute, -time.Minute, false, false},
+	} {
+		earlier := createCluster(t, listPeers(3), 1, false, nil, formationTime)
+		own, peer := earlier[1], earlier[2]
+		peer.Position.Index++
+		for member, offset := range map[*Identity]time.Duration{&own: test.ownOffset, &peer: test.peerOffset} {
+			// The restore does not know this ID.
+			FindByPeerURLs(member.Position.Configuration, earlier[0].getPeerURLs()).ID++
+			member.URLListings = member.URLListings.Update(member.Position.Configuration, restoreTime.Add(offset))
+		}
+		later := createCluster(t, listPeers(1), 2, test.isRestored, nil, restoreTime)[0]
+		later.URLListings = later.URLListings.Update(later.Position.Configuration, restoreTime)
+		if isReplaced := (Survey{Own: own, Responses: []Identity{peer, later}}).FindReplacement() != nil; isReplaced != test.isReplaced {
+			t.Errorf("%s: the earlier cluster stops: %t, expected %t", name, isReplaced, test.isReplaced)
+		}
+		if own.Replaces(later) {
+			t.Errorf("%s: the earlier cluster replaces the later one", name)
+		}
+	}
+}
+
+func TestURLThatIsListedAgainGetsNewTime(t *testing.T) {
+	three, two := createIdentity(t, listPeers(3), 0, 1, 0), createIdentity(t, listPeers(2), 0, 1, 0)
+	later := formationTime.Add(time.Hour)
+	listings := URLListings{}.Update(three.Position.Configuration, formationTime).Update(two.Position.Configuration, later).Update(three.Position.Configuration, later)
+	epoch := NewSuccession(later).Epoch
+	last := createIdentity(t, listPeers(3)[2:], 0, 1, 0)
+	if !listings.listedBefore(two.Position.Configuration, epoch) || listings.listedBefore(last.Position.Configuration, epoch) {
+		t.Errorf("the listings are %v, expected only the third URL at %d", listings, epoch)
+	}
+
+	description := createCluster(t, listPeers(3), 1, false, nil, formationTime)[0]
+	description.URLListings = listings
+	if decoded, err := DecodeDescription(AppendDescription(nil, description)); err != nil || !maps.Equal(decoded.URLListings, listings) {
+		t.Errorf("the decoded listings are %v with error %v, expected %v", decoded.URLListings, err, listings)
+	}
+}

@@ -1,0 +1,50 @@
+package backup_test
+
+import (
+	"errors"
+	"testing"
+
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/test/harness"
+)
+
+func TestRestoreStopsClusterWhoseMembershipChangedAfterBackup(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"added again", "moved"} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+			changed, others := cluster.Members[0], cluster.Members[1:3]
+			cluster.MoveLeader(others[0])
+			path, id, client := saveSnapshot(t, cluster), cluster.GetMemberID(changed), cluster.NewClient(others...)
+			changed.Kill()
+			if change == "moved" {
+				spare, err := cluster.NewMember()
+				harness.RequireNoError(t, err)
+				changed.PeerURL = spare.PeerURL
+				_, err = client.MemberUpdate(harness.NewContext(t), id, []string{changed.PeerURL})
+				harness.RequireNoError(t, err)
+			} else {
+				harness.WaitUntil(t, "the member is removed", func() bool {
+					_, err := client.MemberRemove(harness.NewContext(t), id)
+					return err == nil
+				})
+				_, err := client.MemberAdd(harness.NewContext(t), []string{changed.PeerURL})
+				harness.RequireNoError(t, errors.Join(err, changed.Erase()))
+			}
+			changed.InitialCluster, changed.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members[:3]), "existing"
+			cluster.StartMembers(changed)
+			putOnAll(t, cluster, "lost")
+			for _, member := range others {
+				harness.RequireNoError(t, member.Terminate(harness.Timeout))
+			}
+			harness.RequireNoError(t, changed.Erase())
+			cluster.ReinstallMachine(changed)
+
+			restoreAsCluster(t, path, changed)
+			cluster.StartMembers(changed)
+			requireRejectedStart(t, cluster, replacedText, others...)
+			requireServing(t, cluster, changed)
+		})
+	}
+}
