@@ -99,8 +99,13 @@ func joinAsReplica(ctx context.Context, flags *clientFlags, settings *config.Con
 	}
 	settings.InitialCluster, settings.HasOutdatedInitialCluster = []config.Peer{self}, false
 	for _, member := range members {
+		peer := config.Peer{Name: member.Name, PeerURLs: member.PeerURLs}
+		if peer.Name == self.Name {
+			// The name selects this member's own entry.
+			peer.Name = ""
+		}
 		if !member.IsLearner {
-			settings.InitialCluster = append(settings.InitialCluster, config.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+			settings.InitialCluster = append(settings.InitialCluster, peer)
 		}
 	}
 	return wait.Sleep(ctx, computeJoinDelay(members))
