@@ -1,8 +1,8 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
-	"os"
 )
 
 // LoadMembership reads the sources that Load reads, for a restore. arguments take
@@ -21,11 +21,8 @@ func LoadMembership(arguments, environment []string) (*Config, error) {
 	if err := p.parseArguments(arguments); err != nil {
 		return nil, err
 	}
-	// Restore scripts expect etcd's default. The server prefers that directory, so it must not appear beside NAME.steadykv.
-	if _, err := os.Stat(p.Name + ".steadykv"); p.DataDirectory == "" && err != nil {
-		p.DataDirectory = p.Name + ".etcd"
-	}
-	p.setDefaultDataDirectory()
+	// Restore scripts expect etcd's default.
+	p.DataDirectory = cmp.Or(p.DataDirectory, selectDataDirectory(p.Name, etcdSuffix))
 	if err := p.validateCluster(); err != nil {
 		return nil, err
 	}

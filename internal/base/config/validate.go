@@ -25,7 +25,7 @@ const requestBytesLimit = 32 << 20
 // validate applies the defaults that depend on other flags and reports every problem.
 func (p *parser) validate() error {
 	p.applyDefaults()
-	p.setDefaultDataDirectory()
+	p.DataDirectory = cmp.Or(p.DataDirectory, selectDataDirectory(p.Name, ownSuffix))
 	clusterErr := p.validateCluster()
 	p.applyFeatureGates()
 	p.setPeerLocalAddress()
@@ -40,16 +40,6 @@ func (p *parser) validate() error {
 		p.validateDiagnostics(), p.validateLogRotation(), p.validateReusedPorts(),
 		p.validateTLS(),
 	)
-}
-
-func (p *parser) setDefaultDataDirectory() {
-	if p.DataDirectory == "" {
-		p.DataDirectory = p.Name + ".steadykv"
-		// Opening etcd's default directory explains the import, instead of starting empty beside it.
-		if _, err := os.Stat(p.Name + ".etcd"); err == nil {
-			p.DataDirectory = p.Name + ".etcd"
-		}
-	}
 }
 
 func (p *parser) validateClientURLs() error {
