@@ -102,6 +102,7 @@ func printStatus(output io.Writer, responses []endpointStatus, isJSON, shouldCle
 		writeMembers(&text, view, responses)
 	}
 	writeNotes(&text, responses)
+	writeLogEnds(&text, responses)
 	_, err := io.WriteString(output, text.String())
 	return err
 }
@@ -289,9 +290,6 @@ func writeNotes(output io.Writer, responses []endpointStatus) {
 			subject, notes = status.Name, append([]string{status.ModeReason, status.CatchUp}, status.Errors...)
 			if len(status.Members) == 0 {
 				notes = append(notes, status.Phase)
-			}
-			if status.Recovery != "" && status.LogEnd.Index != 0 {
-				notes = append(notes, fmt.Sprintf("the log ends at term %d, index %d", status.LogEnd.Term, status.LogEnd.Index))
 			}
 		}
 		for _, note := range notes {

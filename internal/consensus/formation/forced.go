@@ -13,6 +13,7 @@ import (
 //	runs a later, restored cluster          stops
 //	is about to form one                    waits
 //	runs with a later log, by term first    waits
+//	is loading or paused                    waits
 //
 // Each forced member answers queries before it sends any. So of two that reach each other, at most one forms a cluster.
 

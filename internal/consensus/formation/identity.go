@@ -51,7 +51,7 @@ type Identity struct {
 	ServingDuration time.Duration
 	// InitialCopyLimit is the --initial-disk-copies of the process.
 	InitialCopyLimit raft.CopyLimit
-	// WriteEnd is raft.Status.WriteEnd. It is zero during an import, and until the log is loaded.
+	// WriteEnd is that of raft.Core.GetDurableWriteEnd. It is zero during an import, and until the log is loaded.
 	WriteEnd raft.LogEnd
 	// URLListings is nil up to release 0.5.0.
 	URLListings URLListings

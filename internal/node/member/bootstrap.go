@@ -152,7 +152,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		}
 		identity.CommitIndex, identity.URLListings = status.CommitIndex, n.network.history.getListings()
 		if !status.IsImporting {
-			identity.WriteEnd = status.WriteEnd
+			identity.WriteEnd = n.replica.GetDurableWriteEnd()
 		}
 		if position.Index > identity.Position.Index && position.Configuration != nil {
 			identity.Position = position

@@ -192,6 +192,9 @@ func (m *Member) isRemovedPredecessor(clusterID, memberID uint64) bool {
 func (m *Member) markRolledBackDisk(store *storage.Storage, identity formation.Identity, restored *raft.Restored) error {
 	end := findLogEnd(identity.Position.Configuration, restored)
 	record, _ := m.hostRecords.readMembershipRecord()
+	if record.ClusterID == identity.ClusterID {
+		m.guard.recordedMembership.Store(record.Position.Configuration)
+	}
 	if !record.ShowsRollback(identity, end.Configuration, end.Index) {
 		return nil
 	}

@@ -66,10 +66,12 @@ func (q peerQuerier) queryPeer(ctx context.Context, peer formation.Peer) (format
 	}
 	var err error
 	for _, url := range peer.PeerURLs {
-		var response []byte
-		if response, err = query(ctx, url); err == nil {
+		response, queryErr := query(ctx, url)
+		if queryErr == nil {
 			return formation.DecodeDescription(response)
 		}
+		// Any of the URLs can show that the peer runs.
+		err = errors.Join(err, queryErr)
 	}
 	return formation.Identity{}, fmt.Errorf("member %q: %w", peer.Name, err)
 }

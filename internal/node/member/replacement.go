@@ -9,6 +9,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/storage"
 )
@@ -33,6 +34,8 @@ type identityGuard struct {
 	formationWait atomic.Pointer[string]
 	// rollbackWait, unless nil, is why the host record has made the disk stale.
 	rollbackWait atomic.Pointer[string]
+	// recordedMembership is the one that the host record had at the start, unless that was of another cluster.
+	recordedMembership atomic.Pointer[raft.Configuration]
 }
 
 // GetSuccession returns how the member's cluster relates to earlier ones.

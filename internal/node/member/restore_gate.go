@@ -114,13 +114,28 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 
 // checkRemainingMembers is the part of checkPredecessors for --force-new-cluster.
 func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, conflict error) {
-	responses, _ := splitResults(results)
-	for _, response := range responses {
-		isFinal, err := g.member.lineage.current.Load().Forced.CheckRemainingMember(response)
-		if isFinal {
-			return nil, g.member.recordConflict(g.store, err.Error(), formation.Succession{})
+	forced := g.member.lineage.current.Load().Forced
+	if forced.ClusterID == 0 {
+		return nil, nil
+	}
+	var stopped []formation.Peer
+	for _, result := range results {
+		switch {
+		case result.err == nil:
+			isFinal, err := forced.CheckRemainingMember(result.response)
+			if isFinal {
+				return nil, g.member.recordConflict(g.store, err.Error(), formation.Succession{})
+			}
+			waitReason = errors.Join(waitReason, err)
+		case errors.Is(result.err, transport.RejectionUnavailable), errors.Is(result.err, transport.ErrNoResponse):
+			waitReason = errors.Join(waitReason, fmt.Errorf("the log of %s is unknown, because that member is loading or paused; "+
+				"let it start, or stop it, which loses the writes that only it has", formatPeers([]formation.Peer{result.peer})))
+		default:
+			stopped = append(stopped, result.peer)
 		}
-		waitReason = errors.Join(waitReason, err)
+	}
+	if waitReason == nil && stopped != nil {
+		g.member.config.Logger.Warn("the new cluster lacks the writes that only these members have, which do not answer", "members", formatPeers(stopped))
 	}
 	return waitReason, nil
 }

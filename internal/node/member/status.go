@@ -62,12 +62,16 @@ type Status struct {
 	// Recovery says what would restore a quorum: "start_members", "accept_unverified",
 	// "accept_old", "restore" or "stop_member". Errors then names the command.
 	Recovery string `json:"recovery,omitempty"`
-	// LogEnd is the last entry that can hold an acknowledged write. It is zero on a member that cannot be elected.
+	// LogEnd is the last entry that can hold an acknowledged write, and may be only in memory. It is zero on a member that cannot be elected.
 	LogEnd raft.LogEnd `json:"log_end,omitzero"`
+	// DiskLogEnd is the last such entry on the disk, also of a learner. It is nil during an import or a repair, and up to release 0.5.0.
+	DiskLogEnd *raft.LogEnd `json:"disk_log_end,omitempty"`
 	// Errors lists what needs an operator's attention.
 	Errors []string `json:"errors,omitempty"`
 	// Members is in the order of the configuration and includes this member.
 	Members []MemberStatus `json:"members"`
+	// LaterMembers has the members of the host record that the data directory lacks, while there is no leader. Only their IDs, names and client URLs are set.
+	LaterMembers []MemberStatus `json:"later_members,omitempty"`
 }
 
 // Handoff describes a transfer of leadership.
@@ -146,6 +150,10 @@ func (m *Member) describeState() Status {
 	if core.Configuration.IsVoter(n.identity.ID) && !core.IsImporting {
 		status.LogEnd = core.WriteEnd
 	}
+	if !core.IsImporting && (!n.isRepair || core.DiskStatus != raft.DiskStale) {
+		status.DiskLogEnd = new(n.replica.GetDurableWriteEnd())
+	}
+	status.LaterMembers = n.listLaterMembers(core)
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
@@ -180,6 +188,19 @@ func (m *Member) describeState() Status {
 // isLearner is true for a permanent learner and for a voter that awaits promotion.
 func (n *node) isLearner(status raft.Status) bool {
 	return !status.IsPromoted || !status.Configuration.IsVoter(n.identity.ID)
+}
+
+func (n *node) listLaterMembers(status raft.Status) (members []MemberStatus) {
+	recorded := n.guard.recordedMembership.Load()
+	if recorded == nil || status.Leader != 0 || status.DiskStatus == raft.DiskVerified {
+		return nil
+	}
+	for _, member := range recorded.Members {
+		if !n.describeDirectory(status).KnowsMember(member.ID) {
+			members = append(members, MemberStatus{ID: member.ID, Name: member.Name, ClientURLs: member.ClientURLs})
+		}
+	}
+	return members
 }
 
 func (n *node) describeMember(member raft.Member, current *replica.Status) MemberStatus {

@@ -72,6 +72,13 @@ func (r *Replica) GetRaftStatus() raft.Status {
 	return r.status
 }
 
+// GetDurableWriteEnd is that of raft.Core.
+func (r *Replica) GetDurableWriteEnd() raft.LogEnd {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.GetDurableWriteEnd()
+}
+
 // GetStatus returns the state as of the last Step.
 func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()

@@ -30,6 +30,9 @@ const (
 	maxSegmentLimit = 10000
 )
 
+// ErrNoResponse reports a connection that was accepted and not answered before the caller's deadline, as by a paused process.
+var ErrNoResponse = errors.New("the peer accepts connections, but does not respond")
+
 func parsePeerURL(peerURL string) (*url.URL, error) {
 	parsed, err := url.Parse(peerURL)
 	if err != nil {
@@ -179,6 +182,9 @@ func runHandshake(ctx context.Context, socket *peerSocket, stream net.Conn, hand
 	}
 	if err != nil {
 		socket.Close()
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return fmt.Errorf("%w: %w", ErrNoResponse, ctx.Err())
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

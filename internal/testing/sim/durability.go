@@ -55,7 +55,15 @@ func (p *process) recordBacklog(appended ...*appendedEntry) {
 	p.peakBacklogBytes = max(p.peakBacklogBytes, backlogBytes)
 }
 
+// checkDurableEnd checks the log end by which the operator ranks the members. An import makes applied entries durable without a write.
+func (p *process) checkDurableEnd() {
+	if end := p.replica.GetDurableWriteEnd(); !p.catchUp.isImporting && p.synced.lastIndex != 0 && end.Index > max(p.synced.lastIndex, p.machine.Applied().Index) {
+		p.fail("synced data survives", "member %d reports %+v on its disk, but has synced %+v", p.id, end, p.synced)
+	}
+}
+
 func (p *process) recordSync(writeID uint64) {
+	p.checkDurableEnd()
 	for ; len(p.unsyncedWrites) > 0 && p.unsyncedWrites[0].id <= writeID; p.unsyncedWrites = p.unsyncedWrites[1:] {
 		write := p.unsyncedWrites[0]
 		p.synced.isMarked = true
