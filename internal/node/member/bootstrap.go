@@ -71,6 +71,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		}
 		n := newNode(m, store, recorded, restored, false)
 		n.loadURLListings()
+		n.recognizeOriginal()
 		// No response may precede the node, because a single voter relies on the first one that it gets.
 		m.loadedNode.Store(n)
 		m.identity.Store(&recorded)

@@ -3,17 +3,19 @@ package member
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // Invariant: the transport gets its identity only once this process is at a peer URL that the latest known membership lists for
 // the member. Until then it has no session, UDP path, relay or service, and sends only queries, which change nothing on a peer.
-// The flags are no evidence: a copy can have the original's, and a moved member those of its first start.
+// The flags alone are no evidence: a copy can have the original's, and a moved member those of its first start.
 
 // locationState is safe for concurrent use.
 type locationState struct {
@@ -21,8 +23,18 @@ type locationState struct {
 	listed formation.Location
 	// dialedURLs has the result of the latest ListDialedURLs that was not nil.
 	dialedURLs []string
+	// isOriginal is set if this very directory has had sessions on this machine since its boot. Its advertised peer URLs then count.
+	isOriginal bool
 	// hasStartedSessions is never reset, so a member keeps serving between `member update` and its move.
 	hasStartedSessions bool
+}
+
+// recognizeOriginal keeps a restart of the process from depending on DNS or on a peer's dial. It must precede run.
+func (n *node) recognizeOriginal() {
+	record, _ := n.hostRecords.readMembershipRecord()
+	path, err := filepath.Abs(n.config.DataDirectory)
+	n.location.isOriginal = err == nil && record.DataDirectory == path && record.ClusterID == n.identity.ClusterID && record.ID == n.identity.ID &&
+		n.startStatus.DiskStatus == raft.DiskVerified
 }
 
 // updateLocation takes descriptions of any members.
@@ -49,7 +61,9 @@ func (n *node) confirmLocation() bool {
 	location := &n.location
 	location.mutex.Lock()
 	defer location.mutex.Unlock()
-	isListed := location.listed.IsConfirmedBy(location.dialedURLs) || slices.ContainsFunc(location.listed.PeerURLs, n.transport.IsAtURL)
+	isListed := location.listed.IsConfirmedBy(location.dialedURLs) || slices.ContainsFunc(location.listed.PeerURLs, func(url string) bool {
+		return n.transport.IsAtURL(url) || location.isOriginal && slices.Contains(n.config.AdvertisePeerURLs, url)
+	})
 	if isListed && !location.hasStartedSessions {
 		location.hasStartedSessions = true
 		n.transport.SetIdentity(n.identity.ID, n.identity.ClusterID, peerHandler{n})
