@@ -110,12 +110,15 @@ type endpointStatus struct {
 	Endpoint string         `json:"endpoint"`
 	Status   *member.Status `json:"status,omitempty"`
 	Error    string         `json:"error,omitempty"`
-	// isUnreachable means that no process serves the endpoint, and isRejected that the error is errRejected.
-	isUnreachable, isRejected, hasTimedOut bool
+	// isUnreachable means that no process serves the endpoint. isRejected and isOtherProgram mean that the error is errRejected or errOtherProgram.
+	isUnreachable, isRejected, isOtherProgram bool
 }
 
 // errRejected is the response of a member whose present state forbids the request.
 var errRejected = errors.New("refused")
+
+// errOtherProgram is a response that no member gives.
+var errOtherProgram = errors.New("did not return a steadykv status")
 
 // requestAll sends one request to each endpoint concurrently.
 func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, method, path string) []endpointStatus {
@@ -133,7 +136,7 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 			status, err := f.requestStatusWithRetries(ctx, client, method, baseURL+path, endpoint)
 			responses[i] = endpointStatus{Endpoint: endpoint, Status: status}
 			if err != nil {
-				responses[i].Error, responses[i].isRejected, responses[i].hasTimedOut = err.Error(), errors.Is(err, errRejected), os.IsTimeout(err)
+				responses[i].Error, responses[i].isRejected, responses[i].isOtherProgram = err.Error(), errors.Is(err, errRejected), errors.Is(err, errOtherProgram)
 				// A TCP proxy accepts the connection to a stopped member, and then closes it.
 				responses[i].isUnreachable = !isConnected.Load() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 			}
@@ -205,12 +208,15 @@ func (f *clientFlags) requestStatus(ctx context.Context, client *http.Client, me
 	if response.StatusCode == http.StatusConflict {
 		return nil, fmt.Errorf("%w: %.200s", errRejected, strings.TrimSpace(string(body)))
 	}
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s %w: %s", url, errOtherProgram, response.Status)
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s: %s: %.200s", url, response.Status, strings.TrimSpace(string(body)))
 	}
 	var status member.Status
 	if err := json.Unmarshal(body, &status); err != nil {
-		return nil, fmt.Errorf("%s did not return a steadykv status: %w", url, err)
+		return nil, fmt.Errorf("%s %w: %w", url, errOtherProgram, err)
 	}
 	return &status, nil
 }

@@ -34,8 +34,8 @@ compare their logs and elect a leader. Otherwise it changes nothing.
 
 Start every member that you can, and list them in --endpoints. If a data directory was
 replaced by an older one, acknowledged writes that no running voter has are lost. The command
-fails while a running member's log is unknown, or the member with the longest log cannot lead.
-It asks the voters outside --endpoints at their advertised client URLs.
+fails while a running member's log is unknown, or the member with the longest log cannot lead,
+as a replica cannot. It asks the members outside --endpoints at their advertised client URLs.
 A recovery skips revisions. Watches that have seen lost writes end as compacted, and in
 cluster version 3 all others do too.`,
 		Args: cobra.NoArgs,
@@ -75,7 +75,7 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 	var responses []endpointStatus
 	var minLog voterLog
 	repeatUntil(func() bool {
-		if responses, err = sendAcceptance(ctx, flags, client, &minLog); err != nil {
+		if responses, err = sendAcceptance(ctx, flags, client, &minLog, output); err != nil {
 			return false
 		}
 		hasFailed := countFailures(responses) == len(responses) && !slices.ContainsFunc(responses, func(response endpointStatus) bool { return response.isRejected })
@@ -100,7 +100,7 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 	sentAt := time.Now()
 	repeatUntil(func() bool {
 		if time.Since(sentAt) >= acceptRepeatInterval {
-			_, _ = sendAcceptance(ctx, flags, client, &minLog) // After an error, the earlier command stays in effect.
+			_, _ = sendAcceptance(ctx, flags, client, &minLog, output) // After an error, the earlier command stays in effect.
 			sentAt = time.Now()
 		}
 		responses = flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
@@ -115,7 +115,7 @@ func acceptDisks(ctx context.Context, flags *acceptOptions, output io.Writer) er
 }
 
 // sendAcceptance raises minLog to the longest log of the running voters, and sends the command with it. After an error it has sent nothing.
-func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Client, minLog *voterLog) ([]endpointStatus, error) {
+func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Client, minLog *voterLog, output io.Writer) ([]endpointStatus, error) {
 	responses := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)
 	if countFailures(responses) == len(responses) {
 		return responses, nil
@@ -123,13 +123,15 @@ func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Clie
 	if err := checkSingleCluster(responses); err != nil {
 		return nil, err
 	}
-	longest, err := findLongestLog(slices.Concat(responses, flags.findUnlistedVoters(ctx, client, responses)), *minLog)
+	running := slices.Concat(responses, flags.findUnlistedMembers(ctx, client, responses))
+	longest, err := findLongestLog(running, *minLog)
 	if err != nil && hasQuorum(responses) {
 		return responses, nil
 	} else if err != nil {
 		return nil, err
 	}
 	*minLog = longest
+	flags.reportAbsentMembers(output, running)
 	path := fmt.Sprintf("%s?%s=%d&%s=%d", api.AcceptUnverifiedDisksPath, api.MinLogTermParameter, minLog.Term, api.MinLogIndexParameter, minLog.Index)
 	return flags.requestAll(ctx, client, http.MethodPost, path), nil
 }

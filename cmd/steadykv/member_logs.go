@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"steadykv.example/steadykv/internal/api"
@@ -19,6 +21,8 @@ type acceptOptions struct {
 	clientFlags
 	leaderTimeout  time.Duration
 	ignoredMembers []string
+	// reportedNames has the members that reportAbsentMembers has printed.
+	reportedNames []string
 }
 
 // voterLog is the end of the log of the voter at endpoint.
@@ -28,7 +32,7 @@ type voterLog struct {
 }
 
 // findLongestLog returns the longest of minLog and the logs of the voters in answers. It fails
-// if the log of a running member is unknown, because a recovery could give up its writes.
+// if the log of a running member is unknown, or a learner's is longer, because a recovery could give up its writes.
 func findLongestLog(responses []endpointStatus, minLog voterLog) (voterLog, error) {
 	longest := minLog
 	for _, response := range responses {
@@ -43,6 +47,13 @@ func findLongestLog(responses []endpointStatus, minLog voterLog) (voterLog, erro
 			longest = voterLog{status.LogEnd, response.Endpoint}
 		}
 	}
+	for _, response := range responses {
+		if status := response.Status; status != nil && status.LogEnd.Index == 0 && status.DiskLogEnd != nil && status.DiskLogEnd.Compare(longest.LogEnd) > 0 {
+			return minLog, fmt.Errorf("the log of the learner %s ends at term %d and index %d, after that of every running voter; "+
+				"continue from that member with --force-new-cluster, or stop it, which gives up the writes that only it has",
+				escapeText(response.Endpoint), status.DiskLogEnd.Term, status.DiskLogEnd.Index)
+		}
+	}
 	return longest, nil
 }
 
@@ -50,38 +61,51 @@ func isStarting(response endpointStatus) bool {
 	return response.Status != nil && response.Status.Phase != "" && response.Status.Phase != "running"
 }
 
-// findUnlistedVoters asks the voters that are missing from answers at their advertised client URLs. It returns the responses
-// of those that are running. A paused process is one of them: its kernel accepts the connection, and the request times out.
-func (o *acceptOptions) findUnlistedVoters(ctx context.Context, client *http.Client, responses []endpointStatus) (running []endpointStatus) {
+func hasStatusOf(responses []endpointStatus, id uint64) bool {
+	return slices.ContainsFunc(responses, func(response endpointStatus) bool { return response.Status != nil && response.Status.ID == id })
+}
+
+// findUnlistedMembers asks the members that are missing from responses at their advertised client URLs. It returns the responses
+// of those that may be running. A paused process is one of them: its kernel accepts the connection, and the request times out.
+// The running disks can be older copies, so a learner may be a voter by now.
+func (o *acceptOptions) findUnlistedMembers(ctx context.Context, client *http.Client, responses []endpointStatus) (running []endpointStatus) {
 	// The members choose these URLs, so they get no password.
 	peers := clientFlags{wasRejected: o.wasRejected}
-	voters := map[string]member.MemberStatus{}
+	members := map[string]member.MemberStatus{}
 	var clusterID uint64
 	for _, response := range responses {
-		if response.Status == nil {
+		if response.Status != nil {
+			clusterID = cmp.Or(clusterID, response.Status.ClusterID)
+		}
+	}
+	for _, peer := range listKnownMembers(responses) {
+		if hasStatusOf(responses, peer.ID) || slices.Contains(o.ignoredMembers, peer.Name) {
 			continue
 		}
-		clusterID = cmp.Or(clusterID, response.Status.ClusterID)
-		for _, peer := range response.Status.Members {
-			hasResponded := slices.ContainsFunc(responses, func(other endpointStatus) bool { return other.Status != nil && other.Status.ID == peer.ID })
-			if hasResponded || peer.Role == "learner" || slices.Contains(o.ignoredMembers, peer.Name) {
-				continue
-			}
-			for _, url := range peer.ClientURLs {
-				if _, isKnown := voters[url]; !isKnown && !slices.Contains(o.endpoints, url) {
-					peers.endpoints, voters[url] = append(peers.endpoints, url), peer
-				}
+		for _, url := range peer.ClientURLs {
+			if _, isKnown := members[url]; !isKnown && !slices.Contains(o.endpoints, url) {
+				peers.endpoints, members[url] = append(peers.endpoints, url), peer
 			}
 		}
 	}
-	for _, response := range peers.requestAll(ctx, client, http.MethodGet, api.StatusPath) {
-		// Any other answer comes from a program that has taken over the address.
-		voter, status := voters[response.Endpoint], response.Status
-		if response.hasTimedOut && !response.isUnreachable || isStarting(response) && status.Name == voter.Name ||
-			status != nil && status.ID == voter.ID && status.ClusterID == clusterID {
-			response.Endpoint += fmt.Sprintf(" (not in --endpoints; --ignore-members=%s gives up its writes)", shell.Quote(voter.Name))
+	unlisted := peers.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+	for _, response := range unlisted {
+		// Any other answer comes from a program that has taken over the address. A failed TLS handshake does not show that.
+		known, status := members[response.Endpoint], response.Status
+		if status == nil && !response.isUnreachable && !response.isOtherProgram && !hasStatusOf(unlisted, known.ID) || isStarting(response) && status.Name == known.Name ||
+			status != nil && status.ID == known.ID && status.ClusterID == clusterID {
+			response.Endpoint += fmt.Sprintf(" (not in --endpoints; --ignore-members=%s gives up its writes)", shell.Quote(known.Name))
 			running = append(running, response)
 		}
 	}
 	return running
+}
+
+// reportAbsentMembers prints the members without a status in responses, unless it has printed the same ones before.
+func (o *acceptOptions) reportAbsentMembers(output io.Writer, responses []endpointStatus) {
+	names := listMemberNames(responses, func(*member.Status) bool { return true })
+	if names != nil && !hasQuorum(responses) && !slices.Equal(names, o.reportedNames) {
+		o.reportedNames = names
+		fmt.Fprintf(output, "members that count as stopped: %s; a recovery gives up the writes that only they have\n", strings.Join(names, ", "))
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,17 +26,28 @@ func TestOnlyAnUnlistedVoterOfTheClusterCounts(t *testing.T) {
 		expected raft.LogEnd
 	}{
 		"cut-off voter":   {voter, "follower", end},
-		"learner":         {voter, "learner", raft.LogEnd{}},
+		"former learner":  {voter, "learner", end},
+		"learner":         {newStatusHandler(member.Status{ID: 2, ClusterID: 7, DiskLogEnd: &raft.LogEnd{}}), "learner", raft.LogEnd{}},
 		"another cluster": {newStatusHandler(member.Status{ID: 2, ClusterID: 8, LogEnd: end}), "follower", raft.LogEnd{}},
 		"another program": {http.NotFoundHandler(), "follower", raft.LogEnd{}},
 	} {
 		server := httptest.NewServer(test.handler)
 		responses := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Role: test.role, ClientURLs: []string{server.URL}}}}}}
-		longest, err := findLongestLog(new(acceptOptions).findUnlistedVoters(t.Context(), server.Client(), responses), voterLog{})
+		longest, err := findLongestLog(new(acceptOptions).findUnlistedMembers(t.Context(), server.Client(), responses), voterLog{})
 		server.Close()
 		if err != nil || longest.LogEnd != test.expected {
 			t.Errorf("%s: the longest log is %+v with error %v, expected %+v", name, longest, err, test.expected)
 		}
+	}
+}
+
+func TestLogOfUnlistedVoterWithRejectedCertificateIsUnknown(t *testing.T) {
+	server := httptest.NewTLSServer(newStatusHandler(member.Status{ID: 2, ClusterID: 7}))
+	defer server.Close()
+	responses := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Name: "m2", ClientURLs: []string{server.URL}}}}}}
+	_, err := findLongestLog(new(acceptOptions).findUnlistedMembers(t.Context(), new(http.Client), responses), voterLog{})
+	if err == nil || !strings.Contains(err.Error(), "--ignore-members=m2") {
+		t.Errorf("the error is %v, expected one that names m2", err)
 	}
 }
 
@@ -51,7 +63,7 @@ func TestTimeoutOnReusedConnectionIsNoStoppedMember(t *testing.T) {
 	flags, client := clientFlags{endpoints: []string{server.URL}}, server.Client()
 	flags.requestAll(t.Context(), client, http.MethodGet, "/")
 	client.Timeout = 2 * time.Second
-	if response := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]; response.isUnreachable || !response.hasTimedOut {
+	if response := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]; response.isUnreachable || response.isOtherProgram || response.Status != nil {
 		t.Errorf("the answer is %+v, expected a timeout of a reachable member", response)
 	}
 }

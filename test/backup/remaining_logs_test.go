@@ -1,13 +1,17 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
+	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -99,4 +103,27 @@ func TestForcedMemberWaitsForPausedMember(t *testing.T) {
 	waitForStatusError(t, cluster, forced, "the log of "+paused.Name+"="+paused.PeerURL+" is unknown")
 	resume()
 	waitForStatusError(t, cluster, forced, "stop this member and start that one")
+}
+
+func TestStatusNamesFileThatPreventsSecondForcedCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 2})
+	forced, lost := cluster.Members[0], cluster.Members[1]
+	putOnAll(t, cluster, "kept")
+	cluster.Kill()
+	addForceFlag(forced)
+	cluster.StartMembers(forced)
+	_, err := cluster.NewClient(forced).MemberAdd(harness.NewContext(t), []string{lost.PeerURL})
+	harness.RequireNoError(t, errors.Join(err, lost.Erase()))
+	lost.InitialCluster, lost.InitialClusterState = localcluster.FormatInitialCluster(cluster.Members), "existing"
+	cluster.StartMembers(lost)
+	cluster.WaitForStatus(lost, "votes", func(status harness.Status) bool { return !status.IsLearner })
+
+	lost.Kill()
+	path := filepath.Join(forced.DataDirectory, "force-new-cluster")
+	waitForStatusError(t, cluster, forced, fmt.Sprintf("until you delete %q", path))
+	forced.Kill()
+	harness.RequireNoError(t, os.Remove(path))
+	cluster.StartMembers(forced)
+	requireKeys(t, cluster.NewClient(forced), "kept")
 }

@@ -166,10 +166,13 @@ func TestCopiesOfAllMembersContinueWithForcedCluster(t *testing.T) {
 	startWithoutWaiting(t, copies[1:]...)
 	requireNoSession(t, cluster, copies[0], "kept")
 
-	cluster.Kill()
-	copies[0].Arguments = append(copies[0].Arguments, "--force-new-cluster")
+	killMembers(copies...)
+	copies[0].Arguments, copies[0].InitialCluster = append(copies[0].Arguments, "--force-new-cluster"), localcluster.FormatInitialCluster(copies[:1])
 	cluster.StartMembers(copies[0])
 	requireKey(t, cluster, "kept", copies[0])
+	_, err := cluster.NewClient(copies[0]).Delete(harness.NewContext(t), "kept")
+	harness.RequireNoError(t, err)
+	requireKey(t, cluster, "kept", cluster.ListOthers(copies...)...)
 }
 
 func TestMembersWithWildcardListenersAndHostNamesRestart(t *testing.T) {

@@ -186,7 +186,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 		Logger:                  logger,
 	}
 	memberConfig.AdvertisePeerURLs = config.FormatURLs(settings.AdvertisePeerURLs)
-	memberConfig.HasOutdatedInitialCluster = settings.HasOutdatedInitialCluster
+	memberConfig.HasOutdatedInitialCluster, memberConfig.HasForceFlag = settings.HasOutdatedInitialCluster, settings.ForcesNewCluster
 	for _, peer := range settings.InitialCluster {
 		memberConfig.InitialCluster = append(memberConfig.InitialCluster, formation.Peer{Name: peer.Name, PeerURLs: peer.PeerURLs})
 	}

@@ -59,6 +59,8 @@ type Config struct {
 	HasOutdatedInitialCluster bool
 	FormationError            error
 	PeerLocalAddress          netip.Addr
+	// HasForceFlag is true if the process was started with --force-new-cluster.
+	HasForceFlag bool
 	// DescribeExpiredCertificates, unless nil, returns errors for Status without blocking.
 	DescribeExpiredCertificates func() []string
 	// ReusesPorts is that of transport.Config.

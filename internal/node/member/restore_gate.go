@@ -31,6 +31,8 @@ type restoreGate struct {
 	dialers           map[uint64]recentDialer
 	// isOpen saves the queries of unreachable machines while the initial members finish their agreement.
 	isOpen bool
+	// unknownLogAt is the last time at which a remaining member was loading or paused.
+	unknownLogAt time.Time
 }
 
 type recentDialer struct {
@@ -100,6 +102,9 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 		g.running = found.Running
 	}
 	serving, majority := formation.CheckPredecessors(found)
+	if serving != nil && time.Since(g.unknownLogAt) < maxServingGap {
+		return fmt.Errorf("member %q has just resumed, and may not have noticed a lost quorum", serving.Name), nil
+	}
 	if serving != nil {
 		// Otherwise the next outage of that cluster would let this member replace it.
 		return nil, m.recordConflict(g.store, describeServingPredecessor(*serving), formation.Succession{})
@@ -128,6 +133,7 @@ func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, 
 			}
 			waitReason = errors.Join(waitReason, err)
 		case errors.Is(result.err, transport.RejectionUnavailable), errors.Is(result.err, transport.ErrNoResponse):
+			g.unknownLogAt = time.Now()
 			waitReason = errors.Join(waitReason, fmt.Errorf("the log of %s is unknown, because that member is loading or paused; "+
 				"let it start, or stop it, which loses the writes that only it has", formatPeers([]formation.Peer{result.peer})))
 		default:

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/storage"
 )
 
 // Status is one member's view of itself and of the cluster.
@@ -158,6 +160,10 @@ func (m *Member) describeState() Status {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
 	status.Recovery, status.Errors = core.Recovery.String(), slices.Concat(status.Errors, n.describeLocation(), describeRecovery(core))
+	if m.config.HasForceFlag && (core.Recovery == raft.RecoveryStartMembers || core.Recovery == raft.RecoveryRestore) {
+		status.Errors = append(status.Errors, fmt.Sprintf("--force-new-cluster has no further effect on this member until you delete %q",
+			filepath.Join(m.config.DataDirectory, storage.ForceMarkerName)))
+	}
 	for _, alarm := range n.machine.Alarms() {
 		status.Alarms = append(status.Alarms, alarm.Type.String())
 	}
