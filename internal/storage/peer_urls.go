@@ -24,7 +24,9 @@ func (s *Storage) WritePeerURLs(peerURLs []string) error {
 }
 
 // ReadURLListings returns the payload of the last WriteURLListings, or nil if there was none.
-func (s *Storage) ReadURLListings() ([]byte, error) { return s.directory.readSmallFile(urlListingsName) }
+func (s *Storage) ReadURLListings() ([]byte, error) {
+	return s.directory.readSmallFile(urlListingsName)
+}
 
 // WriteURLListings durably replaces the encoded formation.URLListings. Calls must not overlap.
 func (s *Storage) WriteURLListings(payload []byte) error {
