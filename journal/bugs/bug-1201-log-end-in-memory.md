@@ -8,3 +8,4 @@
 - **Rejected.** Making the forced member wait for unreachable members: the flag exists for those.
 - **Tests.** `backup.TestRemainingMembersAreRankedByTheirDisks`, `TestClusterContinuesFromReplicaWithLatestLog` and `TestForcedMemberWaitsForPausedMember`. The simulator compares the reported end with the synced one at every sync.
 - **Cost.** A program that accepts connections at a lost member's peer URL and never answers delays the forced member until it is stopped. The log of a member that runs 0.5.0 counts as unknown.
+- **Script.** The tester's script now chooses m2, and then aborts because it exports that running member. Without the export, it finds 300 keys with both faults.

@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/url"
 	"os"
@@ -192,4 +194,47 @@ func TestMembersWithWildcardListenersAndHostNamesRestart(t *testing.T) {
 	cluster.Kill()
 	cluster.StartMembers(cluster.Members...)
 	requireKey(t, cluster, "kept", cluster.Members...)
+}
+
+// forwardSessions passes the connections of listener to address, and closes those that begin with a query.
+func forwardSessions(listener net.Listener, address string) {
+	const purposeOffset, purposeQuery = 5, 255
+	for {
+		accepted, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer accepted.Close()
+			header := make([]byte, purposeOffset+1)
+			if _, err := io.ReadFull(accepted, header); err != nil || header[purposeOffset] == purposeQuery {
+				return
+			}
+			dialed, err := net.Dial("tcp", address)
+			if err != nil {
+				return
+			}
+			go func() {
+				defer dialed.Close()
+				_, _ = io.Copy(dialed, io.MultiReader(bytes.NewReader(header), accepted))
+			}()
+			_, _ = io.Copy(accepted, dialed)
+		}()
+	}
+}
+
+func TestMemberThatCannotQueryItsOwnURLJoinsAfterDialOfPeer(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	mapped := cluster.ListOthers(cluster.WaitForLeader())[0]
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.RequireNoError(t, err)
+	defer listener.Close()
+	go forwardSessions(listener, strings.TrimPrefix(mapped.PeerURL, "http://"))
+	updatePeerURL(t, cluster, cluster.GetMemberID(mapped), "http://"+listener.Addr().String(), mapped)
+	mapped.Kill()
+	cluster.DeleteMarkers(mapped)
+	putKey(t, cluster, "kept", cluster.ListOthers(mapped)...)
+	cluster.StartMembers(mapped)
+	requireKey(t, cluster, "kept", mapped)
 }
