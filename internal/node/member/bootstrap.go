@@ -71,7 +71,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 		}
 		n := newNode(m, store, recorded, restored, false)
 		n.loadURLListings()
-		n.recognizeOriginal()
+		n.location.recognizeOriginal()
 		// No response may precede the node, because a single voter relies on the first one that it gets.
 		m.loadedNode.Store(n)
 		m.identity.Store(&recorded)
@@ -144,7 +144,8 @@ func (m *Member) describeSelf() *formation.Identity {
 	identity.StopsIfReplaced, identity.Succession = true, lineage.Succession
 	identity.SuccessionAge, identity.ServingDuration = max(time.Since(lineage.AdoptedAt), 0), m.guard.serving.getDuration(time.Now())
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
-		status := n.replica.GetRaftStatus()
+		current := n.replica.GetStatus()
+		status := current.Raft
 		identity.IsServing, identity.HasUnconfirmedAddition = n.isServing(status), !n.identity.IsAddedBy(status.CommittedConfiguration)
 		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
 		// A member whose addition a single voter lost in a crash would make that voter's directory look outdated.
@@ -153,7 +154,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		}
 		identity.CommitIndex, identity.URLListings = status.CommitIndex, n.network.history.getListings()
 		if !status.IsImporting {
-			identity.WriteEnd = n.replica.GetDurableWriteEnd()
+			identity.WriteEnd = current.DurableWriteEnd
 		}
 		if position.Index > identity.Position.Index && position.Configuration != nil {
 			identity.Position = position

@@ -135,7 +135,7 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 	for refreshedAt := time.Now(); ctx.Err() == nil; _ = wait.Sleep(ctx, hostRecordPollInterval) {
 		status := n.replica.GetRaftStatus()
 		// A copy with the original's flags must neither replace that one's record, nor pass for it at its next start.
-		if _, hasStartedSessions := n.getLocation(); !hasStartedSessions && len(status.Configuration.Members) > 1 {
+		if _, hasStartedSessions := n.location.getLocation(); !hasStartedSessions && len(status.Configuration.Members) > 1 {
 			continue
 		}
 		// A disk that may be an old copy must not erase the evidence against it.

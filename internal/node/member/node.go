@@ -47,7 +47,7 @@ type node struct {
 	startStatus raft.Status
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
-	location         locationState
+	location         locationGuard
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -81,7 +81,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
 		isRepair: store.GetQuarantineReason() != "",
 	}
-	n.location.listed = formation.NewLocation(identity)
+	n.location.node, n.location.listed = n, formation.NewLocation(identity)
 	n.backPressure.stepFinished = make(chan struct{}, 1)
 	n.quota, n.tunnels = newQuota(n), tunnel.NewEndpoint(m.transport.Send)
 	n.growth = newGrowthWindow(n.quota.takeSample().limit)
@@ -121,13 +121,13 @@ func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
 
 // run starts the goroutines, and releases everything after Stop. Their errors go to fail.
 func (n *node) run() {
-	n.confirmLocation()
+	n.location.confirmLocation()
 	var workers sync.WaitGroup
 	scrubber := valueScrubber{n.machine.Store(), n.logger}
 	for _, work := range []func(context.Context) error{
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
-		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.monitorLocation,
+		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.location.monitorLocation,
 		scrubber.run, scrubber.verifySkippedValues,
 	} {
 		workers.Go(func() {

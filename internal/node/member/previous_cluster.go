@@ -70,7 +70,7 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 			if err := n.checkMismatchedDial(dial, dialerIDs); err != nil {
 				return err
 			}
-			n.confirmLocation()
+			n.location.confirmLocation()
 		case <-ctx.Done():
 			return nil
 		}
@@ -81,7 +81,7 @@ func (n *node) detectPreviousCluster(ctx context.Context) error {
 // machine's directory. dialerIDs collects the members of a previous cluster.
 func (n *node) checkMismatchedDial(dial transport.MismatchedDial, dialerIDs map[uint64]bool) error {
 	dialer, hasName := n.member.identifyDialer(dial)
-	n.recordDial(dialer, dial.ExpectedID)
+	n.location.recordDial(dialer, dial.ExpectedID)
 	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
 		return n.checkDeferredDial(dial)
 	}

@@ -124,7 +124,7 @@ func (n *node) checkReplacementAtStart() error {
 	}))
 	record, _ := n.hostRecords.readMembershipRecord()
 	own, reinstatement := *n.member.describeSelf(), n.lineage.current.Load().Reinstatement
-	n.updateLocation(append(responses, own)...)
+	n.location.updateLocation(append(responses, own)...)
 	survey := formation.Survey{Own: own, Responses: responses, HostRecord: record.Identity, IsStarting: true}
 	if reinstatement.Epoch != 0 {
 		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))

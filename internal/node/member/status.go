@@ -153,13 +153,13 @@ func (m *Member) describeState() Status {
 		status.LogEnd = core.WriteEnd
 	}
 	if !core.IsImporting && (!n.isRepair || core.DiskStatus != raft.DiskStale) {
-		status.DiskLogEnd = new(n.replica.GetDurableWriteEnd())
+		status.DiskLogEnd = new(current.DurableWriteEnd)
 	}
 	status.LaterMembers = n.listLaterMembers(core)
 	if handoff := current.LastHandoff; handoff != nil {
 		status.LastHandoff = &Handoff{handoff.Term, n.getTime() - handoff.Time, handoff.Reason}
 	}
-	status.Recovery, status.Errors = core.Recovery.String(), slices.Concat(status.Errors, n.describeLocation(), describeRecovery(core))
+	status.Recovery, status.Errors = core.Recovery.String(), slices.Concat(status.Errors, n.location.describeLocation(), describeRecovery(core))
 	if m.config.HasForceFlag && (core.Recovery == raft.RecoveryStartMembers || core.Recovery == raft.RecoveryRestore) {
 		status.Errors = append(status.Errors, fmt.Sprintf("--force-new-cluster has no further effect on this member until you delete %q",
 			filepath.Join(m.config.DataDirectory, storage.ForceMarkerName)))

@@ -53,6 +53,8 @@ type Status struct {
 	PendingProposals int64
 	// OverdueLeases counts leases that are live only because their TTL was restarted.
 	OverdueLeases int
+	// DurableWriteEnd is that of raft.Core.GetDurableWriteEnd.
+	DurableWriteEnd raft.LogEnd
 	Counters
 }
 
@@ -72,13 +74,6 @@ func (r *Replica) GetRaftStatus() raft.Status {
 	return r.status
 }
 
-// GetDurableWriteEnd is that of raft.Core.
-func (r *Replica) GetDurableWriteEnd() raft.LogEnd {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.core.GetDurableWriteEnd()
-}
-
 // GetStatus returns the state as of the last Step.
 func (r *Replica) GetStatus() Status {
 	r.mutex.Lock()
@@ -87,6 +82,7 @@ func (r *Replica) GetStatus() Status {
 		Raft: r.status, AppliedIndex: r.applied.Index, Mode: r.serving.mode, ModeReason: r.serving.reason,
 		Lag: r.serving.signals.Lag, Members: r.monitor.ListMembers(r.now), LastHandoff: r.lastHandoff,
 		PendingProposals: r.inbox.pendingProposalCount.Load(), Counters: r.counters, Versions: r.core.ListMemberVersions(),
+		DurableWriteEnd: r.core.GetDurableWriteEnd(),
 	}
 	status.ExpiredLeases, status.RenewedLeases = r.applier.CountExpiredLeases(), r.leases.renewalCount
 	if r.isLeader() {

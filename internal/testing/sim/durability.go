@@ -14,6 +14,9 @@ const (
 	frameKindRaft    = 1
 )
 
+// durableEndCheckPeriod is a count of writes. The check copies the whole status.
+const durableEndCheckPeriod = 8
+
 // syncedState is what a host's disk must hold at the next start, unless it is corrupted.
 type syncedState struct {
 	hardState raft.HardState
@@ -57,13 +60,16 @@ func (p *process) recordBacklog(appended ...*appendedEntry) {
 
 // checkDurableEnd checks the log end by which the operator ranks the members. An import makes applied entries durable without a write.
 func (p *process) checkDurableEnd() {
-	if end := p.replica.GetDurableWriteEnd(); !p.catchUp.isImporting && p.synced.lastIndex != 0 && end.Index > max(p.synced.lastIndex, p.machine.Applied().Index) {
-		p.fail("synced data survives", "member %d reports %+v on its disk, but has synced %+v", p.id, end, p.synced)
+	end := p.replica.GetStatus().DurableWriteEnd
+	if entry := p.oracle.appended[entryID{index: end.Index, term: end.Term}]; end.Index > p.machine.Applied().Index && (entry == nil || entry.syncedBy&(1<<p.id) == 0) {
+		p.fail("synced data survives", "member %d reports %+v on its disk, but has not synced that entry", p.id, end)
 	}
 }
 
 func (p *process) recordSync(writeID uint64) {
-	p.checkDurableEnd()
+	if writeID%durableEndCheckPeriod == 0 {
+		p.checkDurableEnd()
+	}
 	for ; len(p.unsyncedWrites) > 0 && p.unsyncedWrites[0].id <= writeID; p.unsyncedWrites = p.unsyncedWrites[1:] {
 		write := p.unsyncedWrites[0]
 		p.synced.isMarked = true
