@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api/gateway"
-	"steadykv.example/steadykv/internal/api/lockservice"
 	"steadykv.example/steadykv/internal/api/serving"
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/client/watchrelay"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/watch"

@@ -26,12 +26,12 @@ import (
 
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/api/load"
-	"steadykv.example/steadykv/internal/api/lockservice"
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/node/member"

@@ -21,8 +21,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"steadykv.example/steadykv/internal/api/lockservice"
 	"steadykv.example/steadykv/internal/base/admission"
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 

@@ -16,11 +16,11 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"steadykv.example/steadykv/internal/api/gateway"
-	"steadykv.example/steadykv/internal/api/lockservice"
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/client/watchrelay"
 	"steadykv.example/steadykv/internal/rpc/frontend"

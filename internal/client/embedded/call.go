@@ -16,6 +16,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/client/upstream"
 )
 
@@ -122,6 +123,14 @@ func (c *call) convertError(ctx context.Context, err error) error {
 	return apierror.PreserveWatches(c.method, c.requiresLeader, apierror.PreventLeaseRetry(c.method, err))
 }
 
+func (c *call) callCluster(ctx context.Context, request []byte, response any) error {
+	encoded, err := c.transport.cluster.CallForClient(ctx, upstream.Request{Method: c.method, Metadata: c.GetMetadata(), Body: request, ReserveResponse: c.ReserveResponse})
+	if err != nil {
+		return err
+	}
+	return c.decodeResponse(encoded, response)
+}
+
 // invokeCall is a grpc.UnaryClientInterceptor.
 func (t *transport) invokeCall(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	if !t.isCarried(conn, method) {
@@ -136,9 +145,10 @@ func (t *transport) invokeCall(ctx context.Context, method string, request, resp
 		return err
 	}
 	defer body.Release()
-	encoded, err := t.cluster.CallForClient(ctx, upstream.Request{Method: method, Metadata: c.GetMetadata(), Body: body.Data, ReserveResponse: c.ReserveResponse})
-	if err == nil {
-		err = c.decodeResponse(encoded, response)
+	if lockservice.IsWriteMethod(method) {
+		err = c.callLockService(ctx, conn, body.Data, response, options)
+	} else {
+		err = c.callCluster(ctx, body.Data, response)
 	}
 	if loginRequest, isLogin := request.(*pb.AuthenticateRequest); isLogin {
 		t.login.recordOutcome(loginRequest, response.(*pb.AuthenticateResponse), err)

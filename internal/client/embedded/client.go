@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/client/upstream"
 )
 
@@ -31,6 +33,8 @@ type transport struct {
 	client  atomic.Pointer[clientv3.Client]
 	login   login
 	usesTLS bool
+	// getLockService has one result, which has no connection.
+	getLockService func() (*lockservice.Service, error)
 	// closed ends after the client's grpc.ClientConn is closed, and before cluster is.
 	closed context.Context
 }
@@ -45,7 +49,7 @@ func NewClient(config clientv3.Config, zone string) (*clientv3.Client, *upstream
 		return nil, nil, err
 	}
 	closed, markClosed := context.WithCancel(context.Background())
-	t := &transport{closed: closed, usesTLS: usesTLS}
+	t := &transport{closed: closed, usesTLS: usesTLS, getLockService: sync.OnceValues(newLockService)}
 	t.login.initialize(&config)
 	settings.Zone = zone
 	settings.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, nil))
@@ -86,7 +90,7 @@ func (t *transport) isCarried(conn *grpc.ClientConn, method string) bool {
 		return false
 	}
 	service, _, _ := strings.Cut(strings.TrimPrefix(method, "/"), "/")
-	return slices.Contains(clusterServices, service) || method == pb.Maintenance_Alarm_FullMethodName
+	return slices.Contains(clusterServices, service) || method == pb.Maintenance_Alarm_FullMethodName || lockservice.IsWriteMethod(method)
 }
 
 // newEndpointReader returns upstream.Config.GetEndpoints, because Client.SetEndpoints notifies only a connected grpc.ClientConn.

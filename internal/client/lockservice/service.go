@@ -16,12 +16,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// Service is a client of the server on which its methods are registered.
+// Service is a client of the server on which its methods are registered, or the part of a client that runs CallLocally.
 type Service struct {
-	conn          *grpc.ClientConn
+	conn          grpc.ClientConnInterface
 	schema        lockSchema
 	deletionSlots *semaphore.Weighted
 	// A member sets LockTokenAuthority, and a proxy LockTokenClient, before ListMethods.
@@ -30,9 +29,14 @@ type Service struct {
 }
 
 // New returns a Service that makes its calls on conn.
-func New(conn *grpc.ClientConn) (*Service, error) {
+func New(conn grpc.ClientConnInterface) (*Service, error) {
 	schema, err := newLockSchema()
 	return &Service{conn: conn, schema: schema, deletionSlots: semaphore.NewWeighted(maxBackgroundDeletions)}, err
+}
+
+// WithClient returns a Service that makes its calls on conn, and shares the bound on deletions with s.
+func (s *Service) WithClient(conn grpc.ClientConnInterface, lockTokenClient LockTokenClient) *Service {
+	return &Service{conn: conn, schema: s.schema, deletionSlots: s.deletionSlots, LockTokenClient: lockTokenClient}
 }
 
 // Method is one gRPC method. A unary one has a stream handler too.
@@ -56,13 +60,7 @@ func (s *Service) ListMethods(delegate func(context.Context) context.Context) (m
 			if err := stream.RecvMsg(request); err != nil {
 				return err
 			}
-			return convertError(m.serve(lockCall{
-				ctx: delegate(stream.Context()), conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots,
-				lockTokenAuthority: s.LockTokenAuthority, lockTokenClient: s.LockTokenClient,
-				send: func(values ...protoreflect.Value) error {
-					return stream.SendMsg(s.schema.newMessage(m.response, values...))
-				},
-			}, request))
+			return s.serveCall(delegate(stream.Context()), m, request, func(response lockMessage) error { return stream.SendMsg(response) })
 		}
 		mayWait := m.serviceName != lockTokenServiceName || m.name == waitMethodName
 		methods = append(methods, Method{m.serviceName, grpc.StreamDesc{StreamName: m.name, Handler: serve, ServerStreams: m.isStream}, mayWait})
