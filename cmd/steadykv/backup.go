@@ -113,8 +113,8 @@ func newBackupRestoreKeysCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "restore-keys LOCATION --prefix PREFIX", Short: "Return the keys with a prefix to a time or revision, in a running cluster", Args: requireArguments(1),
 		Long: "Return the keys with a prefix to a time or revision, in a running cluster.\n\n" +
-			"Keys that did not exist then are deleted, and those whose lease has ended are skipped. The changes are ordinary writes in several " +
-			"transactions, so stop the writers of the prefix first. " + locationHelp,
+			"Keys that did not exist then are deleted, and those whose lease has ended are skipped. The changes are ordinary writes, one " +
+			"for each key, so stop the writers of the prefix first. " + locationHelp,
 	}
 	var flags targetFlags
 	var client clientFlags

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -21,6 +22,7 @@ func (f *clientFlags) newEtcdClient(ctx context.Context) (*clientv3.Client, erro
 	}
 	config := clientv3.Config{
 		Context: ctx, DialTimeout: f.timeout, DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: keepAliveInterval, Logger: zap.NewNop(),
+		MaxCallSendMsgSize: math.MaxInt32, // The members have the limit.
 	}
 	config.Username, config.Password = f.getCredentials()
 	for _, endpoint := range f.endpoints {

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"hash/crc32"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -17,7 +18,7 @@ type ChangeSeries struct {
 // compacted. It fails with ErrGRPCCompacted only if this member has freed one of them.
 func (v *View) OpenChanges(revision int64) (*ChangeSeries, error) {
 	first, retention := revision+1, &v.store.retention
-	view := &View{store: v.store, revision: v.revision, compactRevision: first, epoch: v.epoch, transfer: v.transfer, gaps: v.gaps}
+	view := &View{store: v.store, revision: v.revision, compactRevision: first, epoch: v.epoch, transfer: v.transfer, gaps: v.gaps, changesOpenTime: time.Now()}
 	series := &ChangeSeries{StartHash: v.hash, RevisionOrder: RevisionOrder{view: view, compactRevision: first}}
 	isRetained := retention.addPin(first)
 	retention.setRevocable(view, true)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // ErrViewRevoked reports a read of a closed view.
@@ -66,12 +67,15 @@ func (r *retention) setRevocable(view *View, isRevocable bool) {
 
 // RevokeViews closes the views that keep compacted history from being freed, except a
 // checkpoint's, and returns their number. Their reads then fail with ErrViewRevoked.
-func (s *Store) RevokeViews() (revokedCount int) {
+func (s *Store) RevokeViews() (revokedCount int) { return s.RevokeViewsExceptChanges(0) }
+
+// RevokeViewsExceptChanges is RevokeViews, but keeps each ChangeSeries that was opened less than maxAge ago.
+func (s *Store) RevokeViewsExceptChanges(maxAge time.Duration) (revokedCount int) {
 	s.retention.mutex.Lock()
 	views := slices.Collect(maps.Keys(s.retention.revocableViews))
 	s.retention.mutex.Unlock()
 	for _, view := range views {
-		if view.compactRevision < s.CompactRevision() {
+		if view.compactRevision < s.CompactRevision() && time.Since(view.changesOpenTime) >= maxAge {
 			view.Close()
 			revokedCount++
 		}

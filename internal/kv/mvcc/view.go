@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -18,6 +19,8 @@ type View struct {
 	transfer        transferState
 	gaps            RevisionGaps
 	isClosed        atomic.Bool
+	// changesOpenTime is zero unless the view is that of a ChangeSeries.
+	changesOpenTime time.Time
 }
 
 // OpenView returns a view of the current revision in constant time. Call it

@@ -37,6 +37,7 @@ type quota struct {
 	peers    *quotaPeers
 	history  revisionHistory
 	trims    trimDelay
+	holds    changeHoldGrace
 	hadAlarm bool
 	// compactRevision is that of the last check.
 	compactRevision int64
@@ -151,6 +152,7 @@ func (q *quota) raiseAlarm(ctx context.Context, leader uint64) {
 func (q *quota) observeSample(sample *quotaSample, hasAlarm bool) {
 	q.history.observe(q.node.getTime(), sample.revision)
 	q.awaitedTrim.observeSample(sample, hasAlarm)
+	q.holds.observeSample(q.node.getTime(), sample, hasAlarm)
 	q.survey.observeSample(sample, hasAlarm, q.hadAlarm)
 	q.reserve.observeSample(sample, hasAlarm)
 	isDisarmed := q.hadAlarm && !hasAlarm
@@ -184,7 +186,7 @@ func (q *quota) freeCompactedHistory(sample *quotaSample) {
 		return
 	}
 	if max(sample.getShare(sample.stats.GetTotalUsage()), sample.getFileUsage().getShare()) > 1 {
-		if revokedCount := q.node.machine.Store().RevokeViews(); revokedCount > 0 {
+		if revokedCount := q.node.machine.Store().RevokeViewsExceptChanges(q.holds.getMaxAge(q.node.getTime(), sample)); revokedCount > 0 {
 			q.node.logger.Warn("ending the backups and catch-up rounds that keep compacted history beyond the quota", "count", revokedCount)
 		}
 	}

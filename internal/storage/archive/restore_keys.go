@@ -13,12 +13,8 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
-const (
-	// A transaction stays within the default limits of a member, unless one key and value exceed maxBatchBytes.
-	maxBatchOperations, maxBatchBytes = 100, 512 << 10
-	// listPageKeys bounds one read of the running cluster, whose values can have 1.5 MiB each.
-	listPageKeys = 256
-)
+// listPageKeys bounds one read of the running cluster, whose values can have 1.5 MiB each. It is halved if a response is too large.
+const listPageKeys = 256
 
 // KeyAction is what RestoreKeys does with one key.
 type KeyAction string
@@ -64,16 +60,11 @@ type keyRestore struct {
 	// expected has the keys as the restore leaves them.
 	expected map[string]keyContent
 	hasLease map[int64]bool
-	// The pending transaction.
-	compares   []clientv3.Cmp
-	operations []clientv3.Op
-	batchBytes int
-	// changedCount is the number of keys in the transactions that were sent and not rejected.
-	changedCount int
+	writer   *keyWriter
 }
 
 // RestoreKeys makes the keys with a prefix in a running cluster equal to those of plan, which it verifies first.
-// It takes several transactions, and fails if another client changes those keys meanwhile. It can be repeated.
+// It takes one write for each key, and fails if another client changes those keys meanwhile. It can be repeated.
 func RestoreKeys(ctx context.Context, plan *Plan, options KeyRestoreOptions) error {
 	replayed, err := plan.replayAroundDamage(func() (*replay, error) {
 		return replayPlan(ctx, plan, plan.Revision+1, newProgressMeter(options.ReportProgress, "verifying", plan.objects))
@@ -82,9 +73,10 @@ func RestoreKeys(ctx context.Context, plan *Plan, options KeyRestoreOptions) err
 		return err
 	}
 	r := &keyRestore{KeyRestoreOptions: options, expected: map[string]keyContent{}, hasLease: map[int64]bool{0: true}}
+	r.writer = newKeyWriter(options.Client, options.IsDryRun)
 	err = r.applyReplay(ctx, replayed)
-	if err != nil && r.changedCount > 0 {
-		return fmt.Errorf("%w. The prefix is restored in part, with up to %d keys changed; run the command again with --at-revision %d --timeline %s", err, r.changedCount, plan.Revision, plan.Timeline)
+	if changedCount := r.writer.changedCount.Load(); err != nil && changedCount > 0 {
+		return fmt.Errorf("%w. The prefix is restored in part, with up to %d keys changed; run the command again with --at-revision %d --timeline %s", err, changedCount, plan.Revision, plan.Timeline)
 	}
 	return err
 }
@@ -93,18 +85,11 @@ func (r *keyRestore) applyReplay(ctx context.Context, replayed *replay) (err err
 	if r.remaining, err = r.listCurrentKeys(ctx, "reading the cluster"); err != nil {
 		return err
 	}
-	meter := newProgressMeter(r.ReportProgress, "restoring", replayed.plan.objects)
-	if err := replayed.scanVersions(ctx, []byte(r.Prefix), meter, func(version mvcc.Version) error { return r.restoreKey(ctx, version) }); err != nil {
+	// Deletes come first, because the puts may need their share of a limit.
+	if _, err := r.writer.writeKeys(ctx, func(write func(keyWrite) error) error { return r.deleteKeys(replayed, write) }); err != nil {
 		return err
 	}
-	for index, key := range slices.Sorted(maps.Keys(r.remaining)) {
-		r.ReportProgress("deleting", float64(index)/float64(len(r.remaining)))
-		r.ReportKey(KeyDeleted, key)
-		if err := r.addOperation(ctx, clientv3.OpDelete(key), r.remaining[key].modRevision); err != nil {
-			return err
-		}
-	}
-	if err := r.commitBatch(ctx); err != nil || r.IsDryRun {
+	if err := r.putKeys(ctx, replayed); err != nil || r.IsDryRun {
 		return err
 	}
 	final, err := r.listCurrentKeys(ctx, "checking the result")
@@ -114,22 +99,61 @@ func (r *keyRestore) applyReplay(ctx context.Context, replayed *replay) (err err
 	return err
 }
 
+func (r *keyRestore) deleteKeys(replayed *replay, write func(keyWrite) error) error {
+	keys := slices.Sorted(maps.Keys(r.remaining))
+	keys = slices.DeleteFunc(keys, func(key string) bool { return replayed.keys[key].oldestHash != 0 })
+	for index, key := range keys {
+		r.ReportProgress("deleting", float64(index)/float64(len(keys)))
+		r.ReportKey(KeyDeleted, key)
+		if err := write(keyWrite{clientv3.OpDelete(key), r.remaining[key].modRevision}); err != nil {
+			return err
+		}
+		delete(r.remaining, key)
+	}
+	return nil
+}
+
+// putKeys repeats the puts that a limit of size has rejected, for as long as others succeed, because those may have shortened values.
+func (r *keyRestore) putKeys(ctx context.Context, replayed *replay) error {
+	var previous *rejectedWrites
+	for {
+		meter := newProgressMeter(r.ReportProgress, "restoring", replayed.plan.objects)
+		rejected, err := r.writer.writeKeys(ctx, func(write func(keyWrite) error) error {
+			return replayed.scanVersions(ctx, []byte(r.Prefix), meter, func(version mvcc.Version) error {
+				if previous == nil {
+					return r.restoreKey(ctx, version, write)
+				} else if modRevision, isRejected := previous.modRevisions[string(version.Key)]; isRejected {
+					return write(newKeyPut(version, modRevision))
+				}
+				return nil
+			})
+		})
+		if err != nil || len(rejected.modRevisions) == 0 {
+			return err
+		}
+		if previous != nil && len(rejected.modRevisions) == len(previous.modRevisions) {
+			return fmt.Errorf("%d keys do not fit, so raise the limit: %w", len(rejected.modRevisions), rejected.err)
+		}
+		previous = rejected
+	}
+}
+
 var errConcurrentWrite = errors.New("another client or an expiring lease changed keys with the prefix during the restore; stop their writers")
 
-// listCurrentKeys reads the keys with the prefix at one revision.
+// listCurrentKeys reads the keys with the prefix. Each page has its own revision, because a compaction may come sooner than the last one.
 func (r *keyRestore) listCurrentKeys(ctx context.Context, phase string) (map[string]currentKey, error) {
 	keys := map[string]currentKey{}
-	var revision, totalCount int64
-	for start := r.Prefix; ; {
-		callContext, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
-		page, err := r.Client.Get(callContext, start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(r.Prefix)), clientv3.WithRev(revision), clientv3.WithLimit(listPageKeys))
-		cancel()
-		if err != nil {
+	var totalCount int64
+	for start, pageKeys := r.Prefix, int64(listPageKeys); ; {
+		response, err := r.writer.sendOperation(ctx, clientv3.OpGet(start, clientv3.WithRange(clientv3.GetPrefixRangeEnd(r.Prefix)), clientv3.WithLimit(pageKeys)))
+		if isTooLarge(err) && pageKeys > 1 {
+			pageKeys /= 2
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("read the keys from %q: %w", start, err)
 		}
-		if revision == 0 {
-			revision, totalCount = page.Header.Revision, page.Count
-		}
+		page := response.Get()
+		totalCount = max(totalCount, page.Count)
 		for _, listed := range page.Kvs {
 			keys[string(listed.Key)] = currentKey{keyContent{sha256.Sum256(listed.Value), listed.Lease}, listed.ModRevision}
 			start = string(listed.Key) + "\x00"
@@ -141,7 +165,7 @@ func (r *keyRestore) listCurrentKeys(ctx context.Context, phase string) (map[str
 	}
 }
 
-func (r *keyRestore) restoreKey(ctx context.Context, version mvcc.Version) error {
+func (r *keyRestore) restoreKey(ctx context.Context, version mvcc.Version, write func(keyWrite) error) error {
 	key, content := string(version.Key), keyContent{sha256.Sum256(version.Value), version.Lease}
 	current, exists := r.remaining[key]
 	delete(r.remaining, key)
@@ -166,7 +190,7 @@ func (r *keyRestore) restoreKey(ctx context.Context, version mvcc.Version) error
 		r.ReportKey(KeyCreated, key)
 	}
 	r.expected[key] = content
-	return r.addOperation(ctx, clientv3.OpPut(key, string(version.Value), clientv3.WithLease(clientv3.LeaseID(version.Lease))), current.modRevision)
+	return write(newKeyPut(version, current.modRevision))
 }
 
 // checkLease reports whether the cluster has the lease with id.
@@ -174,43 +198,14 @@ func (r *keyRestore) checkLease(ctx context.Context, id int64) (bool, error) {
 	if hasLease, isKnown := r.hasLease[id]; isKnown {
 		return hasLease, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
-	defer cancel()
-	response, err := r.Client.TimeToLive(ctx, clientv3.LeaseID(id))
+	var response *clientv3.LeaseTimeToLiveResponse
+	err := r.writer.retryWhileThrottled(ctx, func(ctx context.Context) (err error) {
+		response, err = r.Client.TimeToLive(ctx, clientv3.LeaseID(id))
+		return err
+	})
 	if err != nil {
 		return false, fmt.Errorf("look up lease %x: %w", id, err)
 	}
 	r.hasLease[id] = response.TTL >= 0
 	return r.hasLease[id], nil
-}
-
-// addOperation queues operation, which takes effect only if its key still has modRevision.
-func (r *keyRestore) addOperation(ctx context.Context, operation clientv3.Op, modRevision int64) error {
-	if r.IsDryRun {
-		return nil
-	}
-	byteCount := 2*len(operation.KeyBytes()) + len(operation.ValueBytes())
-	if len(r.operations) == maxBatchOperations || r.batchBytes+byteCount > maxBatchBytes {
-		if err := r.commitBatch(ctx); err != nil {
-			return err
-		}
-	}
-	r.compares = append(r.compares, clientv3.Compare(clientv3.ModRevision(string(operation.KeyBytes())), "=", modRevision))
-	r.operations, r.batchBytes = append(r.operations, operation), r.batchBytes+byteCount
-	return nil
-}
-
-func (r *keyRestore) commitBatch(ctx context.Context) error {
-	if len(r.operations) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
-	defer cancel()
-	response, err := r.Client.Txn(ctx).If(r.compares...).Then(r.operations...).Commit()
-	if err == nil && !response.Succeeded {
-		return errConcurrentWrite
-	}
-	r.changedCount += len(r.operations)
-	r.compares, r.operations, r.batchBytes = nil, nil, 0
-	return err
 }

@@ -28,9 +28,9 @@ import (
 // Any member can continue after any other.
 const segmentField = 1001
 
-// changeHoldDuration is how long a member keeps the changes after a segment, so that a compaction at the current
-// revision does not take them from the next one. A member that exceeds its quota frees them at once.
-const changeHoldDuration = 15 * time.Second
+// ChangeHoldDuration is how long a member keeps the changes after a segment, so that a compaction at the current
+// revision does not take them from the next one. A member that exceeds its quota frees them at once, unless NOSPACE has stopped its growth.
+const ChangeHoldDuration = 15 * time.Second
 
 // CodeDiscontinuity is the gRPC code with which a member says that it cannot continue from SegmentRequest.Start.
 const CodeDiscontinuity = codes.OutOfRange
@@ -99,7 +99,7 @@ func WriteSegmentStream(destination io.Writer, machine *state.Machine, clusterID
 		KeyHash: view.Hash(), MetadataHash: capture.ComputeBackupHash(),
 	}}
 	if next, err := view.OpenChanges(capture.Revision); err == nil {
-		time.AfterFunc(changeHoldDuration, next.Close)
+		time.AfterFunc(ChangeHoldDuration, next.Close)
 	}
 	switch {
 	case request.IsFull:
