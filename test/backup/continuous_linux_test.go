@@ -85,13 +85,13 @@ func TestEachRevisionWithinIncrementHasItsOwnLeasesAndUsers(t *testing.T) {
 
 func TestRevisionWithUnknownMetadataRestoresOnlyKeys(t *testing.T) {
 	t.Parallel()
-	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
+	source, backups := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=4"}}), newDirectoryLocation(t)
 	client := source.NewClient()
 	writer := backups.startWriter(source)
 	writer.waitForOutput("wrote and verified a full backup")
 	writer.kill()
 	revisionFlag := fmt.Sprint("--at-revision=", putKey(t, client, "/shop/early"))
-	const roleCount = 70 // A member remembers fewer changes of roles.
+	const roleCount = 70 // In cluster version 4, a member remembers fewer changes of roles.
 	for index := range roleCount {
 		_, err := client.RoleAdd(harness.NewContext(t), fmt.Sprint("role", index))
 		harness.RequireNoError(t, err)

@@ -73,12 +73,16 @@ func (s *State) Hash() uint64 { return s.recordHash + xxhash.Sum64(s.appendHeade
 
 // AppendState appends the encoding of state.
 func AppendState(destination []byte, state *State) []byte {
-	destination = binary.AppendUvarint(state.appendHeader(destination), uint64(state.roles.Len()))
-	for _, role := range state.roles.Values() {
+	return appendRecords(state.appendHeader(destination), state.roles.Values(), state.users.Values())
+}
+
+func appendRecords(destination []byte, roles []*Role, users []*User) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(roles)))
+	for _, role := range roles {
 		destination = role.appendTo(destination)
 	}
-	destination = binary.AppendUvarint(destination, uint64(state.users.Len()))
-	for _, user := range state.users.Values() {
+	destination = binary.AppendUvarint(destination, uint64(len(users)))
+	for _, user := range users {
 		destination = user.appendTo(destination)
 	}
 	return destination
@@ -89,27 +93,39 @@ func AppendState(destination []byte, state *State) []byte {
 func ReadState(reader *wire.Reader) *State {
 	state := &State{isEnabled: reader.Bool(), revision: reader.Uvarint(), tokenKey: bytes.Clone(reader.Bytes())}
 	for range reader.Count() {
-		role := Role{Name: reader.Text()}
-		for range reader.Count() {
-			role.Permissions = append(role.Permissions, readPermission(reader))
-		}
-		role.restrictionRevision = reader.Uvarint()
-		if !slices.IsSortedFunc(role.Permissions, comparePermissions) {
-			reader.Fail("unsorted permissions")
-		}
-		state.putRole(role)
+		state.putRole(readRole(reader))
 	}
 	for range reader.Count() {
-		user := User{
-			Name: reader.Text(), PasswordHash: bytes.Clone(reader.Bytes()), NoPassword: reader.Bool(),
-			Roles: reader.Strings(), credentialRevision: reader.Uvarint(), restrictionRevision: reader.Uvarint(),
-		}
-		if !slices.IsSorted(user.Roles) || slices.ContainsFunc(user.Roles, state.isUnknownRole) {
-			reader.Fail("unsorted or unknown roles")
+		user := readUser(reader)
+		if slices.ContainsFunc(user.Roles, state.isUnknownRole) {
+			reader.Fail("unknown roles")
 		}
 		state.putUser(user)
 	}
 	return state
+}
+
+func readRole(reader *wire.Reader) Role {
+	role := Role{Name: reader.Text()}
+	for range reader.Count() {
+		role.Permissions = append(role.Permissions, readPermission(reader))
+	}
+	role.restrictionRevision = reader.Uvarint()
+	if !slices.IsSortedFunc(role.Permissions, comparePermissions) {
+		reader.Fail("unsorted permissions")
+	}
+	return role
+}
+
+func readUser(reader *wire.Reader) User {
+	user := User{
+		Name: reader.Text(), PasswordHash: bytes.Clone(reader.Bytes()), NoPassword: reader.Bool(),
+		Roles: reader.Strings(), credentialRevision: reader.Uvarint(), restrictionRevision: reader.Uvarint(),
+	}
+	if !slices.IsSorted(user.Roles) {
+		reader.Fail("unsorted roles")
+	}
+	return user
 }
 
 func (s *State) isUnknownRole(name string) bool { return name != Root && s.GetRole(name) == nil }

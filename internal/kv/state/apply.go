@@ -200,6 +200,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		return Result{Err: rejection}
 	}
 	var result Result
+	var logged MetadataChange
 	switch kind {
 	case kindTxn:
 		address += uint64(reader.Offset())
@@ -226,9 +227,15 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	case kindDiskShortage:
 		m.recordDiskShortage(readDiskShortage(reader))
 	case kindLimit:
-		result.Err = m.changeLimit(limit.ReadChange(reader))
+		change := limit.ReadChange(reader)
+		if result.Err = m.changeLimit(change); result.Err == nil {
+			logged = m.describeLimitChange(change.Subject)
+		}
 	case kindAuth:
-		result.Err = m.auth.Apply(auth.ReadChange(reader))
+		change := auth.ReadChange(reader)
+		if result.Err = m.auth.Apply(change); result.Err == nil {
+			logged = m.describeAuthChange(change)
+		}
 	case kindTokenKey:
 		result.Err = m.auth.Apply(auth.Change{Kind: auth.SetTokenKey, Secret: bytes.Clone(reader.Bytes())})
 	case kindOpenSession:
@@ -250,7 +257,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		return Result{Err: err}
 	}
 	if (kind == kindAuth || kind == kindLimit) && result.Err == nil {
-		m.logMetadataChange(current, MetadataChange{Auth: m.Auth(), Limits: m.limits.Load()})
+		m.logMetadataChange(current, logged)
 	}
 	result.Revision = m.store.GetAppliedRevision()
 	return result

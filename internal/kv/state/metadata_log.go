@@ -2,12 +2,14 @@ package state
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/lease"
@@ -20,6 +22,18 @@ const (
 	maxMetadataLogWeight = 1 << 16
 	// authChangeWeight is high, because a backup receives each such change as all users, roles and limits.
 	authChangeWeight = 1 << 10
+	// A change of single records weighs minDeltaWeight, and 1 more for each deltaWeightBytes of its encoding.
+	minDeltaWeight, deltaWeightBytes = 4, 128
+	// maxCopiedAuthBytes bounds the copies of all users, roles and limits in the result of OpenViewSince, unless there is only one.
+	maxCopiedAuthBytes = 16 << 20
+)
+
+// The kinds of an encoded MetadataChange. The last two need version.Cluster5.
+const (
+	metadataKindLease byte = iota
+	metadataKindCopy
+	metadataKindAuthDelta
+	metadataKindLimit
 )
 
 // MetadataChange is one change of the leases, the auth state or the limits.
@@ -27,19 +41,46 @@ type MetadataChange struct {
 	// Index is that of its entry, and Revision is the store's revision after it.
 	Index    uint64
 	Revision int64
-	// Auth and Limits replace the previous ones, unless Auth is nil. Then it is a change of Lease.
-	Auth   *auth.State
-	Limits *limit.Table
-	Lease  lease.Change
+	// Auth and Limits replace the previous ones, unless Auth is nil. From version.Cluster5 on, AuthDelta or Limit is set instead.
+	Auth      *auth.State
+	Limits    *limit.Table
+	AuthDelta *auth.Delta
+	// Limit replaces that of its subject, or removes it.
+	Limit *limit.Change
+	// Lease is the change if all of the above are nil.
+	Lease lease.Change
 	// LeaseOwner is the user whose limit counts a granted lease, if any.
 	LeaseOwner string
 }
 
 func (c *MetadataChange) getWeight() int {
-	if c.Auth != nil {
+	switch {
+	case c.Auth != nil:
 		return authChangeWeight
+	case c.AuthDelta != nil || c.Limit != nil:
+		return minDeltaWeight + len(AppendMetadataChange(nil, *c))/deltaWeightBytes
 	}
 	return 1
+}
+
+// describeAuthChange follows a successful change.
+func (m *Machine) describeAuthChange(change auth.Change) MetadataChange {
+	if m.ClusterVersion() < version.Cluster5 {
+		return MetadataChange{Auth: m.Auth(), Limits: m.limits.Load()}
+	}
+	return MetadataChange{AuthDelta: m.Auth().GetDelta(change)}
+}
+
+// describeLimitChange follows a successful change of the limit of subject.
+func (m *Machine) describeLimitChange(subject limit.Subject) MetadataChange {
+	if m.ClusterVersion() < version.Cluster5 {
+		return MetadataChange{Auth: m.Auth(), Limits: m.limits.Load()}
+	}
+	limits := m.limits.Load().List()
+	if index := slices.IndexFunc(limits, func(listed *limit.Limit) bool { return listed.Subject == subject }); index >= 0 {
+		return MetadataChange{Limit: &limit.Change{Limit: *limits[index]}}
+	}
+	return MetadataChange{Limit: &limit.Change{Limit: limit.Limit{Subject: subject}, IsRemoval: true}}
 }
 
 // metadataLog has the latest changes, so that an incremental backup can give each revision its own
@@ -63,8 +104,25 @@ func (m *Machine) logMetadataChange(current *batch, change MetadataChange) {
 	}
 }
 
-// OpenViewSince is OpenView. It also returns the changes by the entries above index, if this process still has them all.
+// OpenViewSince is OpenView. It also returns the changes by the entries above index, if this process still has them all, and they are not too large.
 func (m *Machine) OpenViewSince(index uint64) (capture *Capture, view *mvcc.View, changes []MetadataChange, hasChanges bool) {
+	capture, view, changes, hasChanges = m.openViewWithChanges(index)
+	var encoded []byte
+	copiedBytes := 0
+	for _, change := range changes {
+		if change.Auth == nil {
+			continue
+		}
+		encoded = AppendMetadataChange(encoded[:0], change)
+		if copiedBytes > 0 && copiedBytes+len(encoded) > maxCopiedAuthBytes {
+			return capture, view, nil, false
+		}
+		copiedBytes += len(encoded)
+	}
+	return capture, view, changes, hasChanges
+}
+
+func (m *Machine) openViewWithChanges(index uint64) (capture *Capture, view *mvcc.View, changes []MetadataChange, hasChanges bool) {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	hasChanges = index >= m.metadataLog.startIndex
@@ -81,6 +139,14 @@ func (m *Metadata) ApplyChange(change MetadataChange) {
 	switch {
 	case change.Auth != nil:
 		m.Auth, m.Limits = change.Auth, change.Limits
+	case change.AuthDelta != nil:
+		m.Auth = m.Auth.WithDelta(change.AuthDelta)
+	case change.Limit != nil:
+		// A change that fails leaves the table, which then has the wrong hash.
+		m.Limits, _ = m.Limits.WithChange(limit.Change{Limit: limit.Limit{Subject: change.Limit.Subject}, IsRemoval: true})
+		if !change.Limit.IsRemoval {
+			m.Limits, _ = m.Limits.WithChange(*change.Limit)
+		}
 	case change.Lease.IsRevoked:
 		m.Leases.Remove(change.Lease.ID)
 		owners.Remove(change.Lease.ID)
@@ -105,30 +171,43 @@ func (m *Metadata) ComputeBackupHash() uint64 {
 
 // AppendMetadataChange appends the encoding of change, without the key that signs tokens:
 //
-//	index uvarint | revision varint | has auth byte | with auth: auth.AppendState | limit.AppendTable |
-//	otherwise: revoked byte | lease ID 8 bytes | TTL uvarint | grant index uvarint | owner length uvarint | owner
+//	index uvarint | revision varint | kind byte | one of:
+//	  lease:      revoked byte | lease ID 8 bytes | TTL uvarint | grant index uvarint | owner length uvarint | owner
+//	  copy:       auth.AppendState | limit.AppendTable
+//	  auth delta: auth.AppendDelta
+//	  limit:      limit.AppendChange
 func AppendMetadataChange(destination []byte, change MetadataChange) []byte {
 	destination = binary.AppendVarint(binary.AppendUvarint(destination, change.Index), change.Revision)
-	destination = wire.AppendBool(destination, change.Auth != nil)
-	if change.Auth != nil {
-		return limit.AppendTable(auth.AppendState(destination, change.Auth.WithoutTokenKey()), change.Limits)
+	switch {
+	case change.Auth != nil:
+		return limit.AppendTable(auth.AppendState(append(destination, metadataKindCopy), change.Auth.WithoutTokenKey()), change.Limits)
+	case change.AuthDelta != nil:
+		return auth.AppendDelta(append(destination, metadataKindAuthDelta), change.AuthDelta)
+	case change.Limit != nil:
+		return limit.AppendChange(append(destination, metadataKindLimit), *change.Limit)
 	}
-	destination = change.Lease.AppendTo(wire.AppendBool(destination, change.Lease.IsRevoked))
+	destination = change.Lease.AppendTo(wire.AppendBool(append(destination, metadataKindLease), change.Lease.IsRevoked))
 	return wire.AppendString(destination, change.LeaseOwner)
 }
 
 // ReadMetadataChange reads the output of AppendMetadataChange. It reports errors through reader.
 func ReadMetadataChange(reader *wire.Reader) MetadataChange {
 	change := MetadataChange{Index: reader.Uvarint(), Revision: reader.Varint()}
-	hasAuth := reader.Bool()
-	if hasAuth {
+	switch kind := reader.Byte(); kind {
+	case metadataKindCopy:
 		change.Auth, change.Limits = auth.ReadState(reader), limit.ReadTable(reader)
-		return change
-	}
-	change.Lease = lease.Change{IsRevoked: reader.Bool(), Lease: lease.ReadLease(reader)}
-	change.LeaseOwner = reader.Text()
-	if !change.Lease.IsValid() {
-		reader.Fail("invalid lease")
+	case metadataKindAuthDelta:
+		change.AuthDelta = auth.ReadDelta(reader)
+	case metadataKindLimit:
+		change.Limit = new(limit.ReadChange(reader))
+	case metadataKindLease:
+		change.Lease = lease.Change{IsRevoked: reader.Bool(), Lease: lease.ReadLease(reader)}
+		change.LeaseOwner = reader.Text()
+		if !change.Lease.IsValid() {
+			reader.Fail("invalid lease")
+		}
+	default:
+		reader.FailUnsupported(fmt.Sprintf("metadata change kind %d", kind))
 	}
 	return change
 }

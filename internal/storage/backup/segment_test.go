@@ -13,8 +13,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
+	"steadykv.example/steadykv/internal/kv/limit"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/testing/require"
@@ -23,10 +25,14 @@ import (
 const testClusterID = 7
 
 func newVersion4Machine(t testing.TB) *state.Machine {
+	return newMachineWithVersion(t, version.Cluster4)
+}
+
+func newMachineWithVersion(t testing.TB, clusterVersion version.Cluster) *state.Machine {
 	machine := state.NewMachine(state.Config{Store: mvcc.Config{BatchKeys: 3, StepBytes: 10}})
 	t.Cleanup(machine.Close)
 	capture := machine.Capture()
-	capture.Position = raft.Position{Index: 1, Term: 1, Configuration: &raft.Configuration{Version: version.Cluster4, Members: []raft.Member{{ID: 1}}}}
+	capture.Position = raft.Position{Index: 1, Term: 1, Configuration: &raft.Configuration{Version: clusterVersion, Members: []raft.Member{{ID: 1}}}}
 	machine.Install(capture)
 	return machine
 }
@@ -125,6 +131,11 @@ func FuzzReadSegment(f *testing.F) {
 		f.Add(records)
 		fileHeader = valid[:headerBytes]
 	}
+	deltas := SegmentHeader{Changes: []state.MetadataChange{
+		{AuthDelta: machine.Auth().GetDelta(auth.Change{Kind: auth.AddRole, Role: "role"})}, {AuthDelta: machine.Auth().GetDelta(auth.Change{Kind: auth.AddUser, User: auth.Root})},
+		{Limit: &limit.Change{Limit: limit.Limit{Priority: limit.PriorityCritical}}},
+	}}
+	f.Add(append(wire.AppendBytes(nil, appendSegmentHeader(nil, deltas)), 0))
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, records []byte) {
