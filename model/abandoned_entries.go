@@ -10,7 +10,7 @@ func (s *state) getTerm(entry uint8) uint8 { return s.campaigns[entry/entryStrid
 func (m *model) hasAbandoned(s *state, lastEntry, imported uint8, hasContactedLeader bool) bool {
 	for entry := lastEntry; entry != 0; entry = s.getPreviousEntry(entry) {
 		recovery := s.campaigns[entry/entryStride]
-		if entry%entryStride != 1 || !recovery.usesAcceptance || m.weakened == trimForgetsRecoveries && recovery.commitLength > 0 {
+		if entry%entryStride != 1 || !recovery.skipsTerms || m.weakened == trimForgetsRecoveries && recovery.commitLength > 0 {
 			continue
 		}
 		isExcluded := s.getTerm(imported) < recovery.term

@@ -45,6 +45,11 @@ const (
 	oneCopyRule
 	uncommittedLimitApplies
 
+	fenceCountsAsEntry
+	fencedVoteIsVerified
+	fenceIsNotDurable
+	tokenBesideFence
+
 	voteBeforeSync
 	acknowledgeBeforeSync
 	reportBeforeSync
@@ -56,6 +61,7 @@ const (
 	acceptedMajorityElects
 	acceptanceVerifies
 	recoverySkipsNoTerm
+	unverifiedElectionSkipsNoTerm
 	formerLeaderIsIgnored
 	recoveryEntryWithoutPreviousTerm
 	importIsNotCompared
@@ -100,7 +106,10 @@ var quickCases = []checkCase{
 	{"3 voters, recovery table with a limit of 0", findingNone, parameters{voters: 3, copyLimit: noCopies, elections: 1, entries: 3, faults: 1, kinds: intactDiskFaults, checksLiveness: true}},
 	{"3 voters, the limit falls", findingNone, parameters{voters: 3, limitChanges: 1, elections: 2, entries: 3, faults: 1, kinds: faultCopy}},
 	{"3 voters, the limit rises", findingNone, parameters{voters: 3, copyLimit: noCopies, limitChanges: 2, elections: 1, entries: 4, faults: 1, kinds: faultCopy}},
-	{"3 voters, any disks restored", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 3, kinds: faultCopy, operator: restoreCopies}},
+	{"3 voters, any disks restored", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 3, kinds: faultCopy, operator: restoreCopies, checksImports: true}},
+	{"3 voters, fences", findingNone, parameters{voters: 3, elections: 1, entries: 3, faults: 1, kinds: allFaults, hasFences: true}},
+	{"3 voters, fences and any disks restored", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 3, kinds: faultCopy, operator: restoreCopies, hasFences: true}},
+	{"3 voters, recovery table with fences", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: intactDiskFaults, stops: 1, hasFences: true, checksLiveness: true}},
 	{"2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 2, faults: 2, kinds: allFaults}},
 	{"2 voters, 2 elections", findingNone, parameters{voters: 2, elections: 2, entries: 4, faults: 1, kinds: allFaults}},
 	{"1 voter", findingNone, parameters{voters: 1, elections: 2, entries: 3, faults: 2, kinds: allFaults &^ faultCopy}},
@@ -119,10 +128,14 @@ var sampledCases = []checkCase{
 	{"sampled: 5 voters, 2 late founders", findingNone, parameters{voters: 5, lateVoters: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 2, hasImports: true, walks: 20_000}},
 	{"sampled: 5 voters, copies", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 4, kinds: faultCopy, stops: 2, hasImports: true, walks: 20_000}},
 	{"sampled: from 4 voters to 5, 2 copies", findingNone, parameters{voters: 4, learners: 1, changes: 1, onlyAddsVoters: true, elections: 2, entries: 5, faults: 2, kinds: faultCopy, walks: 20_000}},
-	{"sampled: 5 voters, any disks restored", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 5, kinds: faultCopy, operator: restoreCopies, walks: 20_000}},
+	{"sampled: 5 voters, any disks restored", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 5, kinds: faultCopy, operator: restoreCopies, checksImports: true, hasFences: true, walks: 20_000}},
 	{"sampled: 5 voters, the limit changes", findingNone, parameters{voters: 5, copyLimit: oneCopy, limitChanges: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 2, walks: 20_000}},
 	{"sampled: 2 to 5 voters, a limit of 0", findingNone, parameters{voters: 4, learners: 1, copyLimit: noCopies, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, walks: 20_000}},
 	{"sampled: 5 voters, recovery table with a limit of 1", findingNone, parameters{voters: 5, copyLimit: oneCopy, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
+	{"sampled: 3 voters, fences", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasUnsyncedState: true, hasImports: true, hasFences: true, walks: 20_000}},
+	{"sampled: 2 to 5 voters, fences", findingNone, parameters{voters: 4, learners: 1, changes: 2, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 3, hasImports: true, hasFormerLeaderVotes: true, hasFences: true, walks: 20_000}},
+	{"sampled: 5 voters, fences and copies", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 4, kinds: faultCopy, stops: 2, hasImports: true, hasFences: true, walks: 20_000}},
+	{"sampled: 5 voters, fences while the limit changes", findingNone, parameters{voters: 5, copyLimit: oneCopy, limitChanges: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, stops: 2, hasFences: true, walks: 20_000}},
 	{"sampled: operator with old disks", findingNone, parameters{voters: 3, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, checksImports: true, walks: 20_000}},
 	{"sampled: 5 voters, operator with old disks", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 4, kinds: allFaults, operator: acceptOld, checksImports: true, walks: 20_000}},
 	{"sampled: 5 voters, recovery table", findingNone, parameters{voters: 5, elections: 3, entries: 10, faults: 3, kinds: intactDiskFaults, stops: 3, hasImports: true, checksLiveness: true, walks: 20_000}},
@@ -144,6 +157,12 @@ var largeCases = []checkCase{
 	{"large: 5 voters, a former leader's vote", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: allFaults, hasFormerLeaderVotes: true}},
 	{"large: 3 voters, 2 former leaders' votes", findingNone, parameters{voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, hasFormerLeaderVotes: true}},
 	{"large: 1 change, a former leader's vote", findingNone, parameters{voters: 3, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: faultCopy, hasFormerLeaderVotes: true}},
+	{"large: 5 voters, fences", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 1, kinds: allFaults, hasFences: true}},
+	{"large: 5 voters, fences and 2 copies", findingNone, parameters{voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy, hasFences: true}},
+	{"large: 3 voters, fences and 2 faults", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 2, kinds: allFaults, hasFences: true}},
+	{"large: from 3 voters, fences and 1 change", findingNone, parameters{voters: 3, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: faultCopy, hasFences: true}},
+	{"large: 3 voters, fences and 2 elections", findingNone, parameters{voters: 3, elections: 2, entries: 2, faults: 1, kinds: allFaults, hasFences: true}},
+	{"large: 3 voters, fences and a token", findingNone, parameters{voters: 3, elections: 1, entries: 2, faults: 1, kinds: allFaults, stops: 1, hasFences: true}},
 	{"large: 2 voters, 2 faults", findingNone, parameters{voters: 2, elections: 1, entries: 3, faults: 2, kinds: allFaults}},
 	{"large: 1 voter, unsynced state", findingNone, parameters{voters: 1, elections: 2, entries: 4, faults: 2, kinds: allFaults &^ faultCopy, hasUnsyncedState: true}},
 	{"large: from 4 voters, 1 change", findingNone, parameters{voters: 4, learners: 1, changes: 1, elections: 1, entries: 3, faults: 1, kinds: allFaults}},
@@ -218,6 +237,11 @@ var weakenedCases = []checkCase{
 	{"restored copies need only one more than a majority", findingLostWrite, parameters{weakened: oneCopyRule, voters: 5, elections: 1, entries: 2, faults: 2, kinds: faultCopy, operator: restoreCopies, firstSteps: twoCopies}},
 	{"a lower limit applies before its commit", findingTwoLeaders, parameters{weakened: uncommittedLimitApplies, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultCopy, limitChanges: 1}},
 
+	{"a fence counts toward the majority with the entry", findingLostWrite, parameters{weakened: fenceCountsAsEntry, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, hasFences: true}},
+	{"a fenced disk votes as verified for a shorter log", findingLostWrite, parameters{weakened: fencedVoteIsVerified, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, hasFences: true}},
+	{"a fenced disk is verified after a crash", findingLostWrite, parameters{weakened: fenceIsNotDurable, voters: 3, elections: 1, entries: 2, faults: 2, kinds: faultCopy | faultReboot, hasFences: true, firstSteps: commitByFence}},
+	{"a fenced disk gets a token", findingLostWrite, parameters{weakened: tokenBesideFence, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, stops: 1, hasFences: true, firstSteps: commitByFence}},
+
 	{"a vote leaves before its sync", findingLostWrite, parameters{weakened: voteBeforeSync, voters: 3, elections: 1, entries: 2, hasUnsyncedState: true}},
 	{"an acknowledgement leaves before its sync", findingLostWrite, parameters{weakened: acknowledgeBeforeSync, voters: 3, elections: 1, entries: 2, hasUnsyncedState: true}},
 	{"a generation is sent before its sync", findingBlocked, parameters{weakened: reportBeforeSync, voters: 3, entries: 1, faults: 2, kinds: faultPowerLoss, hasUnsyncedState: true, checksLiveness: true}},
@@ -233,6 +257,7 @@ var weakenedCases = []checkCase{
 	{"a majority of the accepted disks elects without the others", findingLostWrite, parameters{weakened: acceptedMajorityElects, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld}},
 	{"an accepted unverified disk becomes verified", findingLostWrite, parameters{weakened: acceptanceVerifies, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
 	{"a recovery skips no term", findingTwoLeaders, parameters{weakened: recoverySkipsNoTerm, voters: 3, elections: 2, entries: 2, faults: 1, kinds: faultCopy, operator: acceptUnverifiedCopy}},
+	{"an election by unverified disks skips no term", findingTwoLeaders, parameters{weakened: unverifiedElectionSkipsNoTerm, voters: 3, elections: 2, entries: 2, faults: 2, kinds: faultCopy, operator: restoreCopies, firstSteps: twoCopies}},
 	{"accepted disks ignore the whole log of their former leader", findingLostWrite, parameters{weakened: formerLeaderIsIgnored, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: commitAfterCopy}},
 	{"RecoveryEntry lacks the previous term", findingUndetectedLoss, parameters{weakened: recoveryEntryWithoutPreviousTerm, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, firstSteps: []string{
 		"m1.1 is a copy of disk 0 that is behind its marker",
@@ -253,6 +278,16 @@ var weakenedCases = []checkCase{
 var twoCopies = []string{
 	"m0.1 is a copy of disk 0, for use at any later time",
 	"m1.1 is a copy of disk 0, for use at any later time",
+}
+
+// commitByFence commits an entry on a copy and one other disk.
+var commitByFence = []string{
+	"m0.1 is a copy of disk 0, for use at any later time",
+	"L0 appends a write as its entry 1",
+	"m0.1 follows L0 and draws a generation",
+	"m0.1 acknowledges entry 1 of L0",
+	"m1.0 acknowledges entry 1 of L0",
+	"m2.0 confirms a fence at entry 1 of L0",
 }
 
 // commitAfterCopy leaves an old disk that lacks a committed write.

@@ -4,7 +4,11 @@ package main
 // the disk is verified. Process crashes are unbounded, so the model leaves that to faultReboot.
 func (m *model) restartProcess(d *disk) {
 	m.next.endOwnCampaign(d)
-	d.record, d.isAccepted, d.ownCampaigns = d.durable, false, 0
+	if m.next.isFenced(d) && m.weakened != fenceIsNotDurable {
+		// The fence is only in memory. The disk has the status, and no earlier promotion names the next process.
+		d.durable.status, d.hasDrawn, d.offeredToken = max(d.durable.status, statusUnverified), false, 0
+	}
+	d.record, d.isAccepted, d.ownCampaigns, d.fenceEntry = d.durable, false, 0, 0
 	if m.weakened != tokenStaysOnDisk {
 		d.offeredToken = 0
 	}

@@ -29,7 +29,7 @@ func (m *model) checkLearner(s *state, c, learnerEntry uint8) finding {
 // maySpanRecovery reports whether an election that skips terms has a term in (earlierTerm, laterTerm].
 func (s *state) maySpanRecovery(earlierTerm, laterTerm uint8) bool {
 	for _, election := range s.campaigns[:s.campaignCount] {
-		if election.usesAcceptance && earlierTerm < election.term && election.term <= laterTerm {
+		if election.skipsTerms && earlierTerm < election.term && election.term <= laterTerm {
 			return true
 		}
 	}

@@ -50,7 +50,11 @@ func (m *model) getVoteEntry(s *state, d *disk) uint8 {
 
 // countVote returns how a candidate with the log candidateEntry counts the vote of disk d of b.
 func (m *model) countVote(s *state, candidateEntry uint8, b *member, d *disk) diskStatus {
-	status := m.countResponse(s, candidateEntry, b, d.newAcknowledgement(0), d.lastEntry)
+	response := d.newAcknowledgement(0)
+	if s.getLogRank(candidateEntry) < s.getLogRank(d.fenceEntry) && m.weakened != fencedVoteIsVerified {
+		response.status = max(response.status, statusUnverified)
+	}
+	status := m.countResponse(s, candidateEntry, b, response, d.lastEntry)
 	switch {
 	case status == statusStale && m.weakened == staleVotes:
 		return statusVerified
@@ -96,6 +100,7 @@ func (m *model) visitResponses(i, k, c uint8) {
 		m.emitStep("m#.# follows L# and draws a generation", i, k, c)
 	case s.hasWon(c):
 		m.visitAcknowledgements(i, k, c)
+		m.visitFences(i, k, c)
 		m.visitDemotion(i, k, c)
 	case sender.term > d.term && !sender.hasEnded && s.entryCount < m.entries && m.countVote(s, sender.baseEntry, b, d) != statusNone:
 		// A vote that cannot count would only disable steps.
@@ -127,7 +132,10 @@ func (m *model) visitAcknowledgements(i, k, c uint8) {
 			continue
 		}
 		m.syncBeforeResponse(follower, acknowledgeBeforeSync)
-		b.acknowledgements[c] = follower.newAcknowledgement(length)
+		if !m.next.isFenced(follower) {
+			follower.fenceEntry = 0
+		}
+		b.acknowledgements[c] = m.next.newLeaderResponse(follower, c)
 		m.advanceCommit(c)
 		if m.next.campaigns[c].commitLength > leader.commitLength {
 			m.emitStep("m#.# acknowledges entry # of L#, which commits", i, k, length, c)

@@ -23,9 +23,7 @@ func (m *model) checkState(s *state) finding {
 	for later := range s.campaignCount {
 		for earlier := range later {
 			first, second := s.campaigns[earlier], s.campaigns[later]
-			// Copies of a majority can forget a term. Its messages and disks never return.
-			isTermForgotten := m.operator == restoreCopies && earlier < s.firstLiveCampaign && later >= s.firstLiveCampaign
-			if s.hasWon(earlier) && s.hasWon(later) && first.term == second.term && !isTermForgotten {
+			if s.hasWon(earlier) && s.hasWon(later) && first.term == second.term {
 				return findingTwoLeaders
 			}
 			firstEntry, secondEntry := s.getEntry(earlier, first.commitLength), s.getEntry(later, second.commitLength)

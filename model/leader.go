@@ -29,6 +29,7 @@ func (m *model) appendEntry(c uint8) (entry uint8) {
 	m.next = *m.current
 	s := &m.next
 	previous := s.getLastEntry(c)
+	s.campaigns[c].skipsTerms = s.campaigns[c].skipsTerms || !s.hasWon(c) && m.mustSkipTerms(c)
 	s.campaigns[c].length++
 	s.entryCount++
 	entry = s.getLastEntry(c)

@@ -58,6 +58,8 @@ type parameters struct {
 	hasImports       bool
 	// hasFormerLeaderVotes lets a leader vote without the entries of its term that it has not committed.
 	hasFormerLeaderVotes bool
+	// hasFences lets a voter confirm a fence instead of an entry.
+	hasFences bool
 	// checksLiveness adds the invariants of the recovery table.
 	checksLiveness bool
 	// checksImports adds the invariants of abandoned_entries.go. It needs an operator who can lose writes.

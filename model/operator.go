@@ -103,12 +103,12 @@ func (m *model) promoteAcceptedDisks(c uint8) {
 }
 
 // hasUndetectedLoss reports whether a member that returns with a forgotten commit would pass the
-// comparison with RecoveryEntry, the first entry of a committed leader that accepted disks elected.
+// comparison with RecoveryEntry, the first entry of a committed leader that skipped terms.
 func (m *model) hasUndetectedLoss(s *state) bool {
 	for _, recovery := range s.campaigns[s.firstLiveCampaign:s.campaignCount] {
 		// Only the latest RecoveryEntry is kept, so nothing is promised after a second one.
 		previous := recovery.baseEntry
-		if !recovery.usesAcceptance || recovery.commitLength == 0 || previous/entryStride >= s.firstLiveCampaign {
+		if !recovery.skipsTerms || recovery.commitLength == 0 || previous/entryStride >= s.firstLiveCampaign {
 			continue
 		}
 		for c, lost := range s.campaigns[:s.firstLiveCampaign] {

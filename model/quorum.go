@@ -4,7 +4,7 @@ package main
 type ballots [maxMembers]diskStatus
 
 func (d *disk) newAcknowledgement(length uint8) acknowledgement {
-	return acknowledgement{length, d.status, d.generations, d.isAccepted}
+	return acknowledgement{length: length, status: d.status, generations: d.generations, isAccepted: d.isAccepted}
 }
 
 // countResponse returns how a counter with the log counterEntry counts a response
@@ -73,9 +73,9 @@ func (m *model) mayBeResized(s *state, lastEntry uint8) bool {
 // hasElectionQuorum reports whether campaign c has the votes to win.
 func (m *model) hasElectionQuorum(c uint8) bool {
 	s := m.current
-	// A campaign that counts accepted disks skips the terms from before the command.
+	// Such a campaign skips the terms from before the command.
 	for _, earlier := range s.campaigns[:min(c, s.firstLiveCampaign)] {
-		if s.campaigns[c].usesAcceptance && earlier.term >= s.campaigns[c].term && m.weakened != recoverySkipsNoTerm {
+		if m.mustSkipTerms(c) && earlier.term >= s.campaigns[c].term && m.weakened != recoverySkipsNoTerm {
 			return false
 		}
 	}
@@ -91,6 +91,24 @@ func (m *model) hasElectionQuorum(c uint8) bool {
 		}
 	}
 	return m.hasQuorum(s, s.campaigns[c].baseEntry, &statuses)
+}
+
+// mustSkipTerms reports whether the votes of campaign c count accepted disks, or lack a verified majority after disks were restored.
+func (m *model) mustSkipTerms(c uint8) bool {
+	s := m.current
+	if s.campaigns[c].usesAcceptance {
+		return true
+	}
+	if m.operator != restoreCopies || !s.hasOperatorCommand || c < s.firstLiveCampaign || m.weakened == unverifiedElectionSkipsNoTerm {
+		return false
+	}
+	verifiedCount := uint8(0)
+	for i := range s.memberCount {
+		if s.members[i].votes[c] == statusVerified {
+			verifiedCount++
+		}
+	}
+	return verifiedCount <= s.countVoters(s.campaigns[c].baseEntry)/2
 }
 
 // hasAllWritesOf reports whether old disks have elected b, and campaign c has the log with which b won. Until
@@ -111,25 +129,28 @@ func (m *model) advanceCommit(c uint8) {
 	s := &m.next
 	leader, lastEntry := &s.campaigns[c], s.getLastEntry(c)
 	for length := leader.commitLength + 1; length <= leader.length; length++ {
-		var statuses ballots
+		var statuses, statusesWithEntry ballots
 		for i := range s.memberCount {
 			b := &s.members[i]
 			response := b.acknowledgements[c]
-			if response.length < length {
+			if max(response.length, response.fenceLength) < length {
 				continue
 			}
 			if response.status != statusVerified && m.isCountedAsPromoted(b, response, s.getCommittedEntry(lastEntry)) {
 				response.status = statusVerified
 			}
 			statuses[i] = m.countResponse(s, lastEntry, b, response, s.getEntry(c, response.length))
+			if response.length >= length || m.weakened == fenceCountsAsEntry {
+				statusesWithEntry[i] = statuses[i]
+			}
 		}
-		if m.hasQuorum(s, lastEntry, &statuses) {
+		if m.hasQuorum(s, lastEntry, &statuses) && (!m.hasFences || s.hasMajority(lastEntry, &statusesWithEntry)) {
 			m.checkCommittedLimits(s.getEntry(c, length))
 			leader.commitLength = length
 		}
 	}
 	for i := range s.memberCount {
-		if response := &s.members[i].acknowledgements[c]; response.length <= leader.commitLength {
+		if response := &s.members[i].acknowledgements[c]; max(response.length, response.fenceLength) <= leader.commitLength {
 			*response = acknowledgement{}
 		}
 	}

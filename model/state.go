@@ -49,6 +49,8 @@ type disk struct {
 	ownCampaign uint8
 	// ownCampaigns is a bit mask of all campaigns of the process. It is 0 unless model.hasFormerLeaderVotes.
 	ownCampaigns uint8
+	// fenceEntry, unless it is 0, is an entry that the disk lacks. Its vote for a shorter log is unverified, and so is its next process.
+	fenceEntry uint8
 	// isAccepted is the effect of the operator's command.
 	isAccepted bool
 	// hasDrawn is set once the process has drawn a generation, until its disk is verified.
@@ -62,6 +64,7 @@ type acknowledgement struct {
 	status      diskStatus
 	generations generationList
 	isAccepted  bool
+	fenceLength uint8
 }
 
 // membership is what a configuration says of one member: a generation, and voterFlag.
@@ -112,6 +115,8 @@ type campaign struct {
 	hasEnded bool
 	// usesAcceptance means that a vote counted only because of the operator's command.
 	usesAcceptance bool
+	// skipsTerms means that the campaign won after the operator's command, with accepted disks or without a verified majority.
+	skipsTerms bool
 }
 
 // history is the part of a state that refers to no member.

@@ -23,6 +23,12 @@ func (m *model) visitSyncSteps(i, k uint8) {
 		d.status, d.durable.status = statusVerified, statusVerified
 		m.emitStep("m#.# restarts with a matching marker and is verified", i, k)
 	}
+	if current.fenceEntry != 0 && m.canInjectFault(faultReboot) {
+		_, d := m.editDisk(i, k)
+		m.next.faultCount++
+		m.restartProcess(d)
+		m.emitStep("m#.# crashes with a fence, and restarts with a matching marker", i, k)
+	}
 	if current.record == current.durable {
 		return
 	}

@@ -5,6 +5,7 @@ func (m *model) visitTokenSteps(i, k uint8) {
 	s := m.current
 	d := &s.members[i].disks[k]
 	isEligible := d.status == statusVerified || d.status == statusUnverified && m.weakened == tokenForUnverified
+	isEligible = isEligible && (!s.isFenced(d) || m.weakened == tokenBesideFence)
 	canStop := s.stopCount < m.stops && isEligible && s.hasSpareGenerations()
 	canRedeem := d.offeredToken != 0 && d.status == statusUnverified && m.weakened != noTokens
 	for j := uint8(0); j < s.memberCount && (canStop || canRedeem); j++ {
