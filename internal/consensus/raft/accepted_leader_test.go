@@ -8,6 +8,7 @@ import (
 func TestLeaderWithAcceptedOldDiskForwardsLaterCommand(t *testing.T) {
 	for seed := range uint64(10) {
 		c, _ := newRunningCluster(t, 3, seed, Config{})
+		c.ignoresFences = true
 		restore, commitCount, old, unverified := c.copyDisks(), len(c.committed), c.nodes[:2], c.nodes[2]
 		c.cutPower(unverified)
 		c.commitCommand()

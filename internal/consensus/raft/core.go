@@ -68,7 +68,8 @@ func (c *Core) connectProtocols() {
 	}
 	c.leader.rounds = confirmationRounds{memberState: state, quorum: &c.quorum}
 	c.leader.monitor = leaderMonitor{memberState: state, quorum: &c.quorum, recovery: &c.recovery}
-	c.leader.replication = replicator{memberState: state, outbox: &c.outbox, stall: &c.stall, rounds: &c.leader.rounds, monitor: &c.leader.monitor}
+	c.leader.fences = fenceRequester{memberState: state, quorum: &c.quorum}
+	c.leader.replication = replicator{memberState: state, outbox: &c.outbox, stall: &c.stall, rounds: &c.leader.rounds, monitor: &c.leader.monitor, fences: &c.leader.fences}
 	c.leader.handoff = leaderHandoff{memberState: state, outbox: &c.outbox, monitor: &c.leader.monitor}
 	c.leader.reconfigurer = reconfigurer{memberState: state, quorum: &c.quorum, versions: &c.versions, stall: &c.stall, monitor: &c.leader.monitor}
 }
@@ -100,6 +101,7 @@ func (c *Core) Tick(now time.Duration) {
 		return
 	}
 	c.recovery.tickAcceptance()
+	c.follower.releaseFence()
 	c.stop.offerToken()
 	c.source.removeExpired()
 	c.subscriber.tickSelection()

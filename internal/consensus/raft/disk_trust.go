@@ -76,6 +76,8 @@ type diskTrust struct {
 	heldTokens  []Token
 	// offeredToken is the StopToken with which this process started, while it can still verify the disk.
 	offeredToken Token
+	// fence, unless zero, is an entry that a leader may have committed without this disk. fence.go has the rules.
+	fence LogEnd
 
 	// generationWriteID is the write with the latest generation that this process drew, or 0.
 	generationWriteID uint64
@@ -114,16 +116,21 @@ func newDiskTrust(config *Config, restored *Restored, disk *diskState) diskTrust
 }
 
 // getReport returns what this member's messages say about its disk.
-func (t *diskTrust) getReport() diskReport {
+func (t *diskTrust) getReport() diskReport { return t.newReport(t.status) }
+
+// newReport returns the report of the disk as one with status.
+func (t *diskTrust) newReport(status DiskStatus) diskReport {
 	lacksGeneration := t.generationWriteID > t.disk.syncedWriteID || t.needsGeneration()
 	flags := FlagPromoted.selectIf(t.isPromoted) | FlagAccepted.selectIf(t.isAccepted) | FlagLacksGeneration.selectIf(lacksGeneration)
-	flags |= FlagUnverifiedAccepted.selectIf(t.isUnverifiedAccepted && !t.isAccepted && t.status == DiskUnverified)
-	flags |= FlagUnsyncedStatus.selectIf(t.verificationWriteID > t.disk.syncedWriteID)
-	return diskReport{t.incarnation, t.status, flags, t.generations}
+	flags |= FlagUnverifiedAccepted.selectIf(t.isUnverifiedAccepted && !t.isAccepted && status == DiskUnverified)
+	flags |= FlagUnsyncedStatus.selectIf(t.verificationWriteID > t.disk.syncedWriteID || status < t.getDurableStatus())
+	return diskReport{t.incarnation, status, flags, t.generations}
 }
 
 // hasAcceptance reports whether the disk counts because of the operator's command.
-func (t *diskTrust) hasAcceptance() bool { return t.getReport().flags.has(acceptanceFlags) }
+func (t *diskTrust) hasAcceptance() bool {
+	return t.newReport(t.getDurableStatus()).flags.has(acceptanceFlags)
+}
 
 // prepareGeneration draws the generation of a start without proof, just before a promotion could name it.
 // Drawing at the start would let reboots without a leader push a named generation out of the list.

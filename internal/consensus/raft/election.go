@@ -170,7 +170,7 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 		// The request is repeated. A member whose disk is stalled shows its log meanwhile, so that
 		// no recovery gives up its writes, but does not spread a term that may never become durable.
 		if e.isDiskStalled() {
-			response := e.outbox.stampMessage(e.newPreVoteResponse(request, false, hasLeader))
+			response := e.outbox.stampVote(e.newPreVoteResponse(request, false, hasLeader), request)
 			response.Term = min(response.Term, request.Term)
 			e.outbox.sendStamped(response)
 		}
@@ -188,7 +188,7 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 		}
 		e.recordGrantedPoll(request)
 	}
-	e.outbox.send(e.newPreVoteResponse(request, isGranted, hasLeader))
+	e.outbox.sendStamped(e.outbox.stampVote(e.newPreVoteResponse(request, isGranted, hasLeader), request))
 }
 
 func (e *elector) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
@@ -277,7 +277,7 @@ func (e *elector) handleVoteRequest(request *Message) {
 	}
 	e.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
-	response := e.outbox.stampMessage(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: e.config.readWallClock()})
+	response := e.outbox.stampVote(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: e.config.readWallClock()}, request)
 	if e.log.disk.isHardStateSynced() {
 		e.outbox.sendStamped(response)
 	} else {

@@ -25,6 +25,8 @@ type followerRole struct {
 	comparedTerm uint64
 	// importRecoveries is leaderRecoveries of the last leader. It outlasts terms and restarts, until a leader is heard.
 	importRecoveries []RecoveryEntry
+	// fenceTime is when a leader last requested a fence.
+	fenceTime time.Duration
 }
 
 // followerState is a follower's relation to the leader of the current term.
@@ -32,6 +34,8 @@ type followerState struct {
 	// receivedIndex ends the prefix that is known to match the leader's log.
 	receivedIndex uint64
 	round         uint64
+	// fenceIndex is the highest fence that the leader has requested, or 0.
+	fenceIndex uint64
 	// hasContactedLeader stays set when the leader times out.
 	hasContactedLeader, hasLeaderResigned bool
 	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
@@ -138,6 +142,7 @@ func (c *Core) followCommit(commitIndex uint64) {
 
 func (c *Core) handleHeartbeat(message *Message) {
 	if c.followLeader(message) {
+		c.follower.acceptFence(message.Index)
 		c.followCommit(message.CommitIndex)
 		c.sendHeartbeatResponse()
 	}
@@ -146,7 +151,9 @@ func (c *Core) handleHeartbeat(message *Message) {
 func (c *Core) sendHeartbeatResponse() {
 	if c.leaderID != 0 {
 		c.subscriber.markReported()
-		c.outbox.send(c.follower.newResponse(MessageHeartbeatResponse, c.leaderID))
+		response := c.follower.newResponse(MessageHeartbeatResponse, c.leaderID)
+		response.Index = c.follower.getConfirmedFence()
+		c.outbox.send(response)
 	}
 }
 

@@ -91,6 +91,8 @@ type testCluster struct {
 	// route returns the delay of one message, or a negative value to drop it.
 	route            func(*Message) time.Duration
 	duplicatePercent int
+	// ignoresFences makes every follower treat a heartbeat as release 0.5.0 does.
+	ignoresFences bool
 	// holdPercent is the chance that a process holds the cluster version at version.MinCluster.
 	holdPercent int
 
@@ -464,6 +466,9 @@ func (c *testCluster) step() {
 			message, err := DecodeMessage(packet.data)
 			if err != nil {
 				c.failf("%v", err)
+			}
+			if c.ignoresFences && message.Type == MessageHeartbeat {
+				message.Index = 0
 			}
 			node.core.Step(c.now, message)
 			if c.random.IntN(2) == 0 {

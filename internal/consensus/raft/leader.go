@@ -6,7 +6,7 @@ import (
 
 // leaderRole has the protocols that run only on a leader. The invariants are:
 //
-//   - A leader only appends to its log, and commits only an entry of its own term that is durable on a quorum.
+//   - A leader only appends to its log, and commits only an entry of its own term that is durable on a quorum, or that fences allow.
 //   - It appends no request during a handoff, before a recovery is committed, or with a full buffer.
 //   - endTerm clears all of its state, except the round counter and the measured sync duration.
 type leaderRole struct {
@@ -15,6 +15,7 @@ type leaderRole struct {
 
 	rounds       confirmationRounds
 	monitor      leaderMonitor
+	fences       fenceRequester
 	replication  replicator
 	handoff      leaderHandoff
 	reconfigurer reconfigurer
@@ -42,6 +43,7 @@ func (l *leaderRole) beginTerm(isRecovery bool) {
 func (l *leaderRole) endTerm() {
 	l.leadership = leadership{}
 	l.monitor.leaderTimers = leaderTimers{}
+	l.fences.fenceRequest = fenceRequest{}
 	l.replication.heartbeatSchedule = heartbeatSchedule{}
 	l.handoff.handoffState = handoffState{}
 	l.rounds.isRoundUnsent, l.rounds.confirmedRound = false, 0
@@ -73,9 +75,10 @@ func (l *leaderRole) checkCanAppend() error {
 }
 
 // advanceLeaderCommit commits the highest entry of this term that is durable
-// on a quorum. The leader need not be part of that quorum.
+// on a quorum, or that fences allow. The leader need not be part of that quorum.
 func (c *Core) advanceLeaderCommit() {
 	index := c.quorum.getQuorumValue(c.log.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
+	index = max(index, c.leader.fences.findCommittableIndex())
 	if index > c.log.commitIndex && index >= c.leadership.firstIndex {
 		c.leader.monitor.observeCommit()
 		// The operator's command has had its effect. It does not cover the disks of a later outage.
@@ -92,6 +95,7 @@ func (l *leaderRole) tickLeader() LeaderChangeReason {
 	for _, peer := range l.peers {
 		peer.tickProgress(&l.log, &l.timing)
 	}
+	l.fences.tickRequest()
 	l.monitor.detectUnverifiedCommit()
 	if l.clock >= l.replication.nextHeartbeatTime && !l.monitor.isIsolated() {
 		l.replication.sendHeartbeats()
@@ -124,7 +128,7 @@ func (c *Core) handleResponse(response *Message) {
 	if status < DiskStale {
 		peer.namedDiskContactTime, peer.highestDurableIndex = c.clock, max(peer.highestDurableIndex, peer.durableIndex)
 	}
-	if peer.durableIndex > c.log.commitIndex {
+	if max(peer.durableIndex, peer.fenceIndex) > c.log.commitIndex {
 		c.advanceLeaderCommit()
 	}
 }

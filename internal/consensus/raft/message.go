@@ -19,9 +19,9 @@ const (
 	MessageAppendResponse
 	// MessageTail passes the leader's entries from a follower to a handoff's successor.
 	MessageTail
-	// MessageHeartbeat is the first datagram type. It has no log position.
+	// MessageHeartbeat is the first datagram type. It has no log position. Index, unless 0, requests a fence at that entry.
 	MessageHeartbeat
-	// MessageHeartbeatResponse repeats a follower's progress.
+	// MessageHeartbeatResponse repeats a follower's progress. Index, unless 0, confirms a fence. Release 0.5.0 confirms none.
 	MessageHeartbeatResponse
 	// MessagePreVoteRequest asks whether the receiver would vote in the sender's
 	// next term. (Index, LogTerm) is the sender's last entry, and Round numbers the poll.

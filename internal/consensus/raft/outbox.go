@@ -17,8 +17,16 @@ func (o *outbox) send(message Message) {
 }
 
 func (o *outbox) stampMessage(message Message) Message {
+	return o.stampWithReport(message, o.trust.getReport())
+}
+
+// stampVote is stampMessage for the response to request, which asks for a vote or a pre-vote.
+func (o *outbox) stampVote(response Message, request *Message) Message {
+	return o.stampWithReport(response, o.trust.newReport(o.trust.getVoteStatus(LogEnd{request.Index, request.LogTerm})))
+}
+
+func (o *outbox) stampWithReport(message Message, report diskReport) Message {
 	message.From, message.Incarnation = o.config.ID, o.config.Incarnation
-	report := o.trust.getReport()
 	message.Term, message.DiskStatus = o.term, report.diskStatus
 	isUnhealthy := o.isUnhealthy()
 	if message.Type == MessagePreVoteResponse {

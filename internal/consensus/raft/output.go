@@ -36,7 +36,7 @@ func (c *Core) TakeOutput() Output {
 
 	if c.log.disk.hardStateWriteID > c.log.disk.lastWriteID {
 		output.HardState = &HardState{
-			Term: c.term, Vote: c.vote, DiskStatus: c.trust.status,
+			Term: c.term, Vote: c.vote, DiskStatus: c.trust.getDurableStatus(),
 			Generations: c.trust.generations, StopToken: c.stop.token, HeldTokens: c.trust.heldTokens,
 		}
 	}

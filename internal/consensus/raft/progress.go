@@ -35,6 +35,8 @@ type progress struct {
 	durableIndex  uint64
 	receivedIndex uint64
 	sentIndex     uint64
+	// fenceIndex is the highest fence that the peer has confirmed.
+	fenceIndex uint64
 	// receivedOffset is the log offset from which sent bytes are in flight.
 	receivedOffset int
 	windowBytes    int

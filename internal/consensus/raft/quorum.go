@@ -18,7 +18,7 @@ type quorumCounter struct {
 	// acceptance belongs to the recoveryCoordinator, and is only read here.
 	acceptance *acceptance
 
-	// ballots is the buffer of getQuorumValue.
+	// ballots is the buffer of findHighestValue.
 	ballots []ballot
 }
 
@@ -46,6 +46,11 @@ func (q *quorumCounter) countVoters(ownStatus DiskStatus, getStatus func(*peer) 
 
 // getQuorumValue returns, on a leader, the highest value that a quorum has reached.
 func (q *quorumCounter) getQuorumValue(ownValue uint64, getValue func(*peer) uint64) uint64 {
+	return q.findHighestValue(ownValue, getValue, q.hasQuorum)
+}
+
+// findHighestValue returns, on a leader, the highest value whose voters satisfy isSufficient, or 0.
+func (q *quorumCounter) findHighestValue(ownValue uint64, getValue func(*peer) uint64, isSufficient func(tally) bool) uint64 {
 	ballots := q.ballots[:0]
 	if q.members.isVoter {
 		ballots = append(ballots, ballot{ownValue, q.getOwnQuorumStatus()})
@@ -63,7 +68,7 @@ func (q *quorumCounter) getQuorumValue(ownValue uint64, getValue func(*peer) uin
 	var votes tally
 	for _, ballot := range ballots {
 		votes[ballot.status]++
-		if q.hasQuorum(votes) {
+		if isSufficient(votes) {
 			return ballot.value
 		}
 	}

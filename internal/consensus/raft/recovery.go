@@ -68,7 +68,9 @@ type recoveryCoordinator struct {
 	poll *pollState
 
 	// action is the result of the last poll, or of a leader's last tick.
-	action     RecoveryAction
+	action RecoveryAction
+	// absentIDs has the voters for whose lack action asks for the operator.
+	absentIDs  []uint64
 	acceptance acceptance
 	// longerLog is the latest report of a log that was longer than this member's.
 	longerLog observedLog
@@ -105,7 +107,7 @@ func (r *recoveryCoordinator) hasData() bool {
 // findRecoveryAction evaluates the responses to a poll that has run for an election timeout.
 func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 	// An earlier command is left out, because it has not had its effect yet and may have to be repeated.
-	ownStatus := r.trust.getReport().classifyDisk(r.members.namedGeneration)
+	ownStatus := r.getCandidateReport().classifyDisk(r.members.namedGeneration)
 	// A voter whose import is beyond every candidate votes for none, so it counts like a mismatched disk, even if it is accepted.
 	if r.isBeyondCandidates(r.importedEntry) {
 		ownStatus = diskMismatched
@@ -135,6 +137,7 @@ func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 	}
 	responded := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), p.preVote.hasResponse })
 	votes := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return getStatus(p), canVote(p) })
+	r.recordAbsentVoters(func(p *peer) bool { return canVote(p) && getStatus(p) < DiskStale })
 	informedAction, hasLeader, isLongest := RecoveryNone, false, true
 	// If this disk is old and alone has the longest log, it must be accepted too.
 	isOnlyCopyOld := ownStatus >= DiskStale && !r.isImporting
@@ -167,6 +170,15 @@ func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 		return RecoveryAcceptOld
 	default:
 		return RecoveryRestore
+	}
+}
+
+func (r *recoveryCoordinator) recordAbsentVoters(isPresent func(*peer) bool) {
+	r.absentIDs = nil
+	for _, peer := range r.peers {
+		if peer.isVoter && !isPresent(peer) {
+			r.absentIDs = append(r.absentIDs, peer.id)
+		}
 	}
 }
 
@@ -217,7 +229,7 @@ func (r *recoveryCoordinator) acceptOwnDisk(action RecoveryAction, required requ
 		// Two members that both got the command must not extend each other's deadline.
 		r.acceptance.deadline = r.clock + r.getTimeout(acceptTimeouts)
 	}
-	trust, status := &r.trust, r.trust.status
+	trust, status := &r.trust, r.trust.getDurableStatus()
 	switch {
 	case action != RecoveryAcceptOld && status == DiskUnverified && !trust.isUnverifiedAccepted:
 		trust.prepareGeneration()
@@ -311,7 +323,7 @@ func (e *elector) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecover
 	if isRecovery {
 		classify = diskReport.getCountedStatus
 	}
-	ownStatus := classify(e.trust.getReport(), e.members.namedGeneration)
+	ownStatus := classify(e.getCandidateReport(), e.members.namedGeneration)
 	votes := e.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) {
 		record := getRecord(p)
 		return classify(record.diskReport, p.namedGeneration), record.isGranted

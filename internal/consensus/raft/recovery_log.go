@@ -50,13 +50,14 @@ type logReport struct {
 	writeEnd      LogEnd
 	importedEntry LogEnd
 	flags         MessageFlags
+	disk          diskReport
 	accessDigest  uint64
 	time          time.Duration
 }
 
 func newLogReport(message *Message, clock time.Duration) logReport {
 	writeEnd := LogEnd{message.Index, message.LogTerm}.trimRecoverySuffix(message.Extension.RecoveryEntry)
-	return logReport{writeEnd, message.Extension.ImportedEntry, message.Flags, message.Extension.AccessDigest, clock}
+	return logReport{writeEnd, message.Extension.ImportedEntry, message.Flags, newDiskReport(message), message.Extension.AccessDigest, clock}
 }
 
 // getReportLifetime returns for how long a report of a log shows that its member is running.
@@ -199,7 +200,7 @@ func (c *Core) HasMatchingPrefix(id uint64) bool {
 // mayLackCommits reports whether the open poll could owe its quorum to several old copies. It does if a
 // voter has committed beyond this log. A voter gets a quarter of the poll to show that.
 func (e *elector) mayLackCommits(isFinal bool) bool {
-	votes := e.quorum.countVoters(e.trust.status, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
+	votes := e.quorum.countVoters(e.getCandidateReport().diskStatus, func(p *peer) (DiskStatus, bool) { return p.preVote.diskStatus, p.preVote.isGranted })
 	// Waiting for the end of the poll would let the polls of a faulty member postpone it for ever.
 	isWaiting := !isFinal && !e.isHandoff && e.clock-e.pollTime < e.getTimeout(0.25)
 	return votes[DiskVerified] <= e.members.voterCount/2 && slices.ContainsFunc(e.peers, func(p *peer) bool {

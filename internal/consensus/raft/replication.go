@@ -14,6 +14,7 @@ type replicator struct {
 	stall   *stallTracker
 	rounds  *confirmationRounds
 	monitor *leaderMonitor
+	fences  *fenceRequester
 
 	heartbeatSchedule
 }
@@ -96,6 +97,9 @@ func (r *replicator) recordResponse(response *Message) *peer {
 		}
 	}
 	peer.durableIndex = max(peer.durableIndex, min(response.DurableIndex, response.ReceivedIndex))
+	if response.Type == MessageHeartbeatResponse {
+		peer.fenceIndex = max(peer.fenceIndex, response.Index)
+	}
 	return peer
 }
 
@@ -192,6 +196,9 @@ func (r *replicator) newLeaderMessage(messageType MessageType, peer *peer) Messa
 	}
 	if !peer.isFed() {
 		message.Round = r.rounds.round
+	}
+	if messageType == MessageHeartbeat {
+		message.Index = r.fences.getRequestedIndex(peer)
 	}
 	return message
 }

@@ -351,23 +351,35 @@ func TestRestoreKeepsOnlyEntriesThatMatchAppliedPosition(t *testing.T) {
 	}
 }
 
-// Two members whose sequenced messages are stuck have the longest logs, and the
+// rebootBesideStuckLeaders gives the longest logs to two members whose sequenced messages are stuck. The
 // other three are no quorum, because one of them was rebooted.
+func rebootBesideStuckLeaders(t *testing.T, seed uint64) (c *testCluster, rebooted *testNode) {
+	c, leader := newRunningCluster(t, 5, seed, Config{})
+	others := c.getOtherNodes(leader)
+	stuck, rebooted := []uint64{leader.id, others[0].id}, others[1]
+	c.block(func(m *Message) bool { return !m.IsDatagram() && !slices.Contains(stuck, m.To) })
+	if err := c.propose(leader, 1); err != nil {
+		c.failf("propose: %v", err)
+	}
+	c.runFor(10 * time.Millisecond)
+	c.block(func(m *Message) bool {
+		return !m.IsDatagram() && (slices.Contains(stuck, m.From) || slices.Contains(stuck, m.To))
+	})
+	c.reboot(0, rebooted)
+	return c, rebooted
+}
+
+func TestStuckLeadersThatConfirmFencesNeedNoOperator(t *testing.T) {
+	for seed := range uint64(20) {
+		c, _ := rebootBesideStuckLeaders(t, seed)
+		c.expectServiceWithin(7 * time.Second)
+	}
+}
+
 func TestStuckLeadersInTurnDoNotHideNeedForOperator(t *testing.T) {
 	for seed := range uint64(20) {
-		c, leader := newRunningCluster(t, 5, seed, Config{})
-		others := c.getOtherNodes(leader)
-		stuck, rebooted := []uint64{leader.id, others[0].id}, others[1]
-		c.block(func(m *Message) bool { return !m.IsDatagram() && !slices.Contains(stuck, m.To) })
-		if err := c.propose(leader, 1); err != nil {
-			c.failf("propose: %v", err)
-		}
-		c.runFor(10 * time.Millisecond)
-		c.block(func(m *Message) bool {
-			return !m.IsDatagram() && (slices.Contains(stuck, m.From) || slices.Contains(stuck, m.To))
-		})
-		c.cutPower(rebooted)
-		c.start(rebooted)
+		c, rebooted := rebootBesideStuckLeaders(t, seed)
+		c.ignoresFences = true
 		c.runFor(7 * time.Second)
 		// An operator must see the request whenever it looks, and the command must work at any time.
 		for range 1000 + c.random.IntN(1000) {
@@ -426,6 +438,8 @@ func TestUnverifiedHolderOfEntryDoesNotKeepStuckLeader(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
 	others := c.getOtherNodes(leader)
 	rebooted, holder := others[0], others[1]
+	// With fences, this leader would commit.
+	c.ignoresFences = true
 	c.block(func(m *Message) bool {
 		return m.From == leader.id && !m.IsDatagram() && m.To != rebooted.id && m.To != holder.id
 	})

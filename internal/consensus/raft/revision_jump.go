@@ -86,7 +86,7 @@ func (r *reconfigurer) needsElectionForJump() bool {
 // hasVerifiedVotes reports whether the votes of this member's latest campaign include a majority of verified disks,
 // whatever the operator has accepted. Otherwise the winner can lack an entry that was committed on disks since replaced by copies.
 func (r *reconfigurer) hasVerifiedVotes() bool {
-	ownStatus := r.trust.getReport().classifyDisk(r.members.namedGeneration)
+	ownStatus := r.getCandidateReport().classifyDisk(r.members.namedGeneration)
 	votes := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.vote.classifyDisk(p.namedGeneration), p.vote.isGranted })
 	return votes[DiskVerified] > r.members.voterCount/2
 }

@@ -82,6 +82,8 @@ type Status struct {
 	// Recovery says what would let the voters elect a leader, or let this leader commit. It is also
 	// RecoveryAcceptUnverified on a voter with an unverified disk while one leader after another commits nothing.
 	Recovery RecoveryAction
+	// AbsentVoters has the other voters that did not contribute to that quorum. It is nil unless Recovery is RecoveryAcceptUnverified, and is immutable.
+	AbsentVoters []uint64
 	// BlockingMember, unless 0, has the longest log but cannot lead, so the operator's command elects nobody.
 	BlockingMember uint64
 	// WriteEnd is the last entry that can hold an acknowledged write.
@@ -135,6 +137,9 @@ func (c *Core) Status() Status {
 
 		NeedsSnapshot: c.minSnapshotIndex != 0, MinSnapshotIndex: c.minSnapshotIndex,
 		MinSnapshotTerm: c.minSnapshotTerm, IsImporting: c.isImporting, ComparedTerm: max(c.follower.comparedTerm, c.log.getLastTerm()),
+	}
+	if c.recovery.action == RecoveryAcceptUnverified {
+		status.AbsentVoters = c.recovery.absentIDs
 	}
 	if c.role == RoleLeader {
 		status.LastLeaderContact = c.now

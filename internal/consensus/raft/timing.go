@@ -99,21 +99,54 @@ func (c *Core) ObserveProbe(now time.Duration, probe Probe) {
 // updateRoundTrip finds the round trip to a majority that excludes this
 // member, or to all the voters that it hears if those are fewer. One-way links count only if
 // no quorum exists without them, because a sudden delay makes every link one-way for a while.
+// Beside unverified disks, an election or a leader may need slower voters, and the result then covers those.
 func (c *Core) updateRoundTrip() {
 	roundTrips, twoWayRoundTrips := make([]time.Duration, 1, maxMembers+1), make([]time.Duration, 1, maxMembers+1)
 	for _, peer := range c.peers {
-		if peer.isVoter && c.detector.connected.now-peer.link.probeTime <= c.config.ElectionTimeout {
+		if c.hasRecentProbe(peer) {
 			roundTrips = append(roundTrips, peer.link.roundTrip)
 			if !peer.link.isOneWay {
 				twoWayRoundTrips = append(twoWayRoundTrips, peer.link.roundTrip)
 			}
 		}
 	}
+	slices.Sort(roundTrips)
+	var quorumRoundTrip time.Duration
+	if c.members.isVoter && (c.leaderID == 0 || c.role == RoleLeader) {
+		quorumRoundTrip = c.findUnverifiedRoundTrip(roundTrips)
+	}
 	if len(twoWayRoundTrips) > c.members.voterCount/2 {
 		roundTrips = twoWayRoundTrips
+		slices.Sort(roundTrips)
 	}
-	slices.Sort(roundTrips)
-	c.roundTrip = roundTrips[min(c.members.voterCount/2+1, len(roundTrips)-1)]
+	c.roundTrip = max(quorumRoundTrip, roundTrips[min(c.members.voterCount/2+1, len(roundTrips)-1)])
+}
+
+func (c *Core) hasRecentProbe(peer *peer) bool {
+	return peer.isVoter && c.detector.connected.now-peer.link.probeTime <= c.config.ElectionTimeout
+}
+
+// findUnverifiedRoundTrip returns the first of roundTrips, which ascend, within which the voters are a quorum.
+// It returns 0 if there is none, or if no unverified disk is among those voters.
+func (c *Core) findUnverifiedRoundTrip(roundTrips []time.Duration) time.Duration {
+	ownStatus, getStatus := c.getOwnQuorumStatus(), (*peer).getQuorumStatus
+	if c.role != RoleLeader {
+		ownStatus = c.getCandidateReport().getCountedStatus(c.members.namedGeneration)
+		getStatus = func(p *peer) DiskStatus { return p.logReport.disk.getCountedStatus(0) }
+	}
+	for _, roundTrip := range roundTrips {
+		votes := c.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) {
+			return getStatus(p), c.hasRecentProbe(p) && p.link.roundTrip <= roundTrip
+		})
+		if !c.quorum.hasQuorum(votes) {
+			continue
+		}
+		if votes[DiskUnverified] > 0 {
+			return roundTrip
+		}
+		break
+	}
+	return 0
 }
 
 // getInactivityTimeout returns the silence after which this member helps to replace its leader.

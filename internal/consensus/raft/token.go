@@ -75,7 +75,7 @@ func (c *Core) BeginStop() {
 }
 
 func (s *cleanStop) beginStop() {
-	canUseToken := s.members.isVoter && s.members.voterCount > 2 && s.getOwnVoteStatus() == DiskVerified && !s.isRemoved && s.failure == nil
+	canUseToken := s.members.isVoter && s.members.voterCount > 2 && s.getOwnVoteStatus() == DiskVerified && !s.trust.isFenced() && !s.isRemoved && s.failure == nil
 	s.stopState = stopState{isAnnounced: true, isActive: true, startTime: s.clock, isDecided: !canUseToken}
 	s.tickStop()
 }
