@@ -51,13 +51,13 @@ type Configuration struct {
 	Version version.Cluster
 	// RecoveryEntry is the latest one, or zero.
 	RecoveryEntry RecoveryEntry
-	// EarlierRecoveries has the former values of RecoveryEntry, oldest first.
+	// EarlierRecoveries has the former values of RecoveryEntry, oldest first. In cluster version 3, only it has those without accepted disks.
 	EarlierRecoveries []RecoveryEntry
 	// RevisionJump needs cluster version 4.
 	RevisionJump RevisionJump
 }
 
-// RecoveryEntry is the first entry of a leader that was elected with accepted disks. A member has writes that were
+// RecoveryEntry is the first entry of a leader that was elected without a verified majority. A member has writes that were
 // lost if it committed another entry at Index, or an earlier one with a term above PreviousTerm, that of Index-1.
 type RecoveryEntry struct{ Index, Term, PreviousTerm uint64 }
 

@@ -230,9 +230,7 @@ func (e *elector) evaluatePoll(isFinal bool) bool {
 	if !e.canCampaign() || isRecovery && (!e.hasElectionQuorum(getRecord, true) || !e.recovery.hasLongestLog(isFinal)) {
 		return false
 	}
-	if isRecovery {
-		e.skipTerms()
-	} else if e.mayLackCommits(isFinal) {
+	if !isRecovery && e.mayLackCommits(isFinal) {
 		return false
 	}
 	e.isRecovery = isRecovery
@@ -243,6 +241,10 @@ func (e *elector) evaluatePoll(isFinal bool) bool {
 // startCampaign votes for this member in the next term. releaseVotes continues after the sync.
 func (e *elector) startCampaign(isHandoff bool) {
 	e.revokePreVotes()
+	e.hasSkippedTerms = e.isRecovery || !e.quorum.hasVerifiedMajority(func(p *peer) *voteRecord { return &p.preVote })
+	if e.hasSkippedTerms {
+		e.skipTerms()
+	}
 	e.enterTerm(e.term + 1)
 	e.trust.prepareGeneration()
 	e.campaignCount++
@@ -312,7 +314,9 @@ func (e *elector) handleVoteResponse(response *Message) {
 }
 
 func (e *elector) evaluateCampaign() {
-	if e.hasElectionQuorum(func(p *peer) *voteRecord { return &p.vote }, e.isRecovery) {
+	getRecord := func(p *peer) *voteRecord { return &p.vote }
+	// A disk that was verified in the poll may have been replaced by a copy since.
+	if e.hasElectionQuorum(getRecord, e.isRecovery) && (e.hasSkippedTerms || e.quorum.hasVerifiedMajority(getRecord)) {
 		e.becomeLeader()
 	}
 }

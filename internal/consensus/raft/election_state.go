@@ -11,6 +11,7 @@ const maxCampaignDoublings = 2
 //   - A member raises its term for a campaign only after a quorum has granted its poll, unless it is the only voter.
 //   - A vote is requested or sent only after the sync of the hard state, and goes to one incarnation per term.
 //   - A vote goes only to a log that isAcceptableCandidate allows.
+//   - A campaign that wins without a verified majority has skipped terms, because copies of disks may have forgotten some.
 //   - A member that hears a leader grants a poll only for a handoff.
 type elector struct {
 	*memberState
@@ -38,8 +39,10 @@ type elector struct {
 	// reason is what this member announces if it wins.
 	reason LeaderChangeReason
 
-	// isRecovery marks a campaign that counts accepted disks, and has therefore skipped terms.
+	// isRecovery marks a campaign that counts accepted disks.
 	isRecovery bool
+	// hasSkippedTerms marks a campaign that may win without a verified majority.
+	hasSkippedTerms bool
 	// campaignCount counts this member's campaigns since it last knew a leader.
 	campaignCount int
 	// isHandoff marks a poll or campaign that the leader asked for. Such a poll

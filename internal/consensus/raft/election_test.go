@@ -175,7 +175,14 @@ func TestSlowUnverifiedDisksRarelySplitTheVote(t *testing.T) {
 	termCount := uint64(0)
 	for seed := range uint64(seedCount) {
 		c, leader := newRunningCluster(t, 3, seed, Config{})
-		term := leader.core.term
+		// These elections skip terms, so the count is that of the terms in which any member has sent a message.
+		previousTerm, terms := leader.core.term, map[uint64]bool{}
+		c.block(func(m *Message) bool {
+			if m.Term > previousTerm {
+				terms[m.Term] = true
+			}
+			return false
+		})
 		c.cutPower(c.nodes...)
 		for _, node := range c.nodes {
 			node.syncLatency = 1200 * time.Millisecond
@@ -183,7 +190,7 @@ func TestSlowUnverifiedDisksRarelySplitTheVote(t *testing.T) {
 			c.runFor(time.Second)
 		}
 		c.runUntil("a leader is elected", 5*time.Minute, func() bool { return c.getLeader() != nil })
-		termCount += c.getLeader().core.term - term
+		termCount += uint64(len(terms))
 	}
 	if termCount > seedCount*5/4 {
 		t.Errorf("%d elections took %d terms, expected at most %d", seedCount, termCount, seedCount*5/4)

@@ -44,6 +44,16 @@ func (q *quorumCounter) countVoters(ownStatus DiskStatus, getStatus func(*peer) 
 	return votes
 }
 
+// hasVerifiedMajority reports whether the grants that getRecord selects include a majority of verified disks,
+// whatever the operator has accepted. Otherwise the winner can lack an entry that was committed on disks since replaced by copies.
+func (q *quorumCounter) hasVerifiedMajority(getRecord func(*peer) *voteRecord) bool {
+	votes := q.countVoters(q.getCandidateReport().classifyDisk(q.members.namedGeneration), func(p *peer) (DiskStatus, bool) {
+		record := getRecord(p)
+		return record.classifyDisk(p.namedGeneration), record.isGranted
+	})
+	return votes[DiskVerified] > q.members.voterCount/2
+}
+
 // getQuorumValue returns, on a leader, the highest value that a quorum has reached.
 func (q *quorumCounter) getQuorumValue(ownValue uint64, getValue func(*peer) uint64) uint64 {
 	return q.findHighestValue(ownValue, getValue, q.hasQuorum)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	// blockedCommitTimeouts is how many election timeouts a leader waits for one
 	// more disk before it asks for the operator. It outlasts a 1 s disk stall.
 	blockedCommitTimeouts = 10
-	// minSkippedTerms is how many terms an election with accepted disks skips at least. Those disks
+	// minSkippedTerms is how many terms an election without a verified majority skips at least. Its disks
 	// may have forgotten terms, and a second leader of one would hide a conflict between logs.
 	minSkippedTerms = 1 << 20
 	// maxEarlierRecoveries bounds Configuration.EarlierRecoveries.
@@ -334,10 +336,15 @@ func (e *elector) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecover
 	return (!e.trust.isAccepted || ownStatus < DiskStale) && e.members.hasQuorum(votes, false)
 }
 
-// skipTerms precedes an election with accepted disks. The wall clock orders two such elections that
+// skipTerms precedes an election without a verified majority. The wall clock orders two such elections that
 // start from the same copy. Otherwise one member of the first could depose the majority of the second.
 func (e *elector) skipTerms() {
-	e.term = max(e.term+minSkippedTerms+e.config.Random.Uint64N(minSkippedTerms), e.config.readWallClock())
+	previousTerm := e.term
+	if !e.isRecovery {
+		// Each skip is worth more than a second, so failed campaigns would soon take the term ahead of the clock.
+		previousTerm = e.log.getLastTerm()
+	}
+	e.term = max(e.term, previousTerm+minSkippedTerms+e.config.Random.Uint64N(minSkippedTerms), e.config.readWallClock())
 }
 
 // recoverySuffix describes the entries that this process appended in consecutive terms
@@ -356,20 +363,25 @@ func (s *stallTracker) getUncommittedRecovery() RecoveryEntry {
 	return RecoveryEntry{}
 }
 
-// recordRecovery precedes the first entry of a leader that accepted disks elected. It extends recoverySuffix,
-// and returns that entry's configuration. promotion may be nil.
-func (s *stallTracker) recordRecovery(promotion *Configuration) *Configuration {
+// recordRecovery precedes the first entry of a leader without a verified majority, and returns that entry's configuration.
+// promotion may be nil. isAccepted says that accepted disks elected the leader, and extends recoverySuffix.
+func (s *stallTracker) recordRecovery(promotion *Configuration, isAccepted bool) *Configuration {
 	entry := RecoveryEntry{s.leadership.firstIndex, s.term, s.log.getLastTerm()}
-	s.recoverySuffix = recoverySuffix{cmp.Or(s.getUncommittedRecovery(), entry), s.term}
+	if isAccepted {
+		s.recoverySuffix = recoverySuffix{cmp.Or(s.getUncommittedRecovery(), entry), s.term}
+	}
 	next := cmp.Or(promotion, s.members.getLatest().clone())
-	if next.RecoveryEntry.Index != 0 {
-		earlier := append(slices.Clone(next.EarlierRecoveries), next.RecoveryEntry)
+	// In cluster version 3, a new RecoveryEntry compacts the history, which a power loss must not.
+	if isAccepted || next.GetVersion() != version.Cluster3 {
+		entry, next.RecoveryEntry = next.RecoveryEntry, entry
+	}
+	if entry.Index != 0 {
+		earlier := append(slices.Clone(next.EarlierRecoveries), entry)
 		if len(earlier) > maxEarlierRecoveries {
 			// Repeated elections of one recovery must not displace the oldest ones.
 			earlier = slices.Delete(earlier, maxEarlierRecoveries/2, maxEarlierRecoveries/2+1)
 		}
 		next.EarlierRecoveries = earlier
 	}
-	next.RecoveryEntry = entry
 	return next
 }

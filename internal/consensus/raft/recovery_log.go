@@ -176,13 +176,13 @@ func (c *Core) GetEntriesAfter(index uint64) []*Entry {
 	return c.log.getEntries(max(index, c.log.baseIndex), c.log.getLastIndex())
 }
 
-// MaySpanRecovery reports whether an election with accepted disks can lie between two terms.
+// MaySpanRecovery reports whether an election without a verified majority can lie between two terms.
 func MaySpanRecovery(earlierTerm, laterTerm uint64) bool {
 	return laterTerm >= earlierTerm+minSkippedTerms
 }
 
-// mayHaveAbandonedEntries reports whether this follower's committed entries precede an election with
-// accepted disks, and are not known to be in the leader's log.
+// mayHaveAbandonedEntries reports whether this follower's committed entries precede an election without
+// a verified majority, and are not known to be in the leader's log.
 func (f *followerRole) mayHaveAbandonedEntries() bool {
 	return f.role != RoleLeader && f.receivedIndex < f.log.commitIndex && MaySpanRecovery(f.log.getTerm(f.log.commitIndex), f.term)
 }

@@ -83,10 +83,7 @@ func (r *reconfigurer) needsElectionForJump() bool {
 	return disks[DiskUnverified] > r.members.voterCount/2
 }
 
-// hasVerifiedVotes reports whether the votes of this member's latest campaign include a majority of verified disks,
-// whatever the operator has accepted. Otherwise the winner can lack an entry that was committed on disks since replaced by copies.
+// hasVerifiedVotes reports whether the votes of this member's latest campaign include a majority of verified disks.
 func (r *reconfigurer) hasVerifiedVotes() bool {
-	ownStatus := r.getCandidateReport().classifyDisk(r.members.namedGeneration)
-	votes := r.quorum.countVoters(ownStatus, func(p *peer) (DiskStatus, bool) { return p.vote.classifyDisk(p.namedGeneration), p.vote.isGranted })
-	return votes[DiskVerified] > r.members.voterCount/2
+	return r.quorum.hasVerifiedMajority(func(p *peer) *voteRecord { return &p.vote })
 }
