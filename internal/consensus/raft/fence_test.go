@@ -169,6 +169,15 @@ func TestOperatorAcceptsFencedDisk(t *testing.T) {
 	s.expectServiceWithin(2 * time.Second)
 }
 
+func (c *testCluster) expectAbsentVoter(expected *testNode, nodes ...*testNode) {
+	c.t.Helper()
+	for _, node := range nodes {
+		if voters := node.core.Status().AbsentVoters; len(voters) != 1 || voters[0].ID != expected.id {
+			c.failf("member %d reports the absent voters %v, expected member %d", node.id, voters, expected.id)
+		}
+	}
+}
+
 func TestVoterThatCannotConfirmFenceIsNamed(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	rebooted, hung := c.getOtherNodes(leader)[0], c.getOtherNodes(leader)[1]
@@ -177,8 +186,9 @@ func TestVoterThatCannotConfirmFenceIsNamed(t *testing.T) {
 	commitCount := len(c.committed)
 	c.runWithLoad(5*time.Second, 0)
 	c.expectRecovery(RecoveryAcceptUnverified, leader)
-	if absentIDs := leader.core.Status().AbsentVoters; len(c.committed) != commitCount || !slices.Equal(absentIDs, []uint64{hung.id}) {
-		c.failf("%d commits and absent voters %v, expected none and member %d", len(c.committed)-commitCount, absentIDs, hung.id)
+	c.expectAbsentVoter(hung, leader)
+	if len(c.committed) != commitCount {
+		c.failf("%d entries were committed, expected none", len(c.committed)-commitCount)
 	}
 }
 
@@ -193,10 +203,6 @@ func TestVoterThatCannotVoteIsNamed(t *testing.T) {
 			c.start(absent)
 		}
 		c.expectNoLeader()
-		for _, node := range others {
-			if absentIDs := node.core.Status().AbsentVoters; !slices.Equal(absentIDs, []uint64{absent.id}) {
-				c.failf("member %d reports the absent voters %v, expected member %d", node.id, absentIDs, absent.id)
-			}
-		}
+		c.expectAbsentVoter(absent, others...)
 	}
 }

@@ -128,7 +128,9 @@ func (m *leaderMonitor) detectUnverifiedCommit() {
 		return
 	}
 	m.recovery.action = RecoveryAcceptUnverified
-	m.recovery.recordAbsentVoters(func(p *peer) bool { return max(p.durableIndex, p.fenceIndex) >= nextIndex && p.getQuorumStatus() < DiskStale })
+	m.recovery.recordAbsentVoters(func(p *peer) bool {
+		return max(p.durableIndex, p.fenceIndex) >= nextIndex && p.getQuorumStatus() < DiskStale
+	})
 	for _, peer := range m.peers {
 		if peer.isVoter && peer.getQuorumStatus() == DiskUnverified {
 			m.recovery.forwardAcceptance(peer.id, peer.incarnation)

@@ -71,9 +71,9 @@ type recoveryCoordinator struct {
 
 	// action is the result of the last poll, or of a leader's last tick.
 	action RecoveryAction
-	// absentIDs has the voters for whose lack action asks for the operator.
-	absentIDs  []uint64
-	acceptance acceptance
+	// absentVoters has the voters for whose lack action asks for the operator.
+	absentVoters []*Member
+	acceptance   acceptance
 	// longerLog is the latest report of a log that was longer than this member's.
 	longerLog observedLog
 	// commandTime is when the operator last ran AcceptUnverifiedDisks, on this member or on one that passed it on.
@@ -176,10 +176,10 @@ func (r *recoveryCoordinator) findRecoveryAction() RecoveryAction {
 }
 
 func (r *recoveryCoordinator) recordAbsentVoters(isPresent func(*peer) bool) {
-	r.absentIDs = nil
+	r.absentVoters = nil
 	for _, peer := range r.peers {
 		if peer.isVoter && !isPresent(peer) {
-			r.absentIDs = append(r.absentIDs, peer.id)
+			r.absentVoters = append(r.absentVoters, r.members.getLatest().FindMember(peer.id))
 		}
 	}
 }

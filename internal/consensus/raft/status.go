@@ -83,7 +83,7 @@ type Status struct {
 	// RecoveryAcceptUnverified on a voter with an unverified disk while one leader after another commits nothing.
 	Recovery RecoveryAction
 	// AbsentVoters has the other voters that did not contribute to that quorum. It is nil unless Recovery is RecoveryAcceptUnverified, and is immutable.
-	AbsentVoters []uint64
+	AbsentVoters []*Member
 	// BlockingMember, unless 0, has the longest log but cannot lead, so the operator's command elects nobody.
 	BlockingMember uint64
 	// WriteEnd is the last entry that can hold an acknowledged write.
@@ -139,7 +139,7 @@ func (c *Core) Status() Status {
 		MinSnapshotTerm: c.minSnapshotTerm, IsImporting: c.isImporting, ComparedTerm: max(c.follower.comparedTerm, c.log.getLastTerm()),
 	}
 	if c.recovery.action == RecoveryAcceptUnverified {
-		status.AbsentVoters = c.recovery.absentIDs
+		status.AbsentVoters = c.recovery.absentVoters
 	}
 	if c.role == RoleLeader {
 		status.LastLeaderContact = c.now

@@ -59,6 +59,9 @@ func describeRecovery(status raft.Status) (descriptions []string) {
 		descriptions = append(descriptions, fmt.Sprintf("member %x has the longest log, but cannot lead at present; "+
 			"repair its disk or let its import finish, because a recovery without it loses the writes that only it has", status.BlockingMember))
 	}
+	for _, voter := range status.AbsentVoters {
+		descriptions = append(descriptions, fmt.Sprintf("the quorum lacks voter %q, which has not confirmed its log; start it, or repair its disk and its peer links", voter.Name))
+	}
 	switch status.Recovery {
 	case raft.RecoveryStartMembers:
 		return append(descriptions, "no quorum: too few members answer with a working disk; start or repair the others, or, "+restoreAdvice)

@@ -1,0 +1,84 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
+)
+
+func TestRebootsBesideLaggingVoterNeedNoCatchUp(t *testing.T) {
+	t.Parallel()
+	for memberCount, rebootCount := range map[int]int{3: 1, 5: 4} {
+		t.Run(fmt.Sprint(memberCount, " voters"), func(t *testing.T) {
+			cluster := startClusterWithGenerations(t, memberCount)
+			lagging := cluster.ListOthers(cluster.WaitForLeader())[0]
+			current := cluster.ListOthers(lagging)
+			// The catch-up takes 40 s.
+			cluster.SetFault(lagging, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 500_000}})
+			missedRevision := putKeys(t, cluster.NewClient(current...), "missed", 50, 4000)
+			killMembers(current[:rebootCount]...)
+			startAfterReboot(t, cluster, current[:rebootCount]...)
+			putKey(t, cluster, "second", current...)
+			if revision := cluster.ReadStatus(lagging).Revision; revision >= missedRevision {
+				t.Errorf("the lagging voter has revision %d, expected less than %d", revision, missedRevision)
+			}
+			cluster.SetFault(lagging, harness.Fault{})
+			requireRecovery(t, cluster, cluster.Members...)
+		})
+	}
+}
+
+func TestRebootsBesideDistantVoterElectLeader(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 5)
+	distant := cluster.ListOthers(cluster.WaitForLeader())[0]
+	rebooted := cluster.ListOthers(distant)
+	cluster.SetFault(distant, harness.Fault{Link: transport.LinkFault{Delay: 400 * time.Millisecond}})
+	killMembers(rebooted...)
+	startAfterReboot(t, cluster, rebooted...)
+	putKey(t, cluster, "second", rebooted...)
+	requireKey(t, cluster, "first", rebooted...)
+}
+
+func TestStatusNamesVoterForWhichPowerLossWaits(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 3)
+	running, absent := cluster.Members[:2], cluster.Members[2]
+	cluster.Kill()
+	startAfterReboot(t, cluster, running...)
+	for _, member := range running {
+		cluster.WaitForError(member, fmt.Sprintf("the quorum lacks voter %q", absent.Name))
+	}
+}
+
+func TestReplicaAnswersNoReadFromHistoryThatRestoredVotersAbandoned(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 3)
+	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 1, nil))
+	voters, replica := cluster.Members, cluster.Replicas[0]
+	killMembers(voters...)
+	for _, voter := range voters {
+		cluster.CopyData(voter)
+	}
+	cluster.StartMembers(voters...)
+	putKeys(t, cluster.NewClient(voters...), "abandoned", 20, 1)
+	requireKey(t, cluster, "abandoned", replica)
+	abandonedTerm, client := cluster.ReadStatus(replica).Term, cluster.NewClient(replica)
+
+	killMembers(voters...)
+	for _, voter := range voters {
+		cluster.RollBackData(voter)
+	}
+	startAfterReboot(t, cluster, voters...)
+	putKey(t, cluster, "second", voters...)
+	if term := cluster.ReadStatus(voters[0]).Term; term <= abandonedTerm {
+		t.Errorf("term %d follows the abandoned term %d", term, abandonedTerm)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if response, err := client.Get(ctx, "abandoned"); err == nil {
+		t.Errorf("the replica answers a linearizable read with %v", response)
+	}
+	waitForExitMessage(t, cluster, replica, "conflicts with a committed entry")
+}
