@@ -32,15 +32,19 @@ func TestRebootsBesideLaggingVoterNeedNoCatchUp(t *testing.T) {
 	}
 }
 
-func TestRebootsBesideDistantVoterElectLeader(t *testing.T) {
+func TestPowerLossBesideDistantVoterEndsWithoutOperator(t *testing.T) {
 	cluster := startClusterWithGenerations(t, 5)
 	distant := cluster.ListOthers(cluster.WaitForLeader())[0]
 	rebooted := cluster.ListOthers(distant)
-	cluster.SetFault(distant, harness.Fault{Link: transport.LinkFault{Delay: 400 * time.Millisecond}})
-	killMembers(rebooted...)
-	startAfterReboot(t, cluster, rebooted...)
+	// With a shorter log, the distant voter cannot be the leader.
+	distant.Kill()
 	putKey(t, cluster, "second", rebooted...)
-	requireKey(t, cluster, "first", rebooted...)
+	killMembers(rebooted...)
+	startAfterReboot(t, cluster, distant)
+	cluster.WaitForStatus(distant, "runs", func(status harness.Status) bool { return status.Phase == "running" })
+	cluster.SetFault(distant, harness.Fault{Link: transport.LinkFault{Delay: 700 * time.Millisecond}})
+	startAfterReboot(t, cluster, rebooted...)
+	requireRecovery(t, cluster, rebooted...)
 }
 
 func TestStatusNamesVoterForWhichPowerLossWaits(t *testing.T) {
@@ -66,6 +70,8 @@ func TestReplicaAnswersNoReadFromHistoryThatRestoredVotersAbandoned(t *testing.T
 	requireKey(t, cluster, "abandoned", replica)
 	abandonedTerm, client := cluster.ReadStatus(replica).Term, cluster.NewClient(replica)
 
+	// A replica that still knows a leader would tell the voters its term.
+	harness.RequireNoError(t, replica.Pause())
 	killMembers(voters...)
 	for _, voter := range voters {
 		cluster.RollBackData(voter)
@@ -75,9 +81,11 @@ func TestReplicaAnswersNoReadFromHistoryThatRestoredVotersAbandoned(t *testing.T
 	if term := cluster.ReadStatus(voters[0]).Term; term <= abandonedTerm {
 		t.Errorf("term %d follows the abandoned term %d", term, abandonedTerm)
 	}
+	harness.RequireNoError(t, replica.Resume())
+	// The replica may pass the read on to a voter.
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if response, err := client.Get(ctx, "abandoned"); err == nil {
+	if response, err := client.Get(ctx, "abandoned"); err == nil && response.Count != 0 {
 		t.Errorf("the replica answers a linearizable read with %v", response)
 	}
 	waitForExitMessage(t, cluster, replica, "conflicts with a committed entry")
