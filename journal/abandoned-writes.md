@@ -70,4 +70,4 @@ These checks covered only one of two HTTP/2 servers ([bug 1208](bugs/bug-1208-se
 - **A cancellation or a broken connection,** once the write is in a link. The leader sees what it would see if the caller still waited, and the member cannot tell it sooner than the link delivers the write.
 - **A leader whose clock stands still,** as in a suspended machine. It cannot tell that from a prompt delivery.
 
-The proxy closes all three, for the writes that pass one process of it.
+The proxy closes all three, also [across its restart](bugs/bug-1401-fence-of-a-restarted-proxy.md).

@@ -13,14 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
-)
-
-var (
-	errMalformedSessionRequest = status.Error(codes.InvalidArgument, "steadykv: malformed request of "+requestid.ServiceName)
 )
 
 // identifiedWrite is the part of callMemory for a call of requestid.ServiceName.
@@ -93,7 +90,7 @@ func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, erro
 	reader, write := wire.NewReader(c.request.buffer.ReadOnlyData()), &memory.write
 	*write = identifiedWrite{id: requestid.ReadID(reader), requestDigest: xxhash.Sum64(memory.encodedRequest) ^ xxhash.Sum64String(c.method.fullName)}
 	if reader.Err() != nil {
-		return nil, errMalformedSessionRequest
+		return nil, requestid.ErrMalformedRequest
 	}
 	startTime := time.Since(c.server.overload.startTime)
 	response, err := c.callHandler(memory)
@@ -120,7 +117,7 @@ func (c *call) handleIdentifiedWrite(memory *callMemory) (*borrowedMessage, erro
 func (c *call) isMalformed() (isMalformed bool) {
 	_, _ = c.method.unaryHandler(c.method.service, c.ctx, func(message any) error {
 		isMalformed = decodeRequest(c.getRequest(), message) != nil
-		return errMalformedSessionRequest
+		return requestid.ErrMalformedRequest
 	}, nil)
 	return isMalformed
 }
@@ -128,6 +125,16 @@ func (c *call) isMalformed() (isMalformed bool) {
 // describeSessionService has the methods that open a session, retire an ID and report a restore. The writes use the etcd methods.
 func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 	open := func(ctx context.Context, request *requestid.OpenRequest) (*borrowedMessage, error) {
+		if local := a.backend.reader.Machine(); request.Proxy.ID != 0 && (local == nil || local.ClusterVersion() < version.Cluster5) {
+			// A member that lags may not know the current version yet.
+			machine, err := a.backend.waitForMachine(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if machine.ClusterVersion() < version.Cluster5 {
+				request.Proxy = requestid.Proxy{}
+			}
+		}
 		result, err := a.backend.propose(ctx, state.NewOpenSessionCommand(*request))
 		return &borrowedMessage{data: requestid.AppendSession(nil, requestid.Session{Index: result.SessionIndex, Secret: request.Secret})}, err
 	}
@@ -137,7 +144,7 @@ func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 			reader := wire.NewReader(getCallMemory(ctx).encodedRequest)
 			request := requestid.ReadOpenRequest(reader)
 			if reader.Finish() != nil {
-				return nil, errMalformedSessionRequest
+				return nil, requestid.ErrMalformedRequest
 			}
 			return serveWrite(ctx, a, acceptAnyUser, open, &request)
 		},
@@ -160,7 +167,7 @@ func (s *backend) retireID(ctx context.Context, request []byte) error {
 	reader := wire.NewReader(request)
 	id := requestid.ReadID(reader)
 	if reader.Finish() != nil {
-		return errMalformedSessionRequest
+		return requestid.ErrMalformedRequest
 	}
 	machine, err := s.waitForMachine(ctx)
 	if err != nil {

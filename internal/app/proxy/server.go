@@ -81,6 +81,7 @@ func Start(settings *config.Proxy, logger *slog.Logger) (*Server, error) {
 	}
 	s.cluster, err = upstream.New(upstream.Config{
 		Endpoints: config.FormatURLs(settings.Endpoints), TLS: loaded.Members, GetAuthorities: loaded.GetAuthorities, Logger: logger,
+		ProxyID:      computeProxyID(settings),
 		Zone:         settings.Zone,
 		IsLocal:      upstream.NewLocalityCheck(),
 		CountWatches: func() int { return watchrelay.EstimateWatchCount(s.watchBudget.GetUsedBytes()) },

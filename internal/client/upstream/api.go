@@ -50,6 +50,8 @@ type Config struct {
 	CountWatches func() int
 	// IsLocal, unless it is nil, is the argument of hedging.Policy.PreferLocalMember.
 	IsLocal func(url string) bool
+	// ProxyID is requestid.Proxy.ID.
+	ProxyID uint64
 	// Zone is the argument of hedging.Policy.PreferZone.
 	Zone string
 	// Logger may be nil.

@@ -165,11 +165,17 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	if open.SlotCount == 0 {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
+	open.Proxy = requestid.Proxy{ID: c.config.ProxyID, IsNewProcess: s.openedCount == 0}
 	s.opened = make(chan struct{})
 	c.unlock()
 	// Each copy opens a session of its own. An unused one is the first to be evicted.
 	request := Request{Method: requestid.OpenMethod, Metadata: caller, Body: requestid.AppendOpenRequest(nil, open)}
 	response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	if errors.Is(err, requestid.ErrMalformedRequest) {
+		open.Proxy = requestid.Proxy{}
+		request.Body = requestid.AppendOpenRequest(nil, open)
+		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	}
 	defer response.Release()
 	c.mutex.Lock()
 	close(s.opened)

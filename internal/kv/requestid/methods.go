@@ -14,7 +14,7 @@ import (
 // ServiceName is the gRPC service of writes with an ID. etcd answers it with Unimplemented.
 // Its messages are not protobuf:
 //
-//	Open request     secret 8 bytes | slot count uvarint
+//	Open request     secret 8 bytes | slot count uvarint | optionally, from release 0.6.0: proxy ID 8 bytes | is new process bool
 //	Open response    AppendSession
 //	Retire request   AppendID
 //	Retire response  empty
@@ -82,6 +82,9 @@ var (
 	ErrSlotReused = status.Error(codes.FailedPrecondition, "steadykv: the slot of this request ID holds another write")
 )
 
+// ErrMalformedRequest is also the response of a release before 0.6.0 to an OpenRequest with a Proxy.
+var ErrMalformedRequest = status.Error(codes.InvalidArgument, "steadykv: malformed request of "+ServiceName)
+
 // IsRejection reports whether a member's error for a copy proves that the copy has no effect. A redirect
 // does too. A member's other errors leave that unknown, as does any error that a gRPC library makes, whatever its code.
 func IsRejection(code codes.Code) bool {
@@ -98,20 +101,30 @@ func IsRejection(code codes.Code) bool {
 type OpenRequest struct {
 	Secret    uint64
 	SlotCount int
+	Proxy     Proxy
 }
 
 // AppendOpenRequest appends the encoding of request.
 func AppendOpenRequest(destination []byte, request OpenRequest) []byte {
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint64(destination, request.Secret), uint64(request.SlotCount))
+	destination = binary.AppendUvarint(binary.LittleEndian.AppendUint64(destination, request.Secret), uint64(request.SlotCount))
+	if request.Proxy.ID == 0 {
+		return destination
+	}
+	return wire.AppendBool(binary.LittleEndian.AppendUint64(destination, request.Proxy.ID), request.Proxy.IsNewProcess)
 }
 
-// ReadOpenRequest reads the output of AppendOpenRequest.
+// ReadOpenRequest reads the output of AppendOpenRequest, which must end the input.
 func ReadOpenRequest(reader *wire.Reader) OpenRequest {
-	return OpenRequest{Secret: reader.Uint64(), SlotCount: readSlotCount(reader)}
+	request := OpenRequest{Secret: reader.Uint64(), SlotCount: checkSlotCount(reader, reader.Uvarint())}
+	if reader.Remaining() > 0 {
+		if request.Proxy = (Proxy{ID: reader.Uint64(), IsNewProcess: reader.Bool()}); request.Proxy.ID == 0 {
+			reader.Fail("the ID of a proxy is 0")
+		}
+	}
+	return request
 }
 
-func readSlotCount(reader *wire.Reader) int {
-	count := reader.Uvarint()
+func checkSlotCount(reader *wire.Reader, count uint64) int {
 	if count < MinSessionSlots || count > MaxSessionSlots {
 		reader.Fail("the slot count of a session is not from 8 to 4096")
 	}

@@ -28,6 +28,8 @@ type Record struct {
 
 type sessionState struct {
 	slotCount int
+	// proxyID is Proxy.ID.
+	proxyID uint64
 	// records ends with the highest slot that has been used.
 	records []Record
 	// lastIndex is the log index of the last use.
@@ -41,6 +43,8 @@ type tableRow struct {
 	position uint64
 	Session
 	state *sessionState
+	// evictionPosition is, in Table.byProxy, the position of the session's row in Table.evictionOrder.
+	evictionPosition uint64
 }
 
 func (r tableRow) isLess(other tableRow) bool {
@@ -52,9 +56,11 @@ type Table struct {
 	// sessions has rows with position 0. In evictionOrder, a row's position is an earlier
 	// lastIndex of its session, so that a write need not move it.
 	sessions, evictionOrder *btree.BTreeG[tableRow]
-	slotCount               int
-	owner                   *byte
-	cache                   sessionCache
+	// byProxy has the sessions with a proxyID, which is their position.
+	byProxy   *btree.BTreeG[tableRow]
+	slotCount int
+	owner     *byte
+	cache     sessionCache
 }
 
 // CountSlots returns the slots of all sessions.
@@ -66,7 +72,7 @@ func (t *Table) Clone() Table {
 		return Table{}
 	}
 	t.owner = new(byte)
-	return Table{t.sessions.Copy(), t.evictionOrder.Copy(), t.slotCount, new(byte), nil}
+	return Table{t.sessions.Copy(), t.evictionOrder.Copy(), t.byProxy.Copy(), t.slotCount, new(byte), nil}
 }
 
 // HasSession reports whether session is open.
@@ -84,31 +90,54 @@ func (t *Table) addState(session Session, state *sessionState) {
 	if t.sessions == nil {
 		options := btree.Options{NoLocks: true}
 		t.sessions, t.evictionOrder, t.owner = btree.NewBTreeGOptions(tableRow.isLess, options), btree.NewBTreeGOptions(tableRow.isLess, options), new(byte)
+		t.byProxy = btree.NewBTreeGOptions(tableRow.isLess, options)
 	}
 	state.owner = t.owner
 	t.sessions.Set(tableRow{Session: session, state: state})
-	t.evictionOrder.Set(tableRow{position: state.lastIndex, Session: session})
+	t.queueForEviction(session, state)
 	t.slotCount += state.slotCount
+}
+
+// queueForEviction requires that evictionOrder has no row of session.
+func (t *Table) queueForEviction(session Session, state *sessionState) {
+	t.evictionOrder.Set(tableRow{position: state.lastIndex, Session: session})
+	if state.proxyID != 0 {
+		t.byProxy.Set(tableRow{position: state.proxyID, Session: session, evictionPosition: state.lastIndex})
+	}
+}
+
+// removeState requires that too.
+func (t *Table) removeState(session Session, state *sessionState) {
+	t.sessions.Delete(tableRow{Session: session})
+	t.byProxy.Delete(tableRow{position: state.proxyID, Session: session})
+	t.slotCount -= state.slotCount
+	if entry := t.cache.findEntry(session); entry != nil {
+		*entry = cacheEntry{}
+	}
 }
 
 // Open adds session unless it exists. It first evicts the sessions with the oldest last use until maxSlots suffices.
 func (t *Table) Open(session Session, slotCount, maxSlots int) {
+	t.OpenForProxy(session, slotCount, maxSlots, Proxy{})
+}
+
+// OpenForProxy is Open, which first closes the sessions of the predecessors of a new process.
+func (t *Table) OpenForProxy(session Session, slotCount, maxSlots int, proxy Proxy) {
 	if t.findState(session) != nil {
 		return
+	}
+	if proxy.IsNewProcess {
+		t.closePredecessors(proxy.ID, session.Secret)
 	}
 	for t.slotCount > 0 && t.slotCount+slotCount > maxSlots {
 		row, _ := t.evictionOrder.PopMin()
 		if state := t.findState(row.Session); state.lastIndex > row.position {
-			t.evictionOrder.Set(tableRow{position: state.lastIndex, Session: row.Session})
+			t.queueForEviction(row.Session, state)
 		} else {
-			t.sessions.Delete(tableRow{Session: row.Session})
-			t.slotCount -= state.slotCount
-			if entry := t.cache.findEntry(row.Session); entry != nil {
-				*entry = cacheEntry{}
-			}
+			t.removeState(row.Session, state)
 		}
 	}
-	t.addState(session, &sessionState{slotCount: slotCount, lastIndex: session.Index})
+	t.addState(session, &sessionState{slotCount: slotCount, proxyID: proxy.ID, lastIndex: session.Index})
 }
 
 // Admit returns the slot of the write id, which the entry at index contains. Unless
@@ -135,7 +164,7 @@ func (t *Table) useSlot(session Session, slot uint32, index uint64) *Record {
 	}
 	state := entry.state
 	if state.owner != t.owner {
-		state = &sessionState{state.slotCount, slices.Clone(state.records), state.lastIndex, t.owner}
+		state = &sessionState{state.slotCount, state.proxyID, slices.Clone(state.records), state.lastIndex, t.owner}
 		t.sessions.Set(tableRow{Session: session, state: state})
 		entry.state = state
 	}
@@ -146,9 +175,9 @@ func (t *Table) useSlot(session Session, slot uint32, index uint64) *Record {
 	return &state.records[slot]
 }
 
-// AppendTable appends t. Integers are varints, except for digests and lease IDs.
+// AppendTable appends t. Integers are varints, except for digests and the IDs of leases and proxies.
 //
-//	count | count * (AppendSession | slot count | last index | record count | records)
+//	count | count * (AppendSession | 0 and proxy ID, if there is one | slot count | last index | record count | records)
 //	record: sequence | digest | revision | has-changes byte | error code byte | TTL | lease ID, if TTL is not 0
 func AppendTable(destination []byte, t *Table) []byte {
 	if t.sessions == nil {
@@ -157,6 +186,9 @@ func AppendTable(destination []byte, t *Table) []byte {
 	destination = binary.AppendUvarint(destination, uint64(t.sessions.Len()))
 	t.sessions.Scan(func(row tableRow) bool {
 		destination = AppendSession(destination, row.Session)
+		if row.state.proxyID != 0 {
+			destination = binary.LittleEndian.AppendUint64(append(destination, 0), row.state.proxyID)
+		}
 		for _, field := range [...]uint64{uint64(row.state.slotCount), row.state.lastIndex, uint64(len(row.state.records))} {
 			destination = binary.AppendUvarint(destination, field)
 		}
@@ -176,7 +208,13 @@ func AppendTable(destination []byte, t *Table) []byte {
 // ReadTable reads the output of AppendTable.
 func ReadTable(reader *wire.Reader) (t Table) {
 	for range reader.Count() {
-		session, state := ReadSession(reader), &sessionState{slotCount: readSlotCount(reader), lastIndex: reader.Uvarint()}
+		session, state, slotCount := ReadSession(reader), new(sessionState), reader.Uvarint()
+		if slotCount == 0 {
+			if state.proxyID, slotCount = reader.Uint64(), reader.Uvarint(); state.proxyID == 0 {
+				reader.Fail("the ID of a session's proxy is 0")
+			}
+		}
+		state.slotCount, state.lastIndex = checkSlotCount(reader, slotCount), reader.Uvarint()
 		recordCount := reader.Count()
 		if reader.Err() != nil || recordCount > state.slotCount || t.findState(session) != nil {
 			reader.Fail("a session is repeated, or has more records than slots")

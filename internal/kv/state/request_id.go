@@ -30,7 +30,7 @@ var recordedErrors = []error{
 
 var errUnlisted = status.Error(codes.Unknown, "steadykv: the write failed and changed nothing")
 
-// NewOpenSessionCommand opens a session of request IDs. It requires cluster version 2.
+// NewOpenSessionCommand opens a session of request IDs. It requires cluster version 2, or 5 with a requestid.Proxy.
 func NewOpenSessionCommand(request requestid.OpenRequest) Command {
 	return requestid.AppendOpenRequest([]byte{kindOpenSession}, request)
 }
@@ -85,7 +85,7 @@ func (m *Machine) CountSessionSlots() int64 { return m.sessionSlotCount.Load() }
 
 func (m *Machine) openSession(reader *wire.Reader, index uint64) {
 	if request := requestid.ReadOpenRequest(reader); reader.Err() == nil {
-		m.requests.Open(requestid.Session{Index: index, Secret: request.Secret}, request.SlotCount, m.maxSessionSlots)
+		m.requests.OpenForProxy(requestid.Session{Index: index, Secret: request.Secret}, request.SlotCount, m.maxSessionSlots, request.Proxy)
 		m.sessionSlotCount.Store(int64(m.requests.CountSlots()))
 	}
 }

@@ -28,6 +28,8 @@ func newSocket(conn net.Conn) *socket {
 	s.sent.L, s.writeOnce = &s.mutex, s.tryWrite
 	switch conn := conn.(type) {
 	case *net.TCPConn:
+		// After a close or the end of the process, the kernel would still deliver abandoned writes, perhaps behind later ones.
+		_ = conn.SetLinger(0) // It fails only for a closed socket.
 		s.raw, _ = conn.SyscallConn()
 	case *net.UnixConn:
 		s.raw, _ = conn.SyscallConn()
