@@ -218,8 +218,8 @@ func (s *Server) newGRPCServer(from origin) *grpcserver.Server {
 		settings.IsInputSuspended = s.member.GetPriorityGate().IsClosed
 	}
 	if from == originPeer {
-		// A forwarded write can be canceled during a pause of this member too.
-		settings.IsRepeatable = serving.IsRepeatable
+		// A forwarded write has a timeout even if its client sent none, so only its cancellation shows that it timed out in a pause.
+		settings.IsRepeatable, settings.OrdersCancellations = serving.IsRepeatable, true
 	}
 	server := grpcserver.New(settings)
 	for _, description := range s.describeServices(from) {

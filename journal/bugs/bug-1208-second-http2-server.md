@@ -20,4 +20,4 @@ The server of forwarded calls lacked the checks as well, and so did every call w
 After a pause, a write without a timeout waits for one round trip, or about 2 s if its client answers no PING and sends nothing.
 `BenchmarkUnrepeatableCall` took 1.2-2.7 µs before (median 1.5) and 1.3-2.6 µs after (median 1.4), with the same allocations, in six alternating runs on a busy machine.
 
-**Tests.** `faults.TestNoRouteStartsAWriteThatTimedOutInAPause` had 300 of 300 late puts without the fix. `http_response_test.go` and `arrival_test.go` in `grpcserver` cover the parts.
+**Tests.** `faults.TestNoRouteStartsAWriteThatTimedOutInAPause` had 300 of 300 late puts without the fix. `faults.TestForwardedWriteThatTimedOutInAPauseOfThePeerIsNotApplied` failed in 1 of 4 runs. `http_response_test.go` and `arrival_test.go` in `grpcserver` cover the parts.

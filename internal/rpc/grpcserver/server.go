@@ -47,8 +47,8 @@ type Config struct {
 	// returns false, no balancer makes a client repeat such a call, and none starts after it has
 	// timed out in a pause of the process. See balancer.go and arrival.go.
 	IsRepeatable func(fullMethodName string) bool
-	// OrdersCancellations, which requires IsRepeatable, is for a proxy, where a canceled
-	// write must not follow a later one either. See open_writes.go.
+	// OrdersCancellations, which requires IsRepeatable, makes a write that was canceled in a pause
+	// count like one that timed out in it. It also enables open_writes.go, which a proxy needs.
 	OrdersCancellations bool
 	// IsInputSuspended, if not nil, reports whether the owner leaves the sockets unread. It must not block.
 	IsInputSuspended func() bool
