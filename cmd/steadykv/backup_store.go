@@ -45,7 +45,7 @@ func (f *storeFlags) openStore(ctx context.Context, location string) (archive.St
 	case f.endpoint == "":
 		return nil, errors.New("an s3:// location needs --s3-endpoint or AWS_ENDPOINT_URL")
 	}
-	settings := archive.S3Config{Endpoint: f.endpoint, Region: f.region}
+	settings := archive.S3Config{Endpoint: f.endpoint, Region: f.region, CanRotateCredentials: f.credentialsFile != ""}
 	settings.Bucket, settings.Prefix, _ = strings.Cut(path, "/")
 	var err error
 	if settings.Credentials, err = f.loadCredentials(); err != nil {
@@ -61,23 +61,37 @@ func (f *storeFlags) openStore(ctx context.Context, location string) (archive.St
 	return archive.OpenS3(ctx, settings)
 }
 
-// loadCredentials returns static keys, so that no request goes to an instance metadata service or an identity provider.
+// loadCredentials returns only keys that the operator gave, so that no request goes to an instance metadata service or an identity provider.
 func (f *storeFlags) loadCredentials() (*credentials.Credentials, error) {
+	_, err := (*keyProvider)(f).Retrieve()
+	return credentials.New((*keyProvider)(f)), err
+}
+
+// keyProvider is a credentials.Provider that reads the file for each request, so that its rotation takes effect.
+type keyProvider storeFlags
+
+func (f *keyProvider) IsExpired() bool { return f.credentialsFile != "" }
+
+func (f *keyProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return f.Retrieve()
+}
+
+func (f *keyProvider) Retrieve() (credentials.Value, error) {
 	keyID, secret, token := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")
 	if f.credentialsFile != "" {
-		file, err := ini.Load(f.credentialsFile)
+		file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, IgnoreContinuation: true}, f.credentialsFile)
 		if _, isUnreadable := errors.AsType[*os.PathError](err); isUnreadable {
-			return nil, fmt.Errorf("--s3-credentials-file: %w", err)
+			return credentials.Value{}, fmt.Errorf("--s3-credentials-file: %w", err)
 		} else if err != nil {
 			// The parser's error quotes a line, which may be the secret.
-			return nil, fmt.Errorf("--s3-credentials-file %q is not an INI file", f.credentialsFile)
+			return credentials.Value{}, fmt.Errorf("--s3-credentials-file %q is not an INI file", f.credentialsFile)
 		}
 		profile := file.Section(cmp.Or(os.Getenv("AWS_PROFILE"), "default"))
-		keyID, secret, token = profile.Key("aws_access_key_id").String(), profile.Key("aws_secret_access_key").String(), profile.Key("aws_session_token").String()
+		keyID, secret, token = profile.Key("aws_access_key_id").Value(), profile.Key("aws_secret_access_key").Value(), profile.Key("aws_session_token").Value()
 	}
 	if keyID == "" || secret == "" {
-		return nil, errors.New("an s3:// location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
+		return credentials.Value{}, errors.New("an s3:// location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
 			"or --s3-credentials-file with aws_access_key_id and aws_secret_access_key in its section [default] or that of AWS_PROFILE")
 	}
-	return credentials.NewStaticV4(keyID, secret, token), nil
+	return credentials.Value{AccessKeyID: keyID, SecretAccessKey: secret, SessionToken: token, SignerType: credentials.SignatureV4}, nil
 }

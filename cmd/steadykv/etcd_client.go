@@ -9,6 +9,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 )
 
 // keepAliveInterval is the silence after which a connection is probed, and the timeout of the probe.
@@ -31,6 +33,10 @@ func (f *clientFlags) newEtcdClient(ctx context.Context) (*clientv3.Client, erro
 			config.TLS = clientTLS
 		}
 		config.Endpoints = append(config.Endpoints, endpoint)
+	}
+	// clientv3 uses the scheme of the first endpoint for all.
+	if first := config.Endpoints[0]; strings.HasPrefix(first, "https:") || strings.HasPrefix(first, "unixs:") {
+		config.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(clientTLS), f})}
 	}
 	client, err := clientv3.New(config)
 	if err != nil {

@@ -32,3 +32,5 @@ These figures follow from the constants, and were not measured.
 **Tests.** In `archive`: `TestListPlanAndVerifyAgreeAfterAnyLoss`, `TestTimeWithinGapIsRejected`, `TestRestoreReplacesDamagedObjectsAndKeepsItsState`, `TestRetentionKeepsLatestStateOfParallelTimelines`,
 `TestRetentionKeepsPredecessorsOfDamagedFullBackup`, `TestUnreachableStoreIsNotDamage`, `TestS3DownloadResumesAfterClosedOrStalledResponse`.
 On processes: `TestWriterReplacesMissingOrDamagedLink`, `TestAgeAndStopShowThatNothingIsRestorable`, `TestFullBackupCountsOnlyAfterItsReadBack`.
+`TestListedStatesRestoreAndAgeIsTrueUnderRandomFaults` deletes, damages and hides random objects, kills writers, and changes users and limits. It holds a new writer's age to the truth at every reading,
+and that of a running one after its next check. Its first two drafts failed through their own faults: one expected six states after the only full backup was destroyed, and one tried only the last listed revision.

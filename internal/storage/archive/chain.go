@@ -77,5 +77,14 @@ func (o object) isLaterThan(other object) bool {
 	if o.timeline.getName() < other.timeline.getName() {
 		return !other.isLaterThan(o)
 	}
+	if o.isParallelTo(other) {
+		return compareObjects(o, other) > 0
+	}
 	return o.time.After(other.time) || o.revision > other.revision
+}
+
+// isParallelTo reports whether two Writers took o and earlier from one history, whose log indexes are a better order than the
+// times of arrival. The timeline of earlier began first.
+func (o object) isParallelTo(earlier object) bool {
+	return o.timeline.clusterID == earlier.timeline.clusterID && earlier.time.After(o.timeline.startTime) && o.time.Sub(earlier.time).Abs() <= maxPointAge
 }

@@ -224,3 +224,15 @@ func TestVerifierFindsDamageThatNoListingShows(t *testing.T) {
 		t.Errorf("the damage was found after %d calls, expected 3 or 4, and the results are %v", callCount, tested.results)
 	}
 }
+
+func TestTimeSelectsLatestStateBesideObjectThatArrivedLate(t *testing.T) {
+	parallel := timeline{startTime: testTime.Add(time.Millisecond), clusterID: 1}
+	for _, late := range []object{newObject(testTimeline, 0, 4), newObject(testTimeline, 2, 5), newObject(parallel, 0, 4)} {
+		store := newTestDirectory(t, 0, 2, 2, 4, 4, 6, 6, 40)
+		late.time = testTime.Add(20 * time.Second)
+		putObject(t, store, late)
+		if plan, err := verifyTarget(t.Context(), store, Target{Time: testTime.Add(25 * time.Second)}); err != nil || plan.Revision != 6 {
+			t.Errorf("beside %s, the plan is %+v with error %v, expected revision 6", late.getName(), plan, err)
+		}
+	}
+}

@@ -140,6 +140,12 @@ func (t Target) findObject(restorable []object) (found object, isFound bool) {
 			found, isFound = candidate, true
 		}
 	}
+	// A time is that of an object's arrival, so a later state may have arrived shortly before.
+	for _, candidate := range slices.Backward(restorable) {
+		if isFound && !candidate.time.After(t.Time) && found.time.Sub(candidate.time) <= maxPointAge {
+			return candidate, true
+		}
+	}
 	return found, isFound
 }
 
@@ -211,7 +217,7 @@ func (t Target) selectCandidate(candidates []object, restorable map[timeline][]o
 	}
 	latest := candidates[0]
 	for _, later := range candidates[1:] {
-		if later.time.After(latest.time) || t.Time.IsZero() && later.isLaterThan(latest) {
+		if later.isLaterThan(latest) && (t.Time.IsZero() || later.time.After(latest.time) || later.isParallelTo(latest)) {
 			latest = later
 		}
 	}

@@ -3,11 +3,13 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -33,6 +35,8 @@ type S3Config struct {
 	// Region is requested from Endpoint if it is "".
 	Region      string
 	Credentials *credentials.Credentials
+	// CanRotateCredentials means that Credentials may become valid again after a rejection.
+	CanRotateCredentials bool
 	// Authorities replaces those of the system, unless it is nil.
 	Authorities *x509.CertPool
 }
@@ -41,8 +45,9 @@ type S3Config struct {
 type S3 struct {
 	client *minio.Client
 	// prefix is "" or ends with a slash.
-	bucket, prefix string
-	stallTimeout   time.Duration
+	bucket, prefix       string
+	stallTimeout         time.Duration
+	canRotateCredentials bool
 }
 
 // OpenS3 checks that the bucket of config exists, and that the credentials may list it.
@@ -63,9 +68,16 @@ func OpenS3(ctx context.Context, config S3Config) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &S3{client: client, stallTimeout: downloadStallTimeout, bucket: config.Bucket, prefix: strings.TrimLeft(strings.Trim(config.Prefix, "/")+"/", "/")}
+	store := &S3{client: client, stallTimeout: downloadStallTimeout, canRotateCredentials: config.CanRotateCredentials, bucket: config.Bucket, prefix: strings.TrimLeft(strings.Trim(config.Prefix, "/")+"/", "/")}
 	_, err = store.List(ctx, "")
 	return store, err
+}
+
+// needsRestart reports whether err is about keys or authorities that only a new process reads again.
+func (s *S3) needsRestart(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	rejection, _ := errors.AsType[minio.ErrorResponse](err)
+	return isUntrusted || !s.canRotateCredentials && slices.Contains([]string{"ExpiredToken", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch"}, rejection.Code)
 }
 
 // List implements Store.

@@ -49,7 +49,7 @@ type WriterConfig struct {
 type cursor struct {
 	timeline timeline
 	point    backup.Point
-	// time is the last moment at which the cluster is known to have had the state of point.
+	// time precedes the request of the increment, so point has every write that was acknowledged before it.
 	time time.Time
 	// requestCount is what Writer.requestCount was before the increment was requested.
 	requestCount uint64
@@ -140,7 +140,10 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 }
 
 // isPermanent reports whether err must end Run.
-func isPermanent(err error) bool {
+func (w *Writer) isPermanent(err error) bool {
+	if store, isS3 := w.config.Store.(*S3); isS3 && store.needsRestart(err) {
+		return true
+	}
 	for _, permanent := range []error{errMismatchedCluster, backup.ErrSegmentsUnsupported, rpctypes.ErrGRPCPermissionDenied, rpctypes.ErrGRPCUserEmpty, rpctypes.ErrAuthFailed} {
 		if errors.Is(err, permanent) {
 			return true

@@ -101,7 +101,8 @@ func (l *checkLoop) checkChain(ctx context.Context) (chainStatus, error) {
 			l.config.Logger.Warn("an incremental backup is damaged", "error", err)
 			continue
 		}
-		status.base, status.restorableTime = *base, intact.getLast().time
+		// An object arrives up to maxIncrementTimeout after the cluster had its state.
+		status.base, status.restorableTime = *base, intact.getLast().time.Add(-maxIncrementTimeout)
 		if status.isIntact = intact.getLast().endIndex >= status.cursor.point.Index; status.isIntact {
 			status.restorableTime = status.cursor.time
 		}

@@ -31,7 +31,7 @@ func (l *fullLoop) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case isPermanent(err):
+		case l.isPermanent(err):
 			return err
 		case err != nil:
 			l.metrics.failures.WithLabelValues(kindFull).Inc()

@@ -45,7 +45,7 @@ func (l *incrementLoop) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case isPermanent(err):
+		case l.isPermanent(err):
 			return err
 		case err != nil:
 			delay = l.scaleByFailures(minRetryDelay, maxRetryDelay)
@@ -89,14 +89,14 @@ func (l *incrementLoop) writeIncrement(ctx context.Context) (err error) {
 		}
 		l.saveTime = time.Time{}
 	}
-	requestCount := l.requestCount.Load()
+	requestTime, requestCount := time.Now(), l.requestCount.Load()
 	increment, err := l.openIncrement(ctx, backup.SegmentRequest{ClusterID: l.start.timeline.clusterID, Start: l.start.point})
 	if err != nil {
 		return err
 	}
 	defer increment.close()
 	header, next := increment.header, *l.start
-	next.time, next.requestCount = increment.receiveTime, requestCount
+	next.time, next.requestCount = requestTime, requestCount
 	isFirst := l.saveTime.IsZero()
 	hasChanges := header.End.Revision != header.Start.Revision || len(header.Changes) > 0 || header.Capture != nil
 	if hasChanges || requestCount != l.start.requestCount || time.Since(l.saveTime) >= idleInterval {
