@@ -13,7 +13,7 @@ import (
 // Before it forms (CheckPredecessors):
 //
 //	The earlier cluster                          The restored member
-//	serves                                       stops
+//	serves                                       stops, once that has lasted for some seconds
 //	runs a majority of its voters                waits
 //	runs fewer, or is unreachable                forms its cluster
 //

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,6 +19,10 @@ const (
 	dialerLifetime = 1200 * time.Millisecond
 	// maxGateDialers bounds restoreGate.dialers.
 	maxGateDialers = 64
+	// A member reports that it serves for a while after it has lost its leader or has resumed. Only a report
+	// that lasts for minServingReportDuration, and for servingReportTimeouts election timeouts, stops a restored member.
+	minServingReportDuration = 5 * time.Second
+	servingReportTimeouts    = 5
 )
 
 var errAwaitingDials = errors.New("listening for the members of an earlier cluster")
@@ -31,8 +36,8 @@ type restoreGate struct {
 	dialers           map[uint64]recentDialer
 	// isOpen saves the queries of unreachable machines while the initial members finish their agreement.
 	isOpen bool
-	// unknownLogAt is the last time at which a remaining member was loading or paused.
-	unknownLogAt time.Time
+	// servingSince is the first of the consecutive checks in which a member of the earlier cluster has reported that it serves, or zero.
+	servingSince time.Time
 }
 
 type recentDialer struct {
@@ -76,7 +81,8 @@ func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
 // initial members run, so that the members of a cluster can be restored one after the other.
 func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitialMembers bool) (waitReason, conflict error) {
 	m, dialers := g.member, g.takeDialers()
-	g.isOpen = g.isOpen && hasEnoughInitialMembers
+	servingSince := g.servingSince
+	g.isOpen, g.servingSince = g.isOpen && hasEnoughInitialMembers, time.Time{}
 	if g.isOpen || !hasEnoughInitialMembers {
 		return nil, nil
 	}
@@ -102,10 +108,11 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 		g.running = found.Running
 	}
 	serving, majority := formation.CheckPredecessors(found)
-	if serving != nil && time.Since(g.unknownLogAt) < maxServingGap {
-		return fmt.Errorf("member %q has just resumed, and may not have noticed a lost quorum", serving.Name), nil
-	}
 	if serving != nil {
+		g.servingSince = cmp.Or(servingSince, time.Now())
+		if time.Since(g.servingSince) < max(minServingReportDuration, servingReportTimeouts*m.config.ElectionTimeout) {
+			return fmt.Errorf("member %q of the earlier cluster serves, or has not yet noticed the loss of its leader", serving.Name), nil
+		}
 		// Otherwise the next outage of that cluster would let this member replace it.
 		return nil, m.recordConflict(g.store, describeServingPredecessor(*serving), formation.Succession{})
 	}
@@ -133,7 +140,6 @@ func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, 
 			}
 			waitReason = errors.Join(waitReason, err)
 		case errors.Is(result.err, transport.RejectionUnavailable), errors.Is(result.err, transport.ErrNoResponse):
-			g.unknownLogAt = time.Now()
 			waitReason = errors.Join(waitReason, fmt.Errorf("the log of %s is unknown, because that member is loading or paused; "+
 				"let it start, or stop it, which loses the writes that only it has", formatPeers([]formation.Peer{result.peer})))
 		default:

@@ -1,0 +1,9 @@
+# Bug 1422: a replica of a dead cluster stopped the restored members
+
+- **Found by** a model tester.
+- **Symptom.** The restored or forced members started within 2 s of the old voters' stop, or of a replica's resumption. They exited for good, because the old cluster "still serves".
+- **Cause.** A member reports that it serves until it notices the loss of its leader, and one such report wrote `conflict`.
+- **Fix.** A restored member waits while it gets that report, and stops only once the report has lasted for 5 s and five election timeouts.
+- **Rejected.** Ignoring learners: a replica may be the only member of a serving cluster that the restored one reaches, and a resumed voter reports the same.
+- **Tests.** `test/backup/remaining_replica_test.go`.
+- **Cost.** A member that was restored by mistake exits 5 s later. It forms no cluster meanwhile.
