@@ -194,11 +194,29 @@ const (
 
 // reserveResponse waits until the call holds the memory for copyCount copies of a response.
 func (a *callAdmission) reserveResponse(cost mvcc.Cost, copyCount int64) error {
-	if cost.MinEncodedBytes > math.MaxInt32 {
-		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", cost.MinEncodedBytes, math.MaxInt32)
+	if err := checkEncodedBytes(cost); err != nil {
+		return err
 	}
 	a.responseBytes, a.readBytes = 0, 0
 	return a.addResponseMemory(a.countCopies(copyCount)*cost.MemoryBytes, cost.ReadBytes)
+}
+
+func checkEncodedBytes(cost mvcc.Cost) error {
+	if cost.MinEncodedBytes > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "grpc: trying to send message larger than max (%d vs. %d)", cost.MinEncodedBytes, math.MaxInt32)
+	}
+	return nil
+}
+
+// checkWriteCost returns the error for a write with cost that no wait would prevent.
+func (a *callAdmission) checkWriteCost(cost mvcc.Cost) error {
+	if cost.ApplierBytes > mvcc.MaxApplierBytes {
+		return mvcc.ErrTxnTooExpensive
+	}
+	if err := checkEncodedBytes(cost); err != nil || cost.MemoryBytes == 0 {
+		return err
+	}
+	return a.call.server.checkResponseMemory(a.countCopies(encodedCopyCount) * cost.MemoryBytes)
 }
 
 // addResponseMemory reserves responseBytes and readBytes more. Only responseBytes can cause a rejection, so the

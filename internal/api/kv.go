@@ -203,18 +203,27 @@ func streamRangeAhead(memory *callMemory, store *mvcc.Store, request *pb.RangeRe
 	return err
 }
 
-// measureWrite returns the result of measure for this member's store.
+// measureWrite returns the result of measure for this member's store. It rejects a cost only in a linearizable state.
 func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *mvcc.Scratch) mvcc.Cost) (mvcc.Cost, error) {
 	machine, memory := s.reader.Machine(), getCallMemory(ctx)
 	if machine == nil {
 		return mvcc.Cost{}, apierror.ErrRedirect
 	}
+	revision := machine.Store().Revision()
 	cost := measure(machine.Store(), &memory.scratch)
 	memory.processor.Release()
-	if cost.ApplierBytes > mvcc.MaxApplierBytes {
-		return cost, mvcc.ErrTxnTooExpensive
+	if memory.checkWriteCost(cost) == nil {
+		return cost, nil
 	}
-	return cost, nil
+	// Another member may have acknowledged a delete.
+	if err := s.reader.WaitLinearizable(ctx); err != nil {
+		return cost, err
+	}
+	if machine.Store().Revision() != revision {
+		cost = measure(machine.Store(), &memory.scratch)
+		memory.processor.Release()
+	}
+	return cost, memory.checkWriteCost(cost)
 }
 
 // proposeReserved proposes command once there is memory for its response and time for it on the applier.
