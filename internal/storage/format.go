@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"steadykv.example/steadykv/internal/base/version"
@@ -31,6 +32,8 @@ type formatFile struct {
 	salt uint32
 	// requiredVersion changes under Storage.mutex. Only the log's writer changes storedVersion.
 	requiredVersion, storedVersion atomic.Uint32
+	// fileMutex is held to change the file, and for a move of the state, which copies it first.
+	fileMutex sync.Mutex
 
 	// Storage.mutex guards the fields below. firstIndexes has the index of the log's first configuration entry of each version, or 0.
 	firstIndexes [version.MaxCluster + 1]uint64
@@ -77,6 +80,8 @@ func (f *formatFile) writeRequiredVersion() error {
 	if required == f.storedVersion.Load() {
 		return nil
 	}
+	f.fileMutex.Lock()
+	defer f.fileMutex.Unlock()
 	data := encodeSmallFile(required, binary.LittleEndian.AppendUint32(nil, f.salt))
 	if err := vfs.ReplaceFile(f.directory.fileSystem, f.directory.getPath(formatName), data); err != nil {
 		// The file may have either version now.

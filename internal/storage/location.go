@@ -124,7 +124,10 @@ func (s *Storage) moveToMemberIfDue() error {
 	}
 	started, path := s.config.Now(), l.data.getPath(MemberDirectoryName)
 	l.nextAttempt = started + moveRetryInterval
-	if err := l.moveToMember(); vfs.IsDeviceFailure(err) {
+	s.format.fileMutex.Lock()
+	err := l.moveToMember()
+	s.format.fileMutex.Unlock()
+	if vfs.IsDeviceFailure(err) {
 		return fmt.Errorf("move the state into %q: %w", path, err)
 	} else if err != nil {
 		s.config.Logger.Warn("cannot move the state into its subdirectory; retrying", "directory", path, "error", err)

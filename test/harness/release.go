@@ -25,7 +25,7 @@ var (
 	// LatestRelease is the release that directly precedes this one.
 	LatestRelease = newRelease("0.5.0", "51832636", version.Cluster4)
 	// Releases has every earlier release, oldest first.
-	Releases = []Release{newRelease("0.2.0", "1ec615f", version.Cluster1), newRelease("0.3.0-dev", "04687cf", version.Cluster2), PreviousRelease}
+	Releases = []Release{newRelease("0.2.0", "1ec615f", version.Cluster1), newRelease("0.3.0-dev", "04687cf", version.Cluster2), PreviousRelease, LatestRelease}
 )
 
 func newRelease(name, commit string, maxCluster version.Cluster) Release {

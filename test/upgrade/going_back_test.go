@@ -18,13 +18,17 @@ import (
 
 // The leader stores the rise and crashes before a majority has it. The other members then overwrite it.
 func TestOverwrittenRiseLetsEveryMemberGoBack(t *testing.T) {
-	holdsVersion := formatHoldFlag(harness.PreviousRelease)
+	runWithRollingReleases(t, checkOverwrittenRise)
+}
+
+func checkOverwrittenRise(t *testing.T, release harness.Release) {
+	holdsVersion := formatHoldFlag(release)
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, ConfigureMember: func(member *harness.Member) {
 		if member.Index == 0 {
 			member.Arguments = append(member.Arguments, holdsVersion)
 		}
 	}})
-	u := &upgrade{Cluster: cluster, t: t, previous: harness.PreviousRelease.Build(t), current: harness.BuildSteadykv(t)}
+	u := &upgrade{Cluster: cluster, t: t, previous: release.Build(t), current: harness.BuildSteadykv(t)}
 	load := workload.Start(t, u.Cluster, workload.Options{})
 	load.WaitForWrites(progressWrites)
 	// An unresponsive member delays the rise until the disks of a majority hang.
@@ -64,7 +68,11 @@ func TestOverwrittenRiseLetsEveryMemberGoBack(t *testing.T) {
 
 // The steps are those of "Going back" in docs/upgrade.md.
 func TestRollbackFromBackupEndsWatchesAsCompacted(t *testing.T) {
-	u := startPreviousRelease(t, harness.Options{})
+	runWithRollingReleases(t, checkRollbackFromBackup)
+}
+
+func checkRollbackFromBackup(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.Options{})
 	member, client, path := u.Members[0], u.NewClient(), filepath.Join(t.TempDir(), "backup.db")
 	// Each put has a new connection, because one to a stopped process can fail it.
 	putValue := func(value string) (revision int64) {

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -186,19 +187,19 @@ func getBootHash(t *testing.T, release harness.Release) []byte {
 	return marker[:bootHashBytes]
 }
 
-func openArchive(t *testing.T, root string, cluster *harness.Cluster) (*upgrade, *harness.Member) {
+func openArchive(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) (*upgrade, *harness.Member) {
 	u, member := &upgrade{Cluster: cluster, t: t}, cluster.Members[0]
 	member.DataDirectory = filepath.Join(root, directoryName)
 	member.Arguments = append(member.Arguments, "--marker-dir="+filepath.Join(root, markersName))
-	u.restartWithBinary(member, member.Binary, formatHoldFlag(harness.PreviousRelease))
+	u.restartWithBinary(member, member.Binary, fmt.Sprint(holdFlag, max(release.MaxCluster, version.MinCluster)))
 	return u, member
 }
 
 func TestReleasedDirectoriesOpenAfterReboot(t *testing.T) {
 	t.Parallel()
-	runWithArchives(t, func(t *testing.T, _ harness.Release, root string, cluster *harness.Cluster) {
+	runWithArchives(t, func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) {
 		setBootHash(t, root, make([]byte, bootHashBytes))
-		_, member := openArchive(t, root, cluster)
+		_, member := openArchive(t, release, root, cluster)
 		if cluster.CountInLog(member, `"disk_status":"unverified","applied_index"`) != 1 {
 			t.Error("the marker of another boot did not leave the directory unverified")
 		}
@@ -210,7 +211,7 @@ func TestReleasedDirectoriesOpen(t *testing.T) {
 	t.Parallel()
 	runWithArchives(t, func(t *testing.T, release harness.Release, root string, cluster *harness.Cluster) {
 		setBootHash(t, root, getBootHash(t, release))
-		u, member := openArchive(t, root, cluster)
+		u, member := openArchive(t, release, root, cluster)
 		if cluster.CountInLog(member, `"disk_status":"verified","applied_index"`) != 1 {
 			t.Error("the release's marker did not verify its directory")
 		}
@@ -279,8 +280,8 @@ func TestRecordPreviousRelease(t *testing.T) {
 	if !*shouldRecord {
 		t.Skip("-record is not set")
 	}
-	release := harness.PreviousRelease
-	u := startPreviousRelease(t, harness.Options{MemberCount: 2, Arguments: []string{"--max-log-bytes=65536", "--segment-bytes=262144", "--bcrypt-cost=4"}})
+	release := harness.LatestRelease
+	u := startRelease(t, release, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=65536", "--segment-bytes=262144", "--bcrypt-cost=4"}})
 	member, root, ctx := u.Members[0], t.TempDir(), harness.NewContext(t)
 	client := u.NewClient()
 	held, err := client.Grant(ctx, goldenTTL)
@@ -303,11 +304,18 @@ func TestRecordPreviousRelease(t *testing.T) {
 	harness.WaitUntil(t, "a checkpoint exists", func() bool {
 		_, err := client.Put(ctx, "filler/0", string(filler))
 		harness.RequireNoError(t, err)
-		return harness.ListDataFiles(member)[filepath.Join(member.DataDirectory, "checkpoint")] > 0
+		return harness.ListDataFiles(member)[filepath.Join(member.DataDirectory, "member", "checkpoint")] > 0
 	})
 	writeSampleKeys(t, u.Cluster, "logged/")
+	for _, removed := range u.Members[1:] {
+		id := u.GetMemberID(removed)
+		harness.WaitUntil(t, "the removal succeeds", func() bool {
+			_, err := u.NewClient(member).MemberRemove(harness.NewContext(t), id)
+			return err == nil
+		})
+	}
 	for _, command := range []string{
-		fmt.Sprintf("member remove %x", u.GetMemberID(u.Members[1])), fmt.Sprint("compaction ", compactRevision+1),
+		fmt.Sprint("compaction ", compactRevision+1),
 		"user add root:" + rootPassword, "user add reader:secret", "role add readers", "role grant-permission readers read --prefix logged/",
 		"user grant-role reader readers", "auth enable",
 	} {

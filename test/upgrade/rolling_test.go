@@ -27,7 +27,7 @@ const (
 	holdFlag       = "--max-cluster-version="
 )
 
-// upgrade is a cluster that started on the previous release.
+// upgrade is a cluster that started on an earlier release.
 type upgrade struct {
 	*harness.Cluster
 	t                 *testing.T
@@ -35,12 +35,23 @@ type upgrade struct {
 }
 
 func startPreviousRelease(t *testing.T, options harness.Options) *upgrade {
-	u := &upgrade{t: t, previous: harness.PreviousRelease.Build(t), current: harness.BuildSteadykv(t)}
+	return startRelease(t, harness.PreviousRelease, options)
+}
+
+// runWithRollingReleases calls test for each release that this one runs beside.
+func runWithRollingReleases(t *testing.T, test func(*testing.T, harness.Release)) {
+	for _, release := range []harness.Release{harness.PreviousRelease, harness.LatestRelease} {
+		t.Run(release.Name, func(t *testing.T) { test(t, release) })
+	}
+}
+
+func startRelease(t *testing.T, release harness.Release, options harness.Options) *upgrade {
+	u := &upgrade{t: t, previous: release.Build(t), current: harness.BuildSteadykv(t)}
 	options.ConfigureMember = func(member *harness.Member) { member.Binary = u.previous }
 	u.Cluster = harness.StartCluster(t, options)
 	for _, member := range u.Members {
 		u.WaitForStatus(member, "has the release's cluster version", func(status harness.Status) bool {
-			return status.ClusterVersion == harness.PreviousRelease.MaxCluster
+			return status.ClusterVersion == release.MaxCluster
 		})
 	}
 	return u
@@ -100,8 +111,11 @@ func readDataFiles(t *testing.T, member *harness.Member) map[string]string {
 }
 
 func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
-	release := harness.PreviousRelease
-	u := startPreviousRelease(t, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
+	runWithRollingReleases(t, checkRollingUpgradeWithRollback)
+}
+
+func checkRollingUpgradeWithRollback(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=524288"}})
 	load := workload.Start(t, u.Cluster, workload.Options{RequiresEveryWrite: true})
 	roll := func(member *harness.Member, binary string) {
 		u.restartWithBinary(member, binary)
@@ -143,8 +157,11 @@ func TestRollingUpgradeWithRollbackFailsNoWrite(t *testing.T) {
 }
 
 func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
-	release := harness.PreviousRelease
-	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	runWithRollingReleases(t, checkHeldClusterReturns)
+}
+
+func checkHeldClusterReturns(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{})
 	for _, member := range u.Members {
 		u.restartWithBinary(member, u.current, formatHoldFlag(release))
@@ -170,13 +187,17 @@ func TestHeldClusterReturnsToPreviousRelease(t *testing.T) {
 
 // These are the steps of docs/upgrade.md: a probe, the way back, and the upgrade.
 func TestProbeRollbackAndUpgradeFailNoWrite(t *testing.T) {
+	runWithRollingReleases(t, checkProbeRollbackAndUpgrade)
+}
+
+func checkProbeRollbackAndUpgrade(t *testing.T, release harness.Release) {
 	for name, isSecured := range map[string]bool{"plain": false, "TLS and auth": true} {
 		t.Run(name, func(t *testing.T) {
 			options := harness.Options{MemberCount: 3, Arguments: []string{"--segment-bytes=524288", "--bcrypt-cost=4"}}
 			if isSecured {
 				options.Authority = testcert.NewAuthority(t)
 			}
-			u := startPreviousRelease(t, options)
+			u := startRelease(t, release, options)
 			checkAuth := func() {}
 			if isSecured {
 				checkAuth = u.enableAuth()
@@ -191,7 +212,7 @@ func TestProbeRollbackAndUpgradeFailNoWrite(t *testing.T) {
 				// This causes checkpoints and cleaning, which the other release must read.
 				load.Fill(40, 64<<10)
 			}
-			rollAll(u.current, formatHoldFlag(harness.PreviousRelease))
+			rollAll(u.current, formatHoldFlag(release))
 			rollAll(u.previous)
 			rollAll(u.current)
 			u.waitForRise(u.Members...)
@@ -227,7 +248,11 @@ func (u *upgrade) enableAuth() (check func()) {
 }
 
 func TestEachReleaseImportsFromTheOther(t *testing.T) {
-	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	runWithRollingReleases(t, checkEachReleaseImports)
+}
+
+func checkEachReleaseImports(t *testing.T, release harness.Release) {
+	u := startRelease(t, release, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{DisablesCompaction: true})
 	replace := func(member *harness.Member, binary string) {
 		load.Fill(10, 64<<10)
@@ -258,7 +283,15 @@ func TestDeadMemberPreventsRiseUntilItIsRemoved(t *testing.T) {
 }
 
 func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
-	u := startPreviousRelease(t, harness.NewFaultOptions(3))
+	runWithRollingReleases(t, checkReleaseKeepsItsDataAfterTheRise)
+}
+
+func checkReleaseKeepsItsDataAfterTheRise(t *testing.T, release harness.Release) {
+	refusal := `it contains "member"`
+	if release.MaxCluster >= version.Cluster4 {
+		refusal = fmt.Sprintf("format version %d is not supported", version.MaxCluster)
+	}
+	u := startRelease(t, release, harness.NewFaultOptions(3))
 	load := workload.Start(t, u.Cluster, workload.Options{})
 	load.WaitForWrites(progressWrites)
 	returning := u.Members[0]
@@ -275,7 +308,7 @@ func TestPreviousReleaseKeepsItsDataAfterTheRise(t *testing.T) {
 	u.stopForBinary(returning, u.previous)
 	before := readDataFiles(t, returning)
 	harness.RequireNoError(t, returning.Start())
-	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, `it contains "member"`) == 0 {
+	if err := returning.WaitReady(harness.NewContext(t)); !errors.Is(err, localcluster.ErrNotRunning) || u.CountInLog(returning, refusal) == 0 {
 		t.Fatalf("the previous release did not refuse a directory of version %d: %v", version.MaxCluster, err)
 	}
 	if !maps.Equal(before, readDataFiles(t, returning)) {

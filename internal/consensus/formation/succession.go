@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -125,7 +126,10 @@ func AppendLineage(destination []byte, lineage Lineage) []byte {
 	destination = appendSuccession(destination, lineage.Reinstatement)
 	var source []byte
 	if lineage.Source != nil {
-		source = raft.AppendConfiguration(nil, lineage.Source)
+		// The new cluster may be held at version 4, and release 0.5.0 must then read this. Only the members matter.
+		limited := *lineage.Source
+		limited.Version = min(limited.Version, version.Cluster4)
+		source = raft.AppendConfiguration(nil, &limited)
 	}
 	forced := lineage.Forced
 	return appendUint64s(wire.AppendBytes(destination, source), forced.ClusterID, forced.LogEnd.Index, forced.LogEnd.Term, forced.WriteEnd.Index, forced.WriteEnd.Term)
