@@ -70,7 +70,7 @@ func (q *quota) takeSample() quotaSample {
 // countAppliedEntry makes the frequency of checks follow the write rate.
 func (q *quota) countAppliedEntry(entry *raft.Entry) {
 	q.countMismatchedAdditions(entry)
-	q.uncheckedBytes += int64(len(entry.Data))
+	q.uncheckedBytes += int64(len(entry.Data)) + q.node.machine.Store().TakeKeptValueBytes()
 	if q.uncheckedBytes > q.node.growth.maxUnparsedBytes {
 		q.uncheckedBytes = 0
 		wait.Notify(q.checkNeeded)
