@@ -14,7 +14,7 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// writeSampleState leaves a compacted history, a lease, users and a limit, and enables auth.
+// writeSampleState leaves a compacted history, a lease, users and a limit.
 func (u *upgrade) writeSampleState(binary string) {
 	client, ctx := u.NewClient(), harness.NewContext(u.t)
 	held, err := client.Grant(ctx, goldenTTL)
@@ -25,7 +25,7 @@ func (u *upgrade) writeSampleState(binary string) {
 	harness.RunCommand(u.t, exec.Command(binary, "limit", "set", "--prefix=limited/", "--max-keys=17", formatEndpointFlag(u.Cluster)))
 	for _, command := range []string{
 		"user add root:" + rootPassword, "user add reader:secret", "role add readers", "role grant-permission readers read --prefix logged/",
-		"user grant-role reader readers", "auth enable",
+		"user grant-role reader readers",
 	} {
 		runEtcdctl(u.t, u.Cluster, command)
 	}
@@ -57,6 +57,7 @@ func TestBackupOfCurrentVersionReturnsToLatestRelease(t *testing.T) {
 	source := &upgrade{Cluster: harness.StartCluster(t, harness.Options{Arguments: []string{"--bcrypt-cost=4"}}), t: t}
 	source.waitForRise(source.Members...)
 	source.writeSampleState(harness.BuildSteadykv(t))
+	runEtcdctl(t, source.Cluster, "auth enable")
 	expected, path := describeDataAndLimits(t, source.Cluster), filepath.Join(t.TempDir(), backupName)
 	runEtcdctl(t, source.Cluster, rootFlag+"snapshot save "+path)
 	source.Kill()
@@ -80,8 +81,13 @@ func TestContinuousBackupOfLatestReleaseRestoresWholeAndContinues(t *testing.T) 
 	location, flags := filepath.Join(t.TempDir(), "backups"), []string{formatEndpointFlag(u.Cluster), strings.TrimSpace(rootFlag), "--interval=100ms"}
 	backUp := func(binary string, write func()) {
 		writer := exec.Command(binary, append([]string{"backup", "run", location}, flags...)...)
+		var writerOutput strings.Builder
+		writer.Stdout, writer.Stderr = &writerOutput, &writerOutput
 		harness.RequireNoError(t, writer.Start())
-		defer func() { _, _ = writer.Process.Kill(), writer.Wait() }()
+		defer func() {
+			_, _ = writer.Process.Kill(), writer.Wait()
+			t.Logf("output of %s:\n%s", binary, &writerOutput)
+		}()
 		waitForRevision := func(revision int64) {
 			harness.WaitUntil(t, fmt.Sprint("the backups reach revision ", revision), func() bool {
 				var timelines []archive.TimelineSummary
@@ -104,6 +110,9 @@ func TestContinuousBackupOfLatestReleaseRestoresWholeAndContinues(t *testing.T) 
 		requireSameText(t, "the restored cluster", describeDataAndLimits(t, restored.Cluster), describeDataAndLimits(t, u.Cluster))
 	}
 	backUp(u.previous, func() { u.writeSampleState(u.previous) })
+	// The writer of release 0.5.0 can exit if auth is enabled while it runs.
+	runEtcdctl(t, u.Cluster, "auth enable")
+	backUp(u.previous, func() {})
 	requireRestore()
 	u.restartWithBinary(u.Members[0], u.current)
 	u.waitForRise(u.Members...)
