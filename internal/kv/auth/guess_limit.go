@@ -43,15 +43,18 @@ type guessKey struct {
 	priority Priority
 }
 
-func (l *Login) getGuessKey() guessKey {
+// getHost returns one address for all those that the client's host can choose.
+func (l *Login) getHost() netip.Addr {
 	source := l.Source.Addr().Unmap()
 	if source.IsLoopback() {
 		source = netip.IPv6Loopback()
 	} else if source.Is6() {
 		source = netip.PrefixFrom(source, hostPrefixBits).Masked().Addr()
 	}
-	return guessKey{l.User.Name, source, l.Priority}
+	return source
 }
+
+func (l *Login) getGuessKey() guessKey { return guessKey{l.User.Name, l.getHost(), l.Priority} }
 
 // guessTable has hashes of the passwords that were presented in this window and were not remembered.
 type guessTable struct {

@@ -82,7 +82,7 @@ func TestThrottledLoginsShareOneComparisonAndPassAnotherConnection(t *testing.T)
 		group, _ := passwords.joinGroup(key)
 		_ = group.runInTurn(t.Context(), func() error {
 			defer logins.Wait()
-			return passwords.queue.runInSlot(t.Context(), PriorityNew, func() {
+			return passwords.queue.runInSlot(t.Context(), PriorityNew, netip.Addr{}, func() {
 				for i := range maxThrottledLogins {
 					guess := guess
 					guess.Password = fmt.Sprint(i % 20)

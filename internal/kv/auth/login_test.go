@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -64,7 +65,7 @@ func TestConcurrentLoginsShareOneComparison(t *testing.T) {
 		passwords.queue.freeSlotCount = 1
 		user := &User{Name: "agent", PasswordHash: require.Value(passwords.Hash(t.Context(), "right"))}
 		var logins sync.WaitGroup
-		_ = passwords.queue.runInSlot(t.Context(), PriorityNew, func() {
+		_ = passwords.queue.runInSlot(t.Context(), PriorityNew, netip.Addr{}, func() {
 			for _, password := range append(slices.Repeat([]string{"right"}, 50), "wrong") {
 				logins.Go(func() {
 					if err := passwords.Verify(t.Context(), Login{User: user, Password: password}); (err == nil) != (password == "right") {
@@ -97,7 +98,7 @@ func TestQueueServesEstablishedCallersFirstAndSkipsThoseThatWouldTimeOut(t *test
 			callers.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), caller.timeout)
 				defer cancel()
-				_ = queue.runInSlot(ctx, caller.priority, func() {
+				_ = queue.runInSlot(ctx, caller.priority, netip.Addr{}, func() {
 					served = append(served, caller.name)
 					time.Sleep(time.Second)
 				})

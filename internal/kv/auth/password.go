@@ -65,7 +65,7 @@ func (p *Passwords) GetComparisonCount() uint64 { return p.comparisonCount.Load(
 // Hash returns the bcrypt hash of password.
 func (p *Passwords) Hash(ctx context.Context, password string) (hash []byte, err error) {
 	var hashErr error
-	err = p.queue.runInSlot(ctx, PriorityEstablished, func() { hash, hashErr = bcrypt.GenerateFromPassword([]byte(password), p.cost) })
+	err = p.queue.runInSlot(ctx, PriorityEstablished, netip.Addr{}, func() { hash, hashErr = bcrypt.GenerateFromPassword([]byte(password), p.cost) })
 	if hashErr != nil {
 		return nil, status.Error(codes.InvalidArgument, hashErr.Error())
 	}
@@ -113,11 +113,11 @@ func (p *Passwords) Verify(ctx context.Context, login Login) error {
 		switch {
 		case group.isCompared:
 		case isThrottled:
-			err = connectionGroup.runInTurn(ctx, func() error { return p.queue.runInSlot(ctx, login.Priority, compare) })
+			err = connectionGroup.runInTurn(ctx, func() error { return p.queue.runInSlot(ctx, login.Priority, login.getHost(), compare) })
 		case p.verified.hasDigest(user.Name, key.digest):
 			return nil
 		default:
-			err = p.queue.runInSlot(ctx, login.Priority, compare)
+			err = p.queue.runInSlot(ctx, login.Priority, login.getHost(), compare)
 		}
 		if err == nil && !group.isCorrect {
 			return rpctypes.ErrGRPCAuthFailed
