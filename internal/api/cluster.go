@@ -29,7 +29,9 @@ type clusterService struct {
 }
 
 func convertMember(source raft.Member) *pb.Member {
-	converted := &pb.Member{ID: source.ID, Name: source.Name, PeerURLs: source.PeerURLs, ClientURLs: source.ClientURLs, IsLearner: source.IsPermanentLearner()}
+	// Release 0.5.0 accepted a name that is not UTF-8, with which no response can be encoded.
+	name := strings.ToValidUTF8(source.Name, "?")
+	converted := &pb.Member{ID: source.ID, Name: name, PeerURLs: source.PeerURLs, ClientURLs: source.ClientURLs, IsLearner: source.IsPermanentLearner()}
 	zone.AddToMember(converted, source.Zone)
 	return converted
 }

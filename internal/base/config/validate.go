@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/version"
@@ -83,6 +84,9 @@ func (p *parser) validateCluster() error {
 	}
 	if p.Name == "" {
 		return errors.New("--name is empty")
+	}
+	if !utf8.ValidString(p.Name) {
+		return fmt.Errorf("--name is %q, expected valid UTF-8", p.Name)
 	}
 	if len(p.ListenPeerURLs) == 0 {
 		_ = (*urlsValue)(&p.ListenPeerURLs).Set(defaultPeerURL)

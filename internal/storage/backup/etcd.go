@@ -218,6 +218,7 @@ func readEtcdAuth(transaction *bbolt.Tx) (*auth.State, error) {
 		users     []*authpb.User
 		roles     []*authpb.Role
 	)
+	userNames, roleNames := nameSet{}, nameSet{}
 	err := errors.Join(
 		scanEtcdBucket(transaction, "auth", func(key, value []byte) error {
 			switch {
@@ -230,13 +231,21 @@ func readEtcdAuth(transaction *bbolt.Tx) (*auth.State, error) {
 			}
 			return nil
 		}),
-		scanEtcdBucket(transaction, "authUsers", func(_, value []byte) error {
-			users = append(users, &authpb.User{})
-			return proto.Unmarshal(value, users[len(users)-1])
+		scanEtcdBucket(transaction, "authUsers", func(_, value []byte) (err error) {
+			user := &authpb.User{}
+			if err = decodeEtcdUser(value, user); err == nil {
+				user.Name, err = userNames.addName(user.Name)
+			}
+			users = append(users, user)
+			return err
 		}),
-		scanEtcdBucket(transaction, "authRoles", func(_, value []byte) error {
-			roles = append(roles, &authpb.Role{})
-			return proto.Unmarshal(value, roles[len(roles)-1])
+		scanEtcdBucket(transaction, "authRoles", func(_, value []byte) (err error) {
+			role := &authpb.Role{}
+			if err = proto.Unmarshal(value, role); err == nil {
+				role.Name, err = roleNames.addName(role.Name)
+			}
+			roles = append(roles, role)
+			return err
 		}),
 	)
 	return auth.ImportState(isEnabled, revision, users, roles), err
