@@ -80,7 +80,7 @@ func (f *clientFlags) loadTLS() (*tls.Config, error) {
 		clientTLS.RootCAs = authorities
 	}
 	if f.certFile != "" || f.keyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(f.certFile, f.keyFile)
+		certificate, err := config.ReadKeyPair(f.certFile, f.keyFile)
 		if err != nil {
 			return nil, fmt.Errorf("--cert %q, --key %q: %w", f.certFile, f.keyFile, err)
 		}

@@ -219,7 +219,7 @@ func (t *TLS) loadCertificate(certFile, keyFile string, logger *slog.Logger) (fu
 		return func() *tls.Certificate { return certificate }, err
 	}
 	return watchFiles([]string{certFile, keyFile}, logger, func() (*tls.Certificate, error) {
-		certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+		certificate, err := ReadKeyPair(certFile, keyFile)
 		return &certificate, err
 	})
 }
