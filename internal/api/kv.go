@@ -118,6 +118,9 @@ func (s kvService) RangeStream(request *pb.RangeRequest, stream grpc.ServerStrea
 		return err
 	}
 	memory := getCallMemory(stream.Context())
+	if err := memory.applyLimits(); err != nil {
+		return err
+	}
 	defer memory.processor.Release()
 	if keyrange.IsSingleChunk(request) {
 		// That chunk can have any size, so it needs the reservation of a Range.

@@ -44,7 +44,7 @@ func (a *callAdmission) applyLimits() error {
 	if current := machine.Auth(); current.IsEnabled() && !mayAccessFirstKey(current, user, class) {
 		return nil
 	}
-	a.criticalPrefixLength, class.IsCritical = machine.GetLimits().FindCritical(class.Key, []byte(user))
+	a.criticalPrefixLength, class.IsCritical = machine.GetLimits().FindCritical(class.GetCommonPrefix(), []byte(user))
 	if class.Kind == fairness.KindWrite {
 		return nil
 	}
@@ -57,7 +57,10 @@ func mayAccessFirstKey(current *auth.State, userName string, class *fairness.Cla
 	if user == nil {
 		return false
 	}
-	return len(class.Key) == 0 || current.CanRead(user, keys) || class.Kind == fairness.KindWrite && current.CanWrite(user, keys)
+	if class.Kind == fairness.KindWrite {
+		return len(class.Key) == 0 || current.CanWrite(user, keys)
+	}
+	return len(class.Key) == 0 || current.CanRead(user, keys)
 }
 
 func (s *Server) handleListLimits(writer http.ResponseWriter, request *http.Request) {

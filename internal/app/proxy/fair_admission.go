@@ -109,7 +109,7 @@ func (c *call) callBehindGate(gated *fairness.Call, request []byte, send func(re
 	response, err := send(request)
 	c.leaveGate(err == nil)
 	if err == nil && gated.Kind == fairness.KindWrite && c.priority.IsCritical != gated.IsCritical {
-		c.service.priorities.recordPriority(gated.User, gated.Key, c.priority)
+		c.service.priorities.recordPriority(gated.User, gated.GetCommonPrefix(), c.priority)
 	}
 	return response, err
 }
@@ -125,7 +125,7 @@ func (c *call) leaveGate(hasSucceeded bool) {
 // identifyCaller completes gated.Class. The proxy cannot verify a token, so each is a user.
 func (c *call) identifyCaller(gated *fairness.Call) {
 	gated.User, gated.Connection = serving.GetToken(c.Context()), c.account.GetID()
-	gated.IsCritical = c.service.priorities.isCritical(gated.User, gated.Key)
+	gated.IsCritical = c.service.priorities.isCritical(gated.User, gated.GetCommonPrefix())
 }
 
 // countRejection returns err, which has ended a wait for the call's turn.

@@ -37,7 +37,7 @@ func (p *priorities) isCritical(token string, key []byte) bool {
 	return slices.ContainsFunc(p.prefixes[maphash.String(tokenSeed, token)], func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
 }
 
-// recordPriority takes the priority of a write whose first key is key. It must differ from the result of isCritical.
+// recordPriority takes the priority of a write whose keys have the common prefix key. It must differ from the result of isCritical.
 func (p *priorities) recordPriority(token string, key []byte, priority requestid.Priority) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"bytes"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -29,7 +30,7 @@ const maxTxnDepth = 8
 // The numbers of the fields of etcd's requests.
 const (
 	keyField, rangeEndField                  = 1, 2
-	compareKeyField                          = 3
+	compareKeyField, compareRangeEndField    = 3, 64
 	compareField, successField, failureField = 1, 2, 3
 	rangeField, putField, deleteField        = 1, 2, 3
 	txnField                                 = 4
@@ -53,17 +54,22 @@ const (
 type Class struct {
 	// User is the authenticated user. It is empty while auth is disabled.
 	User string
-	// Key is the first key of the request, and aliases it. A request about a lease has none.
+	// Key is the first key that the request writes, or else its first key, and aliases it. A request about a lease has none.
 	Key []byte
+	// commonPrefixLength is that of GetCommonPrefix.
+	commonPrefixLength int
 	// Connection identifies the client's connection within the process.
 	Connection uint64
 	Kind       Kind
 	Cost       int64
 	// DeletesRange is set if an operation may delete a range of keys.
 	DeletesRange bool
-	// IsCritical is set if an operator has given User or a prefix of Key that priority.
+	// IsCritical is set if an operator has given User or a prefix of GetCommonPrefix that priority.
 	IsCritical bool
 }
+
+// GetCommonPrefix returns the longest prefix of all keys that the request may write, or of all keys of a read.
+func (c *Class) GetCommonPrefix() []byte { return c.Key[:c.commonPrefixLength] }
 
 // Classify returns the Key, Kind and Cost of the encoded request of a gRPC method. It does not
 // allocate or validate. The caller sets User and Connection.
@@ -95,7 +101,7 @@ func MayWrite(fullMethodName string) bool {
 // addTxn returns the number of operations in the longer branch of txn, and the compares beyond its first.
 func (c *Class) addTxn(txn []byte, remainingDepth int) (operationCount int64) {
 	if remainingDepth == 0 {
-		c.Kind = KindWrite
+		c.addRange(KindWrite, []byte{}, nil)
 		return 1
 	}
 	var counts [failureField + 1]int64
@@ -103,9 +109,8 @@ func (c *Class) addTxn(txn []byte, remainingDepth int) (operationCount int64) {
 		switch field.Number {
 		case compareField:
 			counts[compareField]++
-			if c.Key == nil {
-				c.Key = wire.FindField(field.Bytes, compareKeyField).Bytes
-			}
+			key, end := findRange(field.Bytes, compareKeyField, compareRangeEndField)
+			c.addRange(KindRead, key, end)
 		case successField, failureField:
 			for operation := range wire.IterateFields(field.Bytes) {
 				if operation.Number == txnField {
@@ -122,20 +127,58 @@ func (c *Class) addTxn(txn []byte, remainingDepth int) (operationCount int64) {
 
 // addOperation takes the request in the field of a RequestOp with fieldNumber.
 func (c *Class) addOperation(fieldNumber int, request []byte) {
-	if c.Key == nil {
-		c.Key = wire.FindField(request, keyField).Bytes
-	}
-	isRange := fieldNumber != putField && len(wire.FindField(request, rangeEndField).Bytes) > 0
+	key, end := findRange(request, keyField, rangeEndField)
 	switch {
-	case fieldNumber == rangeField && isRange:
-		c.Kind = max(c.Kind, KindScan)
+	case fieldNumber == rangeField && len(end) > 0:
+		c.addRange(KindScan, key, end)
 	case fieldNumber == rangeField:
-		c.Kind = max(c.Kind, KindRead)
-	case isRange:
-		c.Kind, c.Cost, c.DeletesRange = KindWrite, c.Cost+rangeDeleteCost, true
+		c.addRange(KindRead, key, nil)
+	case fieldNumber != putField && len(end) > 0:
+		c.addRange(KindWrite, key, end)
+		c.Cost, c.DeletesRange = c.Cost+rangeDeleteCost, true
 	default:
-		c.Kind = KindWrite
+		c.addRange(KindWrite, key, nil)
 	}
+}
+
+// findRange returns the last occurrence of each field, as the decoder does.
+func findRange(message []byte, keyNumber, endNumber protowire.Number) (key, end []byte) {
+	for field := range wire.IterateFields(message) {
+		if field.Number == keyNumber && field.Bytes != nil {
+			key = field.Bytes
+		} else if field.Number == endNumber && field.Bytes != nil {
+			end = field.Bytes
+		}
+	}
+	return key, end
+}
+
+// addRange records an access of kind. From the first write on, only writes affect Key and the common prefix.
+func (c *Class) addRange(kind Kind, key, end []byte) {
+	if kind < KindWrite && c.Kind == KindWrite {
+		return
+	}
+	if c.Key == nil || kind == KindWrite && c.Kind < KindWrite {
+		c.Key, c.commonPrefixLength = key, len(key)
+	} else {
+		c.commonPrefixLength = countCommonBytes(c.GetCommonPrefix(), key)
+	}
+	c.Kind = max(c.Kind, kind)
+	if len(end) > 0 {
+		length := countCommonBytes(key, end)
+		// The range of a prefix ends at that prefix with its last byte incremented.
+		if length+1 == len(end) && length < len(key) && key[length]+1 == end[length] {
+			length++
+		}
+		c.commonPrefixLength = min(c.commonPrefixLength, length)
+	}
+}
+
+func countCommonBytes(a, b []byte) (length int) {
+	for length < min(len(a), len(b)) && a[length] == b[length] {
+		length++
+	}
+	return length
 }
 
 // GetPrefix returns the first depth components of key, or all if it has fewer. A component
