@@ -107,14 +107,28 @@ func TestCPUQuotaLimitsABusyMember(t *testing.T) {
 	}
 }
 
+// disableReadAhead makes each page fault one read, for the files that are opened later on the device of path. Otherwise a fault
+// waits for one read of each uncached run of pages in the read-ahead window, which takes a minute at 1 IOPS if the cache is fragmented.
+func disableReadAhead(t *testing.T, path string) {
+	run := func(name string, arguments ...string) string {
+		return strings.TrimSpace(harness.RunCommand(t, exec.Command(name, arguments...)))
+	}
+	device := run("findmnt", "--noheadings", "--output=SOURCE", "--target="+path)
+	sectorCount := run("blockdev", "--getra", device)
+	run("blockdev", "--setra", "0", device)
+	t.Cleanup(func() { run("blockdev", "--setra", sectorCount, device) })
+}
+
 func TestPagedOutExecutableIsReadFromTheLimitedDisk(t *testing.T) {
 	t.Parallel()
 	if err := exec.Command("losetup", "--find").Run(); err != nil {
 		t.Skipf("no loop device: %v", err)
 	}
 	harness.RunInPrivateNetwork(t, func() {
-		cluster := harness.StartCluster(t, harness.Options{UseEtcd: true, UseBlockDevices: true})
+		cluster := harness.NewCluster(t, harness.Options{UseEtcd: true, UseBlockDevices: true})
 		member := cluster.Members[0]
+		disableReadAhead(t, member.Binary)
+		cluster.StartMembers(member)
 		countMajorFaults := func() int {
 			const majorFaultsField = 11
 			count, err := strconv.Atoi(strings.Fields(readProcessFile(t, member, "stat"))[majorFaultsField])

@@ -41,4 +41,5 @@ func createBlockDevice(member *localcluster.Member) (*blockDevice, error) {
 	return d, err
 }
 
-func (d *blockDevice) close() error { return runScript(nil, `umount "$1"`, d.mountPath) }
+// close detaches the file system lazily, because it can still be busy just after its member's exit.
+func (d *blockDevice) close() error { return runScript(nil, `umount --lazy "$1"`, d.mountPath) }
