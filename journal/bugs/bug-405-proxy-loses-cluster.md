@@ -13,6 +13,7 @@ A restore adds 10^12 by default, whereas a machine that was founded again by mis
 
 **Cost.** One linearizable `MemberList` from each proxy that loses a member.
 
-**Limit.** A restore with `--bump-revision 0` to fewer than a majority of the endpoints still needs a restart of the proxy, because it looks like that mistake.
+**Second fix.** A member now [reports that its cluster was restored](../restore-succession.md), so the proxy also follows a restore with `--bump-revision 0` (`TestProxyFollowsARestoreWithoutBumpToOneOfItsMembers`).
+Only etcd and releases before 0.5.0 are still judged by their revision.
 
 **Tests.** `TestMembershipIsReadWithTheTokenOfAnOpenStream`, `TestProxyFollowsARestoreToOneMember` and `TestProxyFollowsARestoreToOneOfItsMembers`.

@@ -84,6 +84,14 @@ func TestProxyAppliesNoWriteTwiceAcrossARestore(t *testing.T) {
 }
 
 func TestProxyFollowsARestoreToOneOfItsMembers(t *testing.T) {
+	checkProxyFollowsRestoreToOneMember(t)
+}
+
+func TestProxyFollowsARestoreWithoutBumpToOneOfItsMembers(t *testing.T) {
+	checkProxyFollowsRestoreToOneMember(t, "--bump-revision=0")
+}
+
+func checkProxyFollowsRestoreToOneMember(t *testing.T, restoreFlags ...string) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	harness.BuildEtcdctl(t)
@@ -93,7 +101,7 @@ func TestProxyFollowsARestoreToOneOfItsMembers(t *testing.T) {
 	cluster.Kill()
 	restored := cluster.Members[0]
 	restored.InitialCluster = restored.Name + "=" + restored.PeerURL
-	restoreMembers(t, path, cluster.Members[:1])
+	restoreMembers(t, path, cluster.Members[:1], restoreFlags...)
 	cluster.StartMembers(restored)
 	harness.WaitUntil(t, "the proxy serves the restored key", func() bool {
 		response, err := proxied.Get(harness.NewContext(t), "before")

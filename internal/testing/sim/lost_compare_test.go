@@ -54,40 +54,50 @@ func TestNoMemberGuessesResultOfCompareOfLostValue(t *testing.T) {
 	runCompareOfLostValue(t, true)
 }
 
-// runCompareOfLostValue corrupts every copy of a value, commits a compare of it, and restarts all members before they apply that.
+func configureLostCompare(p *parameters) {
+	p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0
+}
+
+// loseResultOfCompare corrupts every copy of a value, commits a compare of it, and restarts all members before they apply that.
+// It returns the leader's applied index before the compare.
+func (s *simulation) loseResultOfCompare(isMemberDown bool) (appliedIndex uint64) {
+	var segments [][]segmentFile
+	s.waitUntil("a current value can be damaged", func() bool {
+		var values [][]byte
+		segments, values = s.listCorruptibleValues()
+		for _, current := range s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision) {
+			if containsValue(values, current.Value) {
+				s.faults.values.lost = append(s.faults.values.lost, current.Value)
+			}
+		}
+		return len(s.faults.values.lost) > 0
+	})
+	s.workload.isPaused = true
+	for i, h := range s.hosts {
+		h.process.applier.starvedUntil, h.process.maintenance.starvedUntil = s.now+time.Hour, s.now+time.Hour
+		for _, value := range s.faults.values.lost {
+			s.corruptValue(segments[i], value)
+		}
+	}
+	leader := s.findLeader()
+	appliedIndex = leader.machine.Applied().Index
+	leader.submitCompares()
+	s.runFor(100 * time.Millisecond)
+	absent := s.findFollower()
+	for _, h := range s.hosts {
+		h.killProcess()
+		h.downUntil = 0
+	}
+	if isMemberDown {
+		absent.crashPermanently()
+	}
+	s.waitUntil("the former leader runs", func() bool { return leader.process != nil })
+	return appliedIndex
+}
+
 func runCompareOfLostValue(t *testing.T, isMemberDown bool) {
-	counters := runConfigured(t, 3, func(p *parameters) { p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0 }, func(s *simulation) {
-		var segments [][]segmentFile
-		s.waitUntil("a current value can be damaged", func() bool {
-			var values [][]byte
-			segments, values = s.listCorruptibleValues()
-			for _, current := range s.oracle.model.readRange([]byte(firstKey), []byte(endKey), s.oracle.model.revision) {
-				if containsValue(values, current.Value) {
-					s.faults.values.lost = append(s.faults.values.lost, current.Value)
-				}
-			}
-			return len(s.faults.values.lost) > 0
-		})
-		s.workload.isPaused = true
-		for i, h := range s.hosts {
-			h.process.applier.starvedUntil, h.process.maintenance.starvedUntil = s.now+time.Hour, s.now+time.Hour
-			for _, value := range s.faults.values.lost {
-				s.corruptValue(segments[i], value)
-			}
-		}
-		leader := s.findLeader()
-		appliedIndex := leader.machine.Applied().Index
-		leader.submitCompares()
-		s.runFor(100 * time.Millisecond)
-		absent := s.findFollower()
-		for _, h := range s.hosts {
-			h.killProcess()
-			h.downUntil = 0
-		}
-		if isMemberDown {
-			absent.crashPermanently()
-		}
-		s.waitUntil("the former leader runs", func() bool { return leader.process != nil })
+	counters := runConfigured(t, 3, configureLostCompare, func(s *simulation) {
+		appliedIndex := s.loseResultOfCompare(isMemberDown)
 		s.runFor(progressTimeout)
 		for _, p := range s.listMembers() {
 			if p != nil && !s.isLostValueError(p.replica.Applier().GetBlockedEntry().Cause) {

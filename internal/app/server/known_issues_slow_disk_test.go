@@ -1,0 +1,35 @@
+package server
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+)
+
+func TestHungDiskFailsReadyzBesideOtherHungDisks(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 316, "passes /readyz")
+	members := startCluster(t, 3)
+	leader, _ := findLeader(members)
+	for _, m := range members {
+		m.setFaults(api.Faults{Disk: vfs.DiskFault{Hang: true}})
+		defer m.setFaults(api.Faults{})
+	}
+	client := newClient(leader)
+	go func() { _, _ = client.Put(t.Context(), "key", "value") }()
+	waitUntil(t, "status names the outage", func() bool {
+		return strings.Contains(strings.Join(leader.getStatus().Errors, ";"), "no write can commit")
+	})
+	for deadline := time.Now().Add(2 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		for _, m := range members {
+			if code, _ := m.request(http.MethodGet, "/readyz", ""); code == http.StatusOK {
+				t.Fatal("a member with a hung disk passes /readyz")
+			}
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package backup_test
+
+import (
+	"testing"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
+)
+
+// acceptsWrite reports whether member becomes ready and acknowledges a put, before it exits or harness.Timeout ends.
+func acceptsWrite(t *testing.T, cluster *harness.Cluster, member *harness.Member) bool {
+	if member.WaitReady(harness.NewContext(t)) != nil {
+		return false
+	}
+	_, err := cluster.NewClient(member).Put(harness.NewContext(t), "key", member.Name)
+	return err == nil
+}
+
+// The old majority has the files and messages of one whose other members are down.
+func TestReplacedClusterDoesNotServeWhileItReachesNoRestoredMember(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 681, "the replaced cluster has acknowledged a write")
+	cluster, restored, lost := restoreRemainingMembers(t)
+	putKey(t, cluster.NewClient(restored...), "new")
+	defer pauseMembers(t, restored...)()
+	startMembers(t, lost...)
+	if acceptsWrite(t, cluster, lost[0]) {
+		t.Error("the replaced cluster has acknowledged a write")
+	}
+}
+
+// Each member is down while the other is forced.
+func TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1501, "both forced members acknowledge writes")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	first, second := cluster.Members[0], cluster.Members[1]
+	putOnAll(t, cluster, "kept")
+	cluster.Kill()
+	addForceFlag(first, second)
+	cluster.StartMembers(first)
+	first.Kill()
+	startMembers(t, second)
+	if !acceptsWrite(t, cluster, second) {
+		return
+	}
+	startMembers(t, first)
+	if acceptsWrite(t, cluster, first) && acceptsWrite(t, cluster, second) {
+		t.Error("both forced members acknowledge writes")
+	}
+}
