@@ -64,6 +64,15 @@ func appendSegmentField(destination []byte, request SegmentRequest) []byte {
 
 // OpenSegmentDownload returns the input of OpenSegmentStream. The call lasts until ctx ends.
 func OpenSegmentDownload(ctx context.Context, connection grpc.ClientConnInterface, request SegmentRequest) (io.Reader, error) {
+	source, err := requestSegment(ctx, connection, request)
+	if errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
+		// clientv3 logs in before each stream, and gets no token if auth is enabled just after that.
+		return requestSegment(ctx, connection, request)
+	}
+	return source, err
+}
+
+func requestSegment(ctx context.Context, connection grpc.ClientConnInterface, request SegmentRequest) (io.Reader, error) {
 	source, err := openDownload(ctx, connection, appendSegmentField(nil, request))
 	if err != nil {
 		return nil, err
