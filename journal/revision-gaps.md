@@ -117,3 +117,7 @@ With a wrong clock, each jump adds up to one period. A lost history with two jum
 With clocks in 1970, three of three random series of rollbacks on real processes left a watch waiting at a future revision.
 
 A compare of a key's `version`, or an inequality, names no lost revision and can still succeed.
+
+## A revision that is ahead of the clock
+
+The design assumed that only a wrong clock puts the revision ahead of it. Bumps do that too ([bug 1203](bugs/bug-1203-restore-lowers-the-revision.md)), so the constant for older backups is gone, and members record such a revision on their hosts.

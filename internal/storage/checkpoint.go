@@ -25,6 +25,7 @@ const (
 	causeCleaning   checkpointCause = "cleaning"
 	causeCreation   checkpointCause = "creation"
 	causeCorruption checkpointCause = "damage"
+	causeJump       checkpointCause = "revision jump"
 )
 
 // checkpoint is a checkpoint in progress. It scans the machine, waits until the
@@ -223,6 +224,9 @@ func (m *maintainer) publishCheckpoint() error {
 	m.checkpointDuration = m.checkpointTime - c.started
 	m.trimmedRevision = m.machine.Store().Stats().TrimmedRevision
 	m.garbageBytes = m.estimateGarbageBytes()
+	if c.revision != m.checkpointRevision {
+		m.hasPendingJump.Store(false)
+	}
 	m.checkpointRevision, m.hasCleaned = c.revision, false
 	m.config.Logger.Debug("wrote a checkpoint", "cause", string(c.cause), "bytes", c.blocks.writtenBytes,
 		"freed_segments", len(dead), "duration", m.checkpointDuration)

@@ -92,6 +92,8 @@ type maintainer struct {
 	// hasCleaned and hasTransferred report events since the last checkpoint.
 	hasCleaned     bool
 	hasTransferred bool
+	// hasPendingJump is the result of Storage.HasPendingJump.
+	hasPendingJump atomic.Bool
 	// The next six describe the last checkpoint.
 	checkpointRevision int64
 	replaySegment      uint32
@@ -191,6 +193,9 @@ func (m *maintainer) stepJobs(now time.Duration) (bool, error) {
 		return true, m.beginCheckpoint(causeLogSize)
 	}
 	store := m.machine.Store()
+	if mayCheckpoint && m.needsJumpCheckpoint() {
+		return true, m.beginCheckpoint(causeJump)
+	}
 	if m.space.exceedsUsable && store.Stats().TrimmedRevision < store.CompactRevision() {
 		// The files must not count as full between the trim and the checkpoint that frees them.
 		m.settledBytes.Store(min(m.settledBytes.Load(), m.storage.GetSpace().GetUsableBytes()))
@@ -226,6 +231,13 @@ func (m *maintainer) stepJobs(now time.Duration) (bool, error) {
 		return false, err
 	}
 	return m.stepVerification()
+}
+
+// HasPendingJump reports whether the checkpoint is that of a restore, which no earlier release opens. The next follows the first entry.
+func (s *Storage) HasPendingJump() bool { return s.maintenance.hasPendingJump.Load() }
+
+func (m *maintainer) needsJumpCheckpoint() bool {
+	return m.hasPendingJump.Load() && m.machine.Store().Revision() != m.checkpointRevision
 }
 
 // getMinReclaimBytes returns the least garbage that is worth any work.

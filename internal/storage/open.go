@@ -124,6 +124,7 @@ func (s *Storage) recoverData() (end wal.End, err error) {
 	}
 	s.loadedRetainedBytes = s.machine.Store().Stats().RetainedBytes
 	checkpointRevision := s.machine.Store().Revision()
+	s.maintenance.hasPendingJump.Store(s.machine.HasPendingJump())
 	replay := &replay{machine: s.machine, log: s.log, manifest: manifest, config: s.config, consensus: manifest.consensus}
 	replayed = replay
 	if end, err = s.log.Recover(manifest.getLogStart(), replay.visitRecord); err != nil {

@@ -329,6 +329,10 @@ func (s *Storage) WriteIdentity(identity []byte) error {
 func (s *Storage) Close() error {
 	defer s.CloseWithoutFlush()
 	err := s.flushLog()
+	if err == nil && s.maintenance.needsJumpCheckpoint() {
+		s.maintenance.closeCheckpointWriter()
+		err = s.maintenance.writeCheckpointNow()
+	}
 	if err == nil {
 		s.lowerFormatIfDue()
 		// A separate last frame proves to recovery that all before it was synced.

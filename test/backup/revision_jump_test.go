@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -46,12 +48,14 @@ func TestRestoreIntoClusterVersion3BumpsRevision(t *testing.T) {
 	t.Parallel()
 	for _, sourceVersion := range []string{"3", "4", "5"} {
 		source := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=" + sourceVersion}})
-		expected := putKey(t, source.NewClient(), "saved") + 1e12 + 1
+		putKey(t, source.NewClient(), "saved")
 		cluster := harness.NewCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=3"}})
 		restoreMembers(t, saveSnapshot(t, source), cluster.Members)
+		minRevision := time.Now().UnixMicro() - raft.RevisionClockEpoch
 		cluster.StartMembers(cluster.Members...)
-		if revision := putKey(t, cluster.NewClient(), "new"); revision != expected {
-			t.Errorf("after a backup of version %s, the first write has revision %d, expected %d", sourceVersion, revision, expected)
+		revision := putKey(t, cluster.NewClient(), "new")
+		if maxRevision := time.Now().UnixMicro() - raft.RevisionClockEpoch; revision <= minRevision || revision > maxRevision {
+			t.Errorf("after a backup of version %s, the first write has revision %d, expected the clock's, from %d to %d", sourceVersion, revision, minRevision, maxRevision)
 		}
 	}
 }

@@ -28,17 +28,26 @@ type RevisionJump struct {
 }
 
 // readWallClock returns the Unix time in microseconds, or 0 without a clock or before 1970.
-func (c *Config) readWallClock() uint64 {
-	if c.ReadWallClock == nil {
+func (c *Config) readWallClock() uint64 { return readMicros(c.ReadWallClock) }
+
+func (c *Config) readRevisionClock() uint64 {
+	if c.ReadRevisionClock == nil {
+		return c.readWallClock()
+	}
+	return readMicros(c.ReadRevisionClock)
+}
+
+func readMicros(readClock func() time.Time) uint64 {
+	if readClock == nil {
 		return 0
 	}
-	return uint64(max(0, c.ReadWallClock().UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and terms and revisions rise even if this one steps.
+	return uint64(max(0, readClock().UnixMicro())) //nolint:forbidigo // No monotonic clock spans restores, and terms and revisions rise even if this one steps.
 }
 
 // findVotersClock returns the lower median of the clocks of this member and its voters that are not known to be wrong.
 // One clock in the future then cannot raise the revision for good.
 func (r *reconfigurer) findVotersClock() uint64 {
-	clocks := []uint64{r.config.readWallClock()}
+	clocks := []uint64{r.config.readRevisionClock()}
 	for _, peer := range r.peers {
 		if peer.vote.isGranted {
 			clocks = append(clocks, peer.vote.clockMicros)

@@ -89,7 +89,7 @@ func (m *Machine) Apply(entry *raft.Entry, localIncarnation uint64) (outcome Out
 		outcome, err = m.applyBatch(entry, localIncarnation)
 	case raft.EntryConfiguration:
 		if position.Configuration, err = raft.DecodeConfiguration(entry.Data); err == nil {
-			m.applyRecovery(position.Configuration)
+			m.applyRecovery(position.Configuration, entry.Term)
 		}
 	}
 	if err != nil {

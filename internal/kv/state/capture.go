@@ -117,7 +117,7 @@ func (m *Machine) installLocked(capture *Capture) {
 //	version byte | length uvarint | raft.AppendPosition | revision varint |
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
 //	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
-//	from version 2: requestid.AppendTable | from version 3: pending jump byte | mvcc.AppendRevisionGaps |
+//	from version 2: requestid.AppendTable | from version 3: PendingJump.encode | mvcc.AppendRevisionGaps |
 //	from version 4: limit.AppendTable | limit.AppendLeaseOwners | appendDiskShortage | from version 5: lease.AppendCheckpoints
 func AppendCapture(destination []byte, capture *Capture) []byte {
 	formatVersion := byte(captureVersion)
@@ -144,7 +144,7 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 		destination = requestid.AppendTable(destination, &capture.requests)
 	}
 	if formatVersion >= captureVersionWithGaps {
-		destination = mvcc.AppendRevisionGaps(append(destination, byte(capture.PendingJump)), capture.RevisionGaps)
+		destination = mvcc.AppendRevisionGaps(append(destination, capture.PendingJump.encode()), capture.RevisionGaps)
 	}
 	if formatVersion >= captureVersionWithLimits {
 		destination = limit.AppendLeaseOwners(limit.AppendTable(destination, capture.Limits), capture.LeaseOwners)
@@ -176,7 +176,7 @@ func DecodeCapture(data []byte) (*Capture, error) {
 		capture.requests = requestid.ReadTable(reader)
 	}
 	if formatVersion >= captureVersionWithGaps {
-		capture.PendingJump, capture.RevisionGaps = PendingJump(reader.Byte()), mvcc.ReadRevisionGaps(reader, capture.Revision)
+		capture.PendingJump, capture.RevisionGaps = PendingJump(reader.Byte()&^pendingJumpMark), mvcc.ReadRevisionGaps(reader, capture.Revision)
 	}
 	if formatVersion >= captureVersionWithLimits {
 		capture.Limits, capture.LeaseOwners, capture.DiskShortage = limit.ReadTable(reader), limit.ReadLeaseOwners(reader), readDiskShortage(reader)

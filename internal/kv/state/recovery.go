@@ -11,7 +11,7 @@ import (
 const (
 	// minRecoveryBump exceeds the revisions of 13 hours at 200,000 writes/s.
 	minRecoveryBump = 10_000_000_000
-	// RestoreBump exceeds those of 57 days, and about 100 recoveries since the backup.
+	// RestoreBump applies without a clock. It exceeds those of 57 days, and about 100 recoveries since the backup.
 	RestoreBump = 1_000_000_000_000
 	// termsPerRevision makes a later recovery from the same copy skip 1,000 more revisions per second.
 	termsPerRevision = 1000
@@ -34,13 +34,18 @@ func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 }
 
 // applyRecovery keeps the revisions and auth revisions of lost writes from being used again.
-// next is the configuration of the entry that follows the applied one.
-func (m *Machine) applyRecovery(next *raft.Configuration) {
+// next is the configuration of the entry that follows the applied one, and term is that entry's.
+func (m *Machine) applyRecovery(next *raft.Configuration, term uint64) {
 	pending := m.takePendingJump(next.GetVersion())
 	if next.GetVersion() >= version.Cluster4 {
 		if pending != JumpNone || next.RevisionJump.Index == m.applied.Index+1 {
 			m.jumpRevision(int64(next.RevisionJump.ClockMicros), pending == JumpCompactingHistory)
 		}
+		return
+	}
+	if pending != JumpNone && term >= uint64(raft.RevisionClockEpoch) {
+		// The founders began in the term of their clock. Those of release 0.5.0 did not.
+		m.jumpRevision(int64(term), true)
 		return
 	}
 	bump := ComputeRecoveryBump(m.applied.Configuration, next)

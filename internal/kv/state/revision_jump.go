@@ -37,8 +37,21 @@ const (
 	JumpCompactingHistory
 )
 
+// pendingJumpMark is set in the encoding of a jump that is pending. Release 0.5.0 rejects it, and would apply another jump in cluster version 3.
+const pendingJumpMark = 0x10
+
+func (j PendingJump) encode() byte {
+	if j == JumpNone {
+		return 0
+	}
+	return byte(j) | pendingJumpMark
+}
+
+// HasPendingJump reports whether m is restored, and awaits the jump of its first entry. No entry may be applied meanwhile.
+func (m *Machine) HasPendingJump() bool { return m.pendingJump != JumpNone }
+
 // MakeOrigin returns Metadata.Origin for a digest of a restore's inputs. It is even for JumpCompactingHistory. A restore
-// that has bumped the revision needs no more in cluster version 3, so it sets no PendingJump, which release 0.4.0 cannot read.
+// that has bumped the revision sets no PendingJump, so it jumps only from cluster version 4.
 func MakeOrigin(digest uint64, jump PendingJump) uint64 {
 	if jump == JumpCompactingHistory {
 		return digest&^1 | 2

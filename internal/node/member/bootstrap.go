@@ -106,6 +106,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	if err := m.lineage.adoptSuccession(store, identity.Succession); err != nil {
 		return nil, err
 	}
+	restored.HardState.Term = m.selectFirstTerm(identity, store.Machine(), restored.HardState.Term)
 	if err := store.WriteInitialStatus(&restored); err != nil {
 		return nil, err
 	}

@@ -73,13 +73,14 @@ type node struct {
 	quota               *quota
 	growth              *growthWindow
 	runningClock        processors.RunningClock
+	revisionClock       *revisionClock
 }
 
 func newNode(m *Member, store *storage.Storage, identity formation.Identity, restored raft.Restored, isInitialMember bool) *node {
 	n := &node{
 		resources: &m.resources, member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
-		isRepair: store.GetQuarantineReason() != "",
+		isRepair: store.GetQuarantineReason() != "", revisionClock: newRevisionClock(m.hostRecords, store.Machine()),
 	}
 	n.location.node, n.location.listed = n, formation.NewLocation(identity)
 	n.backPressure.stepFinished = make(chan struct{}, 1)
@@ -97,7 +98,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsInitialMember: isInitialMember,
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.lineage.getReinstatementMicros,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+			ReadRevisionClock: n.revisionClock.readTime, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
 		},
@@ -128,7 +129,7 @@ func (n *node) run() {
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.location.monitorLocation,
-		scrubber.run, scrubber.verifySkippedValues,
+		n.recordRevisions, scrubber.run, scrubber.verifySkippedValues,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {
@@ -190,6 +191,9 @@ func (n *node) runApplier(ctx context.Context) error {
 		if !applier.HasBacklog() || startedAt.Sub(dispatchedAt) > maxDispatchDelay {
 			dispatchedAt = startedAt
 			n.requestDispatch()
+		}
+		if entry.Type == raft.EntryConfiguration && n.storage.HasPendingJump() {
+			n.storage.RequestMaintenance()
 		}
 		if time.Since(startedAt) > slowApplyThreshold {
 			n.observations.slowApplies.Inc()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -15,6 +16,8 @@ const historyReportTimeout = 500 * time.Millisecond
 var errBackfilling = errors.New("steadykv: this member is still copying history from a peer; replace no other member yet")
 
 var errCatchingUp = errors.New("steadykv: this member's disk has not caught up with the cluster; stop or replace no other member yet")
+
+var errFirstCheckpoint = errors.New("the member is writing its first checkpoint after a restore, without which an earlier release cannot open its data")
 
 // CheckHistory returns an error until this member is promoted, its disk is verified and it has the
 // history that a peer can send. Every readiness signal includes it, so that a rolling replacement waits.
@@ -29,6 +32,9 @@ func (m *Member) CheckHistory() error {
 	}
 	if m.IsBackfilling() {
 		return errBackfilling
+	}
+	if n.storage.HasPendingJump() && n.machine.ClusterVersion() < version.MaxCluster {
+		return errFirstCheckpoint
 	}
 	return nil
 }

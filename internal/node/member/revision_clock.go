@@ -1,0 +1,100 @@
+package member
+
+import (
+	"context"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/formation"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/storage"
+)
+
+// A revision jump exceeds a lost history only if that was not ahead of the clock. A bump by etcd, by release 0.4.0 or by the
+// operator can put it there, and no backup from before shows that. So while its revision is ahead, a member keeps an upper
+// bound of it in its host record, and the clock that it reports for a jump is beyond that bound. See journal/revision-gaps.md.
+const (
+	// revisionReserve is added to the recorded revision. It lasts for 5 s at 200,000 writes/s, and is renewed at half of that.
+	revisionReserve = 1 << 20
+	// smallLead exceeds etcd's usual bump. Up to that lead a member adds this constant to its clock, which orders jumps without a record.
+	smallLead = 1 << 31
+	// revisionPollInterval and one sync bound the time in which the record lacks a jump.
+	revisionPollInterval = 50 * time.Millisecond
+)
+
+// revisionClock is the time by which this member orders revision jumps.
+type revisionClock struct {
+	records    *hostRecords
+	recordName string
+	store      *mvcc.Store
+	// recordedRevision is 0 without a record.
+	recordedRevision atomic.Int64
+}
+
+func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClock {
+	c := &revisionClock{records: records, recordName: "revision-" + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
+	for _, directory := range records.directories {
+		// recordRevisions reports a directory that cannot be used.
+		content, _ := storage.ReadHostRecord(filepath.Join(directory, c.recordName))
+		if revision, err := strconv.ParseInt(string(content), 10, 54); err == nil {
+			c.recordedRevision.Store(max(c.recordedRevision.Load(), revision))
+		}
+	}
+	return c
+}
+
+func readUnixMicros() int64 { return time.Now().UnixMicro() } //nolint:forbidigo // No monotonic clock spans restores.
+
+func (c *revisionClock) readMicros() int64 {
+	return computeRevisionClock(max(c.recordedRevision.Load(), c.store.Revision()), readUnixMicros())
+}
+
+func (c *revisionClock) readTime() time.Time { return time.UnixMicro(c.readMicros()) } //nolint:forbidigo // It is that clock.
+
+// computeRevisionClock returns clockMicros, unless a jump to that would not exceed revision. The voters ignore a clock before the epoch.
+func computeRevisionClock(revision, clockMicros int64) int64 {
+	switch lead := revision - (clockMicros - raft.RevisionClockEpoch); {
+	case lead < 0 || clockMicros < raft.RevisionClockEpoch:
+		return clockMicros
+	case lead < smallLead+revisionReserve: // The record of such a jump includes the reserve.
+		return clockMicros + smallLead
+	}
+	return raft.RevisionClockEpoch + state.ComputeJumpTarget(revision, clockMicros)
+}
+
+// recordRevisions keeps the record until ctx ends. No commit waits for it, and a failure only loses evidence.
+func (n *node) recordRevisions(ctx context.Context) error {
+	c, failureLog := n.revisionClock, rate.Sometimes{First: 1}
+	for isRunning := true; isRunning; {
+		isRunning = wait.Sleep(ctx, revisionPollInterval) == nil
+		revision, clockRevision := c.store.Revision(), readUnixMicros()-raft.RevisionClockEpoch
+		if clockRevision < 0 || revision <= clockRevision || revision+revisionReserve/2 <= c.recordedRevision.Load() {
+			continue
+		}
+		c.recordedRevision.Store(revision + revisionReserve)
+		if err := c.records.writeRecord(c.recordName, strconv.AppendInt(nil, revision+revisionReserve, 10)); err != nil {
+			failureLog.Do(func() {
+				n.logger.Warn("cannot record a revision that is ahead of the clock in --host-record-dir or --marker-dir, so a restore may reuse revisions", "error", err)
+			})
+		}
+	}
+	return nil
+}
+
+// selectFirstTerm returns the term in which a new member of identity's cluster starts. Cluster version 3 has no
+// field for a clock, so a restored cluster takes its jump from the term of its first entry.
+func (m *Member) selectFirstTerm(identity formation.Identity, machine *state.Machine, restoredTerm uint64) uint64 {
+	if !identity.IsInitialMember() || !machine.HasPendingJump() || identity.Position.Configuration.GetVersion() >= version.Cluster4 {
+		return restoredTerm
+	}
+	return max(restoredTerm, uint64(max(0, newRevisionClock(m.hostRecords, machine).readMicros())))
+}

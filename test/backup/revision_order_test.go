@@ -1,0 +1,129 @@
+package backup_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/test/harness"
+)
+
+var (
+	usualBumpFlags = []string{"--bump-revision=1000000000", "--mark-compacted"}
+	// largeBumpFlags add what release 0.4.0 does by default, which is 11 days of the clock.
+	largeBumpFlags = []string{"--bump-revision=1000000000000", "--mark-compacted"}
+)
+
+// revisionHistory is a single member whose revision must rise with every step.
+type revisionHistory struct {
+	*harness.Cluster
+	t        *testing.T
+	revision int64
+	steps    []string
+}
+
+func startRevisionHistory(t *testing.T, arguments ...string) *revisionHistory {
+	t.Parallel()
+	h := &revisionHistory{Cluster: harness.StartCluster(t, harness.Options{Arguments: arguments}), t: t}
+	h.revision = putKey(t, h.NewClient(), "key")
+	return h
+}
+
+// restart runs prepare while the member is stopped.
+func (h *revisionHistory) restart(description string, prepare func(*harness.Member)) {
+	h.t.Helper()
+	member := h.Members[0]
+	harness.RequireNoError(h.t, member.Terminate(time.Minute))
+	prepare(member)
+	h.StartMembers(member)
+	previous := h.revision
+	h.revision, h.steps = putKey(h.t, h.NewClient(), "key"), append(h.steps, description)
+	if h.revision <= previous {
+		h.t.Fatalf("the revision fell by %d after the steps %q", previous-h.revision, h.steps)
+	}
+}
+
+func (h *revisionHistory) reboot() { h.restart("reboot", h.DeleteMarkers) }
+
+func (h *revisionHistory) restore(path string, isNewMachine bool, flags ...string) {
+	h.t.Helper()
+	h.restart(fmt.Sprint("restore with ", flags, " on a new machine: ", isNewMachine), func(member *harness.Member) {
+		h.DeleteMarkers(member)
+		if isNewMachine {
+			h.ReinstallMachine(member)
+		}
+		restoreMembers(h.t, path, h.Members, flags...)
+	})
+}
+
+func TestRandomRestoresAndRebootsNeverLowerTheRevision(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			h, random := startRevisionHistory(t), rand.New(rand.NewPCG(seed, 0))
+			// Only a large bump needs the host record.
+			allowsLargeBump := seed%2 == 0
+			paths := []string{saveSnapshot(t, h.Cluster)}
+			for range 10 {
+				paths = append(paths, saveSnapshot(t, h.Cluster))
+				switch path := paths[random.IntN(len(paths))]; random.IntN(4) {
+				case 0:
+					h.reboot()
+				case 1:
+					h.restore(path, !allowsLargeBump)
+				case 2:
+					h.restore(path, !allowsLargeBump, usualBumpFlags...)
+				default:
+					if allowsLargeBump {
+						h.restore(paths[len(paths)-1], false, largeBumpFlags...)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRestoreOnANewMachineExceedsARoundTripThroughEtcd(t *testing.T) {
+	h := startRevisionHistory(t)
+	h.reboot()
+	etcd := harness.RestoreEtcd(t, harness.Etcd37, saveSnapshot(t, h.Cluster), usualBumpFlags...)
+	h.revision = putKey(t, etcd.NewClient(), "key")
+	h.restore(saveSnapshot(t, etcd), true)
+	path := saveSnapshot(t, h.Cluster)
+	h.reboot()
+	h.reboot()
+	h.restore(path, true)
+}
+
+func TestEachRestoreIntoClusterVersion3RaisesTheRevision(t *testing.T) {
+	h := startRevisionHistory(t, "--max-cluster-version=3")
+	path := saveSnapshot(t, h.Cluster)
+	for range 3 {
+		h.restore(path, true)
+	}
+	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
+}
+
+func TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
+	knownbug.ExpectFailure(t, 1203, "the revision fell by")
+	h := startRevisionHistory(t)
+	h.reboot()
+	path := saveSnapshot(t, h.Cluster)
+	h.restore(path, false, largeBumpFlags...)
+	h.restore(path, true)
+}
+
+func TestRestoredClusterWithLimitsAtVersion3OpensInPreviousRelease(t *testing.T) {
+	knownbug.ExpectFailure(t, 1309, "process is not running")
+	h := startRevisionHistory(t)
+	harness.RunCommand(t, exec.Command(harness.BuildSteadykv(t), "limit", "set", "--prefix=/limited/", "--max-keys=1", "--endpoints="+h.Members[0].ClientURL))
+	path := filepath.Join(t.TempDir(), "compact.db")
+	runSnapshotCommand(t, "save", path, "--endpoints="+h.Members[0].ClientURL)
+	h.Members[0].Arguments = append(h.Members[0].Arguments, "--max-cluster-version=3")
+	h.restore(path, true)
+	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
+}
