@@ -39,8 +39,9 @@ type replay struct {
 // replayPlan reads and verifies all objects of plan.
 func replayPlan(ctx context.Context, plan *Plan, compactRevision int64, meter *progressMeter) (*replay, error) {
 	r := &replay{plan: plan, compactRevision: compactRevision, keys: map[string]keyRecord{}}
-	for index, next := range plan.objects {
-		header, err := next.read(ctx, plan.store, meter, r.addVersion)
+	for index, store := range prefetchObjects(ctx, plan.store, plan.objects) {
+		next := plan.objects[index]
+		header, err := next.read(ctx, store, meter, r.addVersion)
 		if err != nil {
 			return nil, err
 		}
@@ -112,8 +113,9 @@ func cloneCapture(capture *state.Capture) *state.Capture {
 // scanVersions is the second pass. It calls visit for the retained versions of the keys with prefix.
 func (r *replay) scanVersions(ctx context.Context, prefix []byte, meter *progressMeter, visit func(mvcc.Version) error) error {
 	var passedRevision int64
-	for _, next := range r.plan.objects {
-		_, err := next.read(ctx, r.plan.store, meter, func(version mvcc.Version) error {
+	for index, store := range prefetchObjects(ctx, r.plan.store, r.plan.objects) {
+		next := r.plan.objects[index]
+		_, err := next.read(ctx, store, meter, func(version mvcc.Version) error {
 			if version.ModRevision <= passedRevision || version.ModRevision > r.plan.Revision || !bytes.HasPrefix(version.Key, prefix) {
 				return nil
 			}

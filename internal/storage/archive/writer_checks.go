@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A check follows every checkIntervalFactor increments, and at least every maxCheckInterval.
-	checkIntervalFactor, maxCheckInterval = 10, 20 * time.Second
+	// A check follows every checkIntervalFactor increments, within these bounds.
+	checkIntervalFactor, minCheckInterval, maxCheckInterval = 10, time.Second, 20 * time.Second
 	// maxCheckAge is how long after a successful check later increments count as restorable.
 	maxCheckAge = time.Minute
 	// A full backup is also due after increments of replayFactor times its size, and at least minReplayBytes. That bounds the time of a restore.
@@ -39,7 +39,7 @@ type checkLoop struct {
 }
 
 func (w *Writer) getCheckInterval() time.Duration {
-	return min(checkIntervalFactor*w.config.Interval, maxCheckInterval, w.config.FullInterval)
+	return min(max(checkIntervalFactor*w.config.Interval, minCheckInterval), maxCheckInterval, w.config.FullInterval)
 }
 
 func (l *checkLoop) run(ctx context.Context) error {
