@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -98,19 +97,6 @@ func (s *S3) List(ctx context.Context, directory string) (entries []Entry, err e
 // Open implements Store.
 func (s *S3) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return &s3Download{ctx: ctx, store: s, key: s.prefix + name}, nil
-}
-
-// Put implements Store. An object of less than one part takes one request.
-func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
-	var first bytes.Buffer
-	options := minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true}
-	_, err := io.CopyN(&first, content, partBytes)
-	if errors.Is(err, io.EOF) {
-		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(first.Bytes()), int64(first.Len()), options)
-	} else if err == nil {
-		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+name, io.MultiReader(&first, content), -1, options)
-	}
-	return err
 }
 
 // Remove implements Store.

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
+)
+
+// multipartTransport answers the requests of an upload in this process, and opens no connection.
+type multipartTransport struct {
+	partByteCount          int64
+	isCompleted, isAborted bool
+}
+
+func (m *multipartTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response := httptest.NewRecorder()
+	response.Header().Set("Etag", `"1"`)
+	switch query := request.URL.Query(); {
+	case query.Has("uploads"):
+		_, _ = response.WriteString("<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+	case query.Has("partNumber") && request.Header.Get("Content-Md5") != "":
+		m.partByteCount += require.Value(io.Copy(io.Discard, request.Body))
+	case request.Method == http.MethodPost:
+		m.isCompleted = true
+		_, _ = response.WriteString("<CompleteMultipartUploadResult><Bucket>bucket</Bucket></CompleteMultipartUploadResult>")
+	case request.Method == http.MethodDelete:
+		m.isAborted = true
+		response.WriteHeader(http.StatusNoContent)
+	default:
+		response.WriteHeader(http.StatusBadRequest)
+	}
+	return response.Result(), nil
+}
+
+// The library selects another upload by the name of this host.
+func TestLargeObjectIsUploadedInPartsToGoogleCloudStorage(t *testing.T) {
+	errContent := errors.New("the member has stopped")
+	for _, test := range []struct {
+		byteCount int64
+		err       error
+	}{{partBytes, nil}, {2*partBytes + 1, nil}, {partBytes + 1, errContent}, {partBytes + 1, io.ErrUnexpectedEOF}} {
+		transport := &multipartTransport{}
+		client := require.Value(minio.New("storage.googleapis.com", &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), Secure: true, Region: "auto", Transport: transport}))
+		content := io.Reader(bytes.NewReader(make([]byte, test.byteCount)))
+		if test.err != nil {
+			content = io.MultiReader(content, iotest.ErrReader(test.err))
+		}
+		err := (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content)
+		if !errors.Is(err, test.err) || transport.isCompleted != (err == nil) || transport.isAborted != (err != nil) || err == nil && transport.partByteCount != test.byteCount {
+			t.Errorf("%+v: err=%v and the service has %+v", test, err, *transport)
+		}
+	}
+}
+
+func TestServiceWithOnlyVirtualHostBucketsOpens(t *testing.T) {
+	knownbug.ExpectFailure(t, 1311, "path-style requests are rejected")
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !strings.HasPrefix(request.Host, "bucket.") {
+			writer.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(writer, "<Error><Code>SecondLevelDomainForbidden</Code><Message>path-style requests are rejected</Message></Error>")
+			return
+		}
+		_, _ = io.WriteString(writer, "<ListBucketResult></ListBucketResult>")
+	}))
+	defer server.Close()
+	endpoint := strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
+	_, err := OpenS3(t.Context(), S3Config{Endpoint: endpoint, Bucket: "bucket", Region: "region", Credentials: credentials.NewStaticV4("key", "secret", "")})
+	require.NoError(t, err)
+}
