@@ -151,7 +151,7 @@ func (t *transport) invokeCall(ctx context.Context, method string, request, resp
 		err = c.callCluster(ctx, body.Data, response)
 	}
 	if loginRequest, isLogin := request.(*pb.AuthenticateRequest); isLogin {
-		t.login.recordOutcome(loginRequest, response.(*pb.AuthenticateResponse), err)
+		t.login.recordOutcome(t.client.Load(), loginRequest, response.(*pb.AuthenticateResponse), err)
 	}
 	if err != nil {
 		return c.convertError(ctx, err)

@@ -11,7 +11,7 @@ import (
 
 // login mirrors the token that clientv3 keeps in per-call credentials, which an interceptor cannot read.
 type login struct {
-	// username is empty unless clientv3 logs in.
+	// username is the initial one. It is empty unless clientv3 logs in.
 	username string
 	token    atomic.Pointer[string]
 }
@@ -28,9 +28,10 @@ func (l *login) getToken() string { return *l.token.Load() }
 func (l *login) setToken(token string) { l.token.Store(&token) }
 
 // recordOutcome takes the result of an Authenticate call. That of another user, which the program makes itself, changes nothing.
-func (l *login) recordOutcome(request *pb.AuthenticateRequest, response *pb.AuthenticateResponse, err error) {
+// client is nil during clientv3.New. Afterwards the program may change its Username, which clientv3 reads for each login.
+func (l *login) recordOutcome(client *clientv3.Client, request *pb.AuthenticateRequest, response *pb.AuthenticateResponse, err error) {
 	switch {
-	case l.username == "" || request.Name != l.username:
+	case l.username == "" || client != nil && request.Name != client.Username:
 	case err == nil:
 		l.setToken(response.Token)
 	case errors.Is(err, rpctypes.ErrGRPCAuthNotEnabled):
