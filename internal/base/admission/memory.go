@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -26,7 +27,7 @@ func ReadMemoryLimit(root fs.FS) uint64 {
 	limit := totalKilobytes << 10
 	for line := range strings.SplitSeq(readText("proc/self/cgroup"), "\n") {
 		fields := strings.SplitN(line, ":", 3)
-		if len(fields) < 3 || fields[1] != "" && fields[1] != "memory" {
+		if len(fields) < 3 || fields[1] != "" && !slices.Contains(strings.Split(fields[1], ","), "memory") {
 			continue
 		}
 		directory := path.Join("sys/fs/cgroup", fields[1])

@@ -205,7 +205,7 @@ func pingConnection(connection *grpcclient.Connection) (hasResponse, isRedirecte
 	defer cancel()
 	response, err := fetchResponse(ctx, connection, requestid.PingMethod, nil)
 	response.Release()
-	if _, hasStatus := status.FromError(err); !hasStatus && ctx.Err() != nil {
+	if _, hasStatus := status.FromError(err); !hasStatus && (ctx.Err() != nil || connection.IsClosed()) {
 		connection.Close(errDead)
 		return false, false
 	}
