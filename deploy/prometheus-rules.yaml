@@ -1,4 +1,4 @@
-# The rules assume one Prometheus job per cluster, with "steadykv" or "etcd" in its name.
+# The rules assume one Prometheus job per cluster, with "steadykv" or "etcd" in its name. That name must not end in "backup" or "proxy".
 groups:
   - name: steadykv
     rules:
@@ -10,7 +10,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be scraped."
           runbook: docs/runbooks.md#steadykvmemberdown
       - alert: SteadykvMajorityDown
-        expr: avg by (job) (up{job=~".*(etcd|steadykv).*"}) <= 0.5
+        expr: avg by (job) (up{job=~".*(etcd|steadykv).*", job!~".*(backup|proxy)"}) <= 0.5
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -132,9 +132,10 @@ groups:
           summary: "A certificate of {{ $labels.instance }} expires soon, or has expired; its log names the file."
           runbook: docs/runbooks.md#steadykvcertificateexpiring
       - alert: SteadykvFileDescriptorsLow
-        expr: process_open_fds{job=~".*(etcd|steadykv).*"} / process_max_fds > 0.8
+        # Clients cannot use the last 336 descriptors.
+        expr: process_open_fds{job=~".*(etcd|steadykv).*"} / (process_max_fds - 336) > 0.8
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its file descriptors."
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of the file descriptors for clients."
           runbook: docs/runbooks.md#steadykvfiledescriptorslow
