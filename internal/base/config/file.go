@@ -84,6 +84,11 @@ func (p *parser) parseFileContent(content []byte) error {
 			problems = append(problems, fmt.Errorf("key %q has the value %q, expected a mapping", key, value.text))
 		}
 		for _, innerKey := range slices.Sorted(maps.Keys(value.section)) {
+			// etcd ignores ca-file. Alone, it is rejected, because its author expects it to restrict access.
+			if strings.EqualFold(innerKey, "ca-file") && strings.TrimSpace(value.section["trusted-ca-file"].text) != "" {
+				p.addNotice(key+"."+innerKey, "only trusted-ca-file applies")
+				continue
+			}
 			problems = append(problems, p.setFromFile(key+"."+innerKey, flagNames[strings.ToLower(innerKey)], value.section[innerKey]))
 		}
 	}
