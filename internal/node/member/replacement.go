@@ -67,7 +67,7 @@ func (m *Member) recordConflict(store *storage.Storage, reason string, reinstate
 
 func (n *node) stopAsReplaced(own, replacement formation.Identity) error {
 	reason := fmt.Sprintf("its cluster %x was replaced by cluster %x at the peer URL of member %q; "+
-		"to join that cluster, move the directory away and add this machine with `etcdctl member add`", own.ClusterID, replacement.ClusterID, replacement.Name)
+		"to join that cluster, move the directory away and start again, after `etcdctl member add` unless that cluster lists this member", own.ClusterID, replacement.ClusterID, replacement.Name)
 	return n.member.recordConflict(n.storage, reason, own.PlanReinstatement(replacement))
 }
 
