@@ -1,0 +1,30 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+)
+
+// The fault of the carrier may add one TTL, and each leader change half of one.
+func TestCheckpointsBoundALeaseWhoseCarrierStaysDown(t *testing.T) {
+	knownbug.ExpectFailure(t, 1317, "the lease outlives its bound")
+	const ttl, termDuration, carrierID = 20 * time.Second, 25 * time.Second, 1
+	var tracker ExpiryTracker
+	tracker.EnableCheckpoints()
+	tracker.Add(0, Lease{ID: 1, TTL: int64(ttl / time.Second)})
+	tracker.Renew(0, 1, carrierID)
+	for now := time.Duration(0); now <= 2*ttl+now/termDuration*ttl/2; now += time.Second {
+		if now%termDuration == 0 {
+			tracker.StartTerm(now)
+		}
+		tracker.UpdateCarriers(now, func(uint64) CarrierHealth { return CarrierUnhealthy })
+		expired, checkpoints := tracker.SplitCheckpoints(tracker.TakeExpired(now, 10, func(int64) int { return 0 }))
+		if len(expired) > 0 {
+			return
+		}
+		tracker.Apply(now, checkpoints)
+	}
+	t.Errorf("the lease outlives its bound, with a TTL of %v and a leader change every %v", ttl, termDuration)
+}

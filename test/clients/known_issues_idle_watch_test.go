@@ -1,0 +1,67 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
+	"steadykv.example/steadykv/test/harness"
+)
+
+func TestIdleWatchAfterALargeRevisionSurvivesACompaction(t *testing.T) {
+	t.Parallel()
+	// A member that drains on a busy machine sends progress, which hides the bug.
+	knownbug.AllowFailure(t, 1314, "required revision has been compacted")
+	const keyCount = 300
+	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{fmt.Sprint("--max-txn-ops=", keyCount)}}), harness.NewContext(t)
+	leader := cluster.WaitForLeader()
+	writer, follower := cluster.NewClient(leader), cluster.ListOthers(leader)[0]
+	var puts []clientv3.Op
+	for index := range keyCount {
+		puts = append(puts, clientv3.OpPut(fmt.Sprint("other/", index), ""))
+	}
+	require.Value(writer.Txn(ctx).Then(puts...).Commit())
+	watch := cluster.NewClient(follower).Watch(ctx, "idle", clientv3.WithCreatedNotify())
+	<-watch
+	require.Value(writer.Put(ctx, "other", ""))
+	require.Value(writer.Compact(ctx, require.Value(writer.Put(ctx, "other", "")).Header.Revision))
+	time.Sleep(3 * time.Second) // The peers receive the idle record.
+	killAndRestart(cluster, follower)
+	require.Value(writer.Put(ctx, "idle", ""))
+	if response := <-watch; len(response.Events) != 1 {
+		t.Errorf("the watch has %d events and the error %v, expected the put", len(response.Events), response.Err())
+	}
+}
+
+// On etcd, such a client opens at most one stream a second.
+func TestIdleWatcherOpensFewStreamsWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 1330, "streams without a quorum")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	var streamCount atomic.Int64
+	countStream := func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		streamCount.Add(1)
+		return open(ctx, description, conn, method, options...)
+	}
+	client := require.Value(clientv3.New(clientv3.Config{
+		Endpoints: cluster.Endpoints(), Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(countStream)},
+	}))
+	defer client.Close()
+	<-client.Watch(t.Context(), "idle", clientv3.WithCreatedNotify())
+	streamCount.Store(0)
+	for _, member := range cluster.Members {
+		cluster.SetFault(member, harness.NewIsolation())
+	}
+	time.Sleep(10 * time.Second)
+	if count := streamCount.Load(); count > 10 {
+		t.Errorf("one idle watcher opened %d streams without a quorum in 10 s, expected at most 10", count)
+	}
+}
