@@ -15,8 +15,11 @@ import (
 // the overlap counts as lost. It is far longer than the age of a report.
 const lostHistoryDelay = 2 * time.Second
 
-// maxBackfillLag is the lag above which the backfill of history pauses.
-const maxBackfillLag = 100 * time.Millisecond
+// A lag of maxBackfillLag pauses the backfill of history for backfillPauseDuration.
+const (
+	maxBackfillLag        = 40 * time.Millisecond
+	backfillPauseDuration = 500 * time.Millisecond
+)
 
 // ObserveHistory records which history store lacks.
 func (e *Environment) ObserveHistory(store *mvcc.Store) {
@@ -41,9 +44,15 @@ func (r *Replica) ListHistorySources() (ids []uint64) {
 func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// These causes are hold-downs that outlast the lag. Any new lag replaces them with another cause.
-	isHeldDown := r.serving.reason == routing.CauseDrained || r.serving.reason == routing.CauseLoss
-	return r.serving.mode != routing.ModeServe && !isHeldDown || r.serving.signals.Lag > maxBackfillLag
+	// In these modes the member does not follow the log, or cannot measure its lag.
+	return r.serving.mode >= routing.ModeForward || r.runningTime < r.importState.backfillResumesAt
+}
+
+// observeLag pauses the backfill if lag exceeds what the round trip to the source of the entries explains.
+func (r *Replica) observeLag(lag, roundTrip time.Duration) {
+	if lag-roundTrip >= maxBackfillLag {
+		r.importState.backfillResumesAt = r.runningTime + backfillPauseDuration
+	}
 }
 
 // listHistoryHolders returns the members that report complete history, this one included.
@@ -89,6 +98,7 @@ func (r *Replica) updateHistory() {
 	if r.environment.HasCompleteHistory || r.serving.mode == routing.ModeUnavailable || len(r.rankPeers(true)) > 0 {
 		r.importState.historyReachableAt = r.runningTime
 	}
+	r.observeLag(r.serving.signals.Lag, r.monitor.GetRoundTrip(r.getUpstream()))
 	r.compactLostHistory()
 }
 

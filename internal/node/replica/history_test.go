@@ -7,25 +7,34 @@ import (
 	"steadykv.example/steadykv/internal/consensus/routing"
 )
 
-// Bug 1170: the hold-down after packet loss paused the backfill of a member without lag.
+// Bugs 1170 and 1410: the modes for packet loss and for slow links paused the backfill of a member without lag.
 func TestBackfillPausesOnlyWhileTheLogIsBehind(t *testing.T) {
 	for _, test := range []struct {
-		mode          routing.Mode
-		reason        string
-		lag           time.Duration
-		expectedPause bool
+		mode           routing.Mode
+		reason         string
+		lag, roundTrip time.Duration
+		expectedPause  bool
 	}{
-		{routing.ModeServe, "", 0, false},
-		{routing.ModeRedirectCalls, routing.CauseDrained, 0, false},
-		{routing.ModeRedirectCalls, routing.CauseLoss, 0, false},
-		{routing.ModeRedirectCalls, routing.CauseLoss, 2 * maxBackfillLag, true},
-		{routing.ModeRedirectCalls, "lagging behind its peers", 0, true},
-		{routing.ModeForward, "the local disk is too far behind", 0, true},
+		{routing.ModeServe, "", 0, 0, false},
+		{routing.ModeRedirectCalls, routing.CauseDrained, 0, 0, false},
+		{routing.ModeRedirectCalls, routing.CauseLoss, 0, 0, false},
+		{routing.ModeRedirectCalls, routing.CauseLoss, 2 * maxBackfillLag, 0, true},
+		{routing.ModeRedirectCalls, "lagging behind its peers", maxBackfillLag, 0, true},
+		{routing.ModeRedirectCalls, "lagging behind its peers", 2 * maxBackfillLag, 2 * maxBackfillLag, false},
+		{routing.ModeRedirectAll, "slow peer links", 0, time.Second, false},
+		{routing.ModeForward, "the local disk is too far behind", 0, 0, true},
+		{routing.ModeUnavailable, "catching up", 0, 0, true},
 	} {
 		r := &Replica{}
-		r.serving.mode, r.serving.reason, r.serving.signals.Lag = test.mode, test.reason, test.lag
+		r.serving.mode, r.serving.reason = test.mode, test.reason
+		r.observeLag(test.lag, test.roundTrip)
+		r.runningTime += backfillPauseDuration / 2
+		r.observeLag(0, test.roundTrip)
 		if actual := r.IsLogBehind(); actual != test.expectedPause {
-			t.Errorf("IsLogBehind() = %t in mode %s (%q) with lag %v, expected %t", actual, test.mode, test.reason, test.lag, test.expectedPause)
+			t.Errorf("IsLogBehind() = %t in mode %s (%q) after lag %v, expected %t", actual, test.mode, test.reason, test.lag, test.expectedPause)
+		}
+		if r.runningTime += backfillPauseDuration; test.mode < routing.ModeForward && r.IsLogBehind() {
+			t.Errorf("the pause in mode %s (%q) outlasts backfillPauseDuration", test.mode, test.reason)
 		}
 	}
 }

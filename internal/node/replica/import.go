@@ -28,6 +28,8 @@ type importState struct {
 	leaderConfiguration *raft.Configuration
 	// historyReachableAt is the running time from which IsHistoryUnreachable counts.
 	historyReachableAt time.Duration
+	// backfillResumesAt is the running time until which a lag pauses the backfill.
+	backfillResumesAt time.Duration
 }
 
 func (r *Replica) receiveConfiguration(from uint64, payload []byte) error {

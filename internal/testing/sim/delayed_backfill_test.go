@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/consensus/routing"
+)
+
+// Bug 1410: the mode that a delay causes paused the backfill for as long as the delay lasted.
+func TestBackfillEndsUnderLastingPeerDelay(t *testing.T) {
+	for name, delayLinks := range map[string]func(h *host, delay time.Duration){
+		"all links": func(h *host, delay time.Duration) { h.degradeLinks(h.now+time.Hour, 0, 0, delay) },
+		"link from the leader": func(h *host, delay time.Duration) {
+			l := h.findLeader().getLink(h.id)
+			l.degradedUntil, l.extraDelay = h.now+time.Hour, delay
+		},
+	} {
+		for _, delay := range []time.Duration{30 * time.Millisecond, 125 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
+				t.Parallel()
+				runConfigured(t, 5, func(p *parameters) {
+					p.raft, p.health, p.routing = raft.Config{MaxLogBytes: 32 << 10}, health.Config{}, routing.Config{}
+					p.backgroundLatency = 10 * time.Millisecond
+				}, func(s *simulation) {
+					importer := s.findFollower()
+					if !importer.injectErasure() {
+						s.fail("scenario", "member %d cannot be wiped", importer.id)
+					}
+					// A delay from the start of the process would count as its distance.
+					for s.counters["import finished"] == 0 {
+						s.runFor(time.Millisecond)
+					}
+					delayLinks(importer, delay)
+					s.waitUntil("the backfill has finished", func() bool { return s.counters["backfill finished"] > 0 })
+					importer.degradeLinks(0, 0, 0, 0)
+				})
+			})
+		}
+	}
+}
