@@ -51,12 +51,12 @@ func (p *pod) callEndpoint(ctx context.Context, endpoint string, use clusterCall
 
 func (p *pod) isOwnMember(member *pb.Member) bool { return p.findOrdinal(member.PeerURLs) == p.ordinal }
 
-// reconcileMembers removes the pods beyond the replica count, and adds this one if it has no cluster. It returns that count.
-func (p *pod) reconcileMembers(ctx context.Context, lastCount int) (replicaCount int, err error) {
-	err = p.callCluster(ctx, lastCount, func(ctx context.Context, client *clientv3.Client, listed *clientv3.MemberListResponse) error {
+// reconcileMembers removes the pods beyond the replica count, and adds this one if it has no cluster.
+func (p *pod) reconcileMembers(ctx context.Context, lastCount int) error {
+	return p.callCluster(ctx, lastCount, func(ctx context.Context, client *clientv3.Client, listed *clientv3.MemberListResponse) error {
 		members := listed.Members
 		// A count that is read after the list covers every pod that has added itself to it.
-		replicaCount, err = p.scale.readReplicaCount(ctx)
+		replicaCount, err := p.scale.readReplicaCount(ctx)
 		if err != nil || replicaCount == 0 {
 			return err
 		}
@@ -77,5 +77,4 @@ func (p *pod) reconcileMembers(ctx context.Context, lastCount int) (replicaCount
 		}
 		return errors.Join(failures...)
 	})
-	return replicaCount, err
 }

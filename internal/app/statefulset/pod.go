@@ -18,9 +18,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/coreos/go-systemd/v22/daemon"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/app/server"
@@ -33,7 +36,7 @@ import (
 )
 
 const (
-	// scaleInterval is the period at which a pod reads the replica count, and retryInterval the delay after a failure.
+	// scaleInterval is the period at which a pod compares the members with the replica count, and retryInterval the delay after a failure.
 	scaleInterval = 5 * time.Second
 	retryInterval = 500 * time.Millisecond
 	// warningInterval is the least time between two log lines about failed attempts.
@@ -42,7 +45,7 @@ const (
 	removedDirectoryName = "removed"
 )
 
-var errRescaled = errors.New("the replica count or the claims changed before this member had a cluster")
+var errRescaled = errors.New("the replica count or the claims changed before this member served")
 
 // Options configures Run.
 type Options struct {
@@ -60,6 +63,8 @@ type pod struct {
 	names
 	scale    *scaleReader
 	warnTime time.Time
+	// hasServed is set once the current server has been ready.
+	hasServed atomic.Bool
 }
 
 // Run is server.Run for a pod. It replaces the initial cluster of options.Settings.
@@ -140,6 +145,7 @@ func (p *pod) runMember(ctx context.Context) error {
 		settings.JoinsExistingCluster = true
 	}
 
+	p.hasServed.Store(false)
 	serverCtx, stopServer := context.WithCancelCause(context.WithoutCancel(ctx))
 	var reconciler sync.WaitGroup
 	reconciler.Go(func() {
@@ -152,7 +158,12 @@ func (p *pod) runMember(ctx context.Context) error {
 		}
 		stopServer(err)
 	})
-	err := server.Run(serverCtx, &settings, p.Logger, p.Notify)
+	err := server.Run(serverCtx, &settings, p.Logger, func(state string) {
+		if strings.HasPrefix(state, daemon.SdNotifyReady) {
+			p.hasServed.Store(true)
+		}
+		p.Notify(state)
+	})
 	stopServer(nil)
 	reconciler.Wait()
 	if cause := context.Cause(serverCtx); errors.Is(cause, errRescaled) {
@@ -162,17 +173,20 @@ func (p *pod) runMember(ctx context.Context) error {
 }
 
 // followScale returns nil when ctx ends, or errRescaled. The server was started with initialPlan.
+// Every attempt lists the members, because the count can rise and fall again between two reads.
 func (p *pod) followScale(ctx context.Context, initialPlan startPlan) error {
-	reconciledCount, isRescaled := -1, false
+	isRescaled := false
 	attempt := func() error {
 		plan, err := p.readStartPlan(ctx)
 		isRescaled = err == nil && plan != initialPlan && p.needsJoin()
-		if err != nil || isRescaled || plan.replicaCount == reconciledCount {
+		if err != nil || isRescaled {
 			return err
 		}
-		replicaCount, err := p.reconcileMembers(ctx, plan.replicaCount)
-		if err == nil {
-			reconciledCount = replicaCount
+		err = p.reconcileMembers(ctx, plan.replicaCount)
+		// A server with data can wait for the peers in its flags, which will not start if they are beyond the count.
+		isRescaled = err != nil && !p.hasServed.Load() && p.ordinal < plan.replicaCount && plan.replicaCount < initialPlan.replicaCount
+		if isRescaled {
+			return nil
 		}
 		return err
 	}
@@ -217,5 +231,5 @@ func (p *pod) discardRemovedState(ctx context.Context) error {
 	if !isConfirmed {
 		return nil
 	}
-	return os.Rename(filepath.Join(p.Settings.DataDirectory, storage.MemberDirectoryName), filepath.Join(p.Settings.DataDirectory, removedDirectoryName))
+	return storage.MoveStateAside(vfs.OS{}, p.Settings.DataDirectory, removedDirectoryName)
 }

@@ -220,7 +220,7 @@ func TestPodJoinsNoClusterOfAnotherStatefulSet(t *testing.T) {
 		t.Run(listedName, func(t *testing.T) {
 			ctx, accountDirectory := startKubernetesMock(t, 2, nil)
 			cluster := &clusterMock{podNames: []string{listedName}}
-			_, err := createPod(createOptions(t, "kv-1", cluster), accountDirectory).reconcileMembers(ctx, 2)
+			err := createPod(createOptions(t, "kv-1", cluster), accountDirectory).reconcileMembers(ctx, 2)
 			if !slices.Equal(cluster.changes, expectedChanges) || (err != nil) != (expectedChanges == nil) {
 				t.Errorf("the changes are %q with error %v, expected %q", cluster.changes, err, expectedChanges)
 			}

@@ -34,7 +34,7 @@ func (p *pod) delayStop(ctx context.Context) {
 		isExcess := scaleErr == nil && p.ordinal >= replicaCount
 		var removalErr error
 		if isExcess {
-			_, removalErr = p.reconcileMembers(ctx, replicaCount)
+			removalErr = p.reconcileMembers(ctx, replicaCount)
 		}
 		check := p.CheckStop(ctx, p.clientURL.String(), func(name string) bool {
 			return name == p.Settings.Name || isExcess && p.parseOrdinal(name) >= replicaCount
