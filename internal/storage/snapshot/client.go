@@ -110,7 +110,8 @@ func (c *Client) attemptStream(ctx context.Context) error {
 		return err
 	}
 	c.failedAt[source] = time.Now()
-	if !errors.Is(err, errSlowSource) {
+	// A source that the receiver has left by choice has not failed, and may replace a slower one.
+	if !errors.Is(err, errSlowSource) && !errors.Is(err, errSourceDemoted) {
 		c.rates[source] = sourceRate{measuredAt: time.Now()}
 	}
 	if !errors.Is(err, errNoSource) && time.Since(c.failureLoggedAt) >= logInterval {
