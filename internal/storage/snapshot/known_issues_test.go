@@ -1,0 +1,40 @@
+package snapshot
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/kv/state"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+)
+
+// The only response needs 48 s, and its bytes flow all the time.
+func TestImportFinishesIfOneResponseOutlastsTheReceiverTimeout(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1412, "the import has not finished")
+	synctest.Test(t, func(t *testing.T) {
+		log := newTestLog(t, 1)
+		log.commitPuts(0, 1, 3<<20)
+		requireImportWithin(t, 5*time.Minute, log, []int{64 << 10}, func() []uint64 { return []uint64{0} })
+	})
+}
+
+// The leader compacts the revisions that are in the gaps of all members.
+func TestAppliedRevisionsAreNoGapAfterThousandsOfImports(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 601, "which the member has applied")
+	const gapCount = 4098
+	log := newTestLog(t, 1)
+	log.raiseClusterVersion(version.Cluster3)
+	log.commitPuts(0, 5, 10)
+	member, gapEnds := newGappedMember(t, log, gapCount)
+	// Only the lowest gap is reported, so the compaction ends all but the last two.
+	log.commit(state.NewCompactCommand(gapEnds[gapCount-3] + 1))
+	member.follow(log, log.getLastIndex())
+	appliedRevision := gapEnds[gapCount-2] + 1
+	if first, last := member.getMachine().Store().GetHistoryGap(); first <= appliedRevision && appliedRevision <= last {
+		t.Errorf("the gap [%d, %d] has revision %d, which the member has applied", first, last, appliedRevision)
+	}
+}
