@@ -2,9 +2,7 @@ package state
 
 import (
 	"steadykv.example/steadykv/internal/base/version"
-	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
-	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 // Cluster version 3 has no revision gaps. It adds a count to the revision and compacts.
@@ -56,29 +54,4 @@ func (m *Machine) applyRecovery(next *raft.Configuration, term uint64) {
 		m.auth.Replace(m.Auth().WithBumpedRevision(uint64(bump)))
 		m.store.BumpRevision(bump)
 	}
-}
-
-// PreviewAuth returns the auth state that results from entries, which follow the applied index. It changes nothing.
-func (m *Machine) PreviewAuth(entries []*raft.Entry) *auth.State {
-	preview := auth.NewStore()
-	preview.Replace(m.Auth())
-	for _, entry := range entries {
-		for command := range iterateCommands(entry) {
-			if kind, payload := command.splitKind(); kind == kindAuth && command.passesGuard(preview.Load()) {
-				_ = preview.Apply(auth.ReadChange(wire.NewReader(payload))) // Apply rejects the same change.
-			}
-		}
-	}
-	return preview.Load()
-}
-
-// passesGuard is checkGuard for a command without leases.
-func (c Command) passesGuard(current *auth.State) bool {
-	reader := wire.NewReader(c)
-	if _, _, kind := readIdentity(reader); kind != kindGuarded || !current.IsEnabled() {
-		return !current.IsEnabled()
-	}
-	revision, name, _ := readGuard(reader)
-	_, err := current.CheckRevision(string(name), revision)
-	return err == nil
 }

@@ -8,10 +8,10 @@ import (
 	"steadykv.example/steadykv/internal/kv/auth"
 )
 
-// loggedAuth caches the auth state that results from the whole log.
+// loggedAuth caches the auth state that results from the whole log. It outlasts applied entries that do not change auth.
 type loggedAuth struct {
-	state                         *auth.State
-	term, appliedIndex, lastIndex uint64
+	state, appliedState *auth.State
+	term, lastIndex     uint64
 }
 
 // GetLoggedAuth returns the auth state after all entries of the log. Without a leader
@@ -23,9 +23,9 @@ func (r *Replica) GetLoggedAuth() *auth.State {
 }
 
 func (r *Replica) getLoggedAuth() *auth.State {
-	current := loggedAuth{r.loggedAuth.state, r.status.Term, r.config.Machine.Applied().Index, r.status.LastIndex}
+	current := loggedAuth{r.loggedAuth.state, r.config.Machine.Auth(), r.status.Term, r.status.LastIndex}
 	if current.state == nil || current != r.loggedAuth {
-		current.state = r.config.Machine.PreviewAuth(r.core.GetEntriesAfter(current.appliedIndex))
+		current.state = r.config.Machine.PreviewAuth(r.core.GetEntriesAfter(r.config.Machine.Applied().Index))
 		r.loggedAuth = current
 	}
 	return current.state
