@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -65,8 +66,8 @@ func TestRandomRestoresAndRebootsNeverLowerTheRevision(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			h, random := startRevisionHistory(t), rand.New(rand.NewPCG(seed, 0))
-			// Only a large bump needs the host record.
-			allowsLargeBump := seed%2 == 0
+			// Only a bump needs the host record.
+			allowsBump := seed%2 == 0
 			paths := []string{saveSnapshot(t, h.Cluster)}
 			for range 10 {
 				paths = append(paths, saveSnapshot(t, h.Cluster))
@@ -74,12 +75,10 @@ func TestRandomRestoresAndRebootsNeverLowerTheRevision(t *testing.T) {
 				case 0:
 					h.reboot()
 				case 1:
-					h.restore(path, !allowsLargeBump)
-				case 2:
-					h.restore(path, !allowsLargeBump, usualBumpFlags...)
+					h.restore(path, !allowsBump)
 				default:
-					if allowsLargeBump {
-						h.restore(paths[len(paths)-1], false, largeBumpFlags...)
+					if allowsBump {
+						h.restore(path, false, [][]string{usualBumpFlags, largeBumpFlags}[random.IntN(2)]...)
 					}
 				}
 			}
@@ -104,6 +103,7 @@ func TestEachRestoreIntoClusterVersion3RaisesTheRevision(t *testing.T) {
 	path := saveSnapshot(t, h.Cluster)
 	for range 3 {
 		h.restore(path, true)
+		h.restore(path, true, usualBumpFlags...)
 	}
 	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
 }
@@ -126,4 +126,27 @@ func TestRestoredClusterWithLimitsAtVersion3OpensInPreviousRelease(t *testing.T)
 	h.Members[0].Arguments = append(h.Members[0].Arguments, "--max-cluster-version=3")
 	h.restore(path, true)
 	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
+}
+
+func TestExplicitBumpIsAddedAndAtMostDoubled(t *testing.T) {
+	const bump = 30_000_000
+	h := startRevisionHistory(t)
+	h.reboot()
+	minRevision := h.revision + bump
+	h.restore(saveSnapshot(t, h.Cluster), true, fmt.Sprint("--bump-revision=", bump), "--mark-compacted")
+	if maxRevision := time.Now().UnixMicro() - raft.RevisionClockEpoch + 2*bump; h.revision <= minRevision || h.revision > maxRevision {
+		t.Errorf("the revision is %d, expected %d to %d", h.revision, minRevision, maxRevision)
+	}
+}
+
+func TestRestoreByTheLatestReleaseKeepsItsJumpInClusterVersion3(t *testing.T) {
+	t.Parallel()
+	source := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=4"}})
+	expected, path := putKey(t, source.NewClient(), "key")+1e12+1, saveSnapshot(t, source)
+	cluster := harness.NewCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=3"}})
+	harness.RunCommand(t, exec.Command(harness.LatestRelease.Build(t), "snapshot", "restore", path, "--data-dir", cluster.Members[0].DataDirectory))
+	cluster.StartMembers(cluster.Members...)
+	if revision := putKey(t, cluster.NewClient(), "key"); revision != expected {
+		t.Errorf("the first write has revision %d, expected %d, as on a member of that release", revision, expected)
+	}
 }

@@ -97,11 +97,12 @@ func (p *Policy) selectCluster(now time.Time) uint64 {
 	return cmp.Or(p.findRestoredCluster(), p.clusterID)
 }
 
-// findRestoredCluster returns the ID of a restored cluster at a given URL of a current member, if the latest dial of each endpoint has
+// findRestoredCluster returns the ID of a restored cluster that is at a given URL and at that of a current member, if the latest dial of each endpoint has
 // failed or reached that cluster. Otherwise it returns 0. A URL that is only advertised can lead to any cluster from this network.
 func (p *Policy) findRestoredCluster() uint64 {
 	index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool {
-		return e.isGiven && e.isAdvertised && e.clusterID != 0 && p.history.mayFollow(e.clusterID, e.succession)
+		isAtURLOfMember := func(other *Endpoint) bool { return other.isAdvertised && other.clusterID == e.clusterID }
+		return e.isGiven && e.clusterID != 0 && p.history.mayFollow(e.clusterID, e.succession) && slices.ContainsFunc(p.endpoints, isAtURLOfMember)
 	})
 	if index < 0 || slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool {
 		hasRival := e.clusterID == p.clusterID || e.isGiven && e.clusterID != 0

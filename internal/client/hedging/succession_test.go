@@ -68,3 +68,32 @@ func TestProxyFollowsNoClusterAtAnAdvertisedURL(t *testing.T) {
 		}
 	}
 }
+
+func TestProxyFollowsARestoreAtAGivenNameOfAnAdvertisedURL(t *testing.T) {
+	p := New([]string{"name-1", "name-2", "name-3"}, 1, startTime)
+	members := []Advertisement{{MemberID: 1, URLs: []string{"address-1"}}, {MemberID: 2, URLs: []string{"address-2"}}, {MemberID: 3, URLs: []string{"address-3"}}}
+	runDials := func(start time.Time, identify func(memberID uint64) Identity) {
+		for now := start; now.Sub(start) < time.Minute; now = now.Add(100 * time.Millisecond) {
+			for _, e := range p.Maintain(now).Dials {
+				if identity := identify(uint64(e.URL[len(e.URL)-1] - '0')); identity.ClusterID == 0 {
+					p.RecordDialFailure(e, now)
+				} else {
+					p.RecordConnection(e, identity, 0, now)
+				}
+			}
+		}
+	}
+	runDials(startTime, func(memberID uint64) Identity { return Identity{ClusterID: 1, MemberID: memberID, Members: members} })
+	for _, m := range p.ListMembers() {
+		p.RemoveMember(m, errFailed, startTime.Add(time.Minute))
+	}
+	runDials(startTime.Add(time.Minute), func(memberID uint64) (identity Identity) {
+		if memberID == 3 {
+			identity = Identity{ClusterID: 2, MemberID: 9, Succession: Succession{IsRestored: true}}
+		}
+		return identity
+	})
+	if p.GetClusterID() != 2 {
+		t.Errorf("the cluster ID is %d, expected 2", p.GetClusterID())
+	}
+}

@@ -40,6 +40,8 @@ type Metadata struct {
 	Origin uint64
 	// PendingJump is set from a restore to the new cluster's first entry.
 	PendingJump PendingJump
+	// isJumpUnmarked is set for a PendingJump without pendingJumpMark.
+	isJumpUnmarked bool
 	// RevisionGaps are those of the key store.
 	RevisionGaps mvcc.RevisionGaps
 
@@ -88,7 +90,7 @@ func (m *Machine) captureLocked() *Capture {
 		Position: m.applied, Revision: m.store.Revision(), CompactRevision: m.store.CompactRevision(),
 		Metadata: Metadata{
 			Leases: m.leases.Clone(), Auth: m.Auth(), Alarms: m.Alarms(), Origin: m.Origin(), sessions: m.sessions.clone(),
-			requests: m.requests.Clone(), PendingJump: m.pendingJump, RevisionGaps: m.store.RevisionGaps(),
+			requests: m.requests.Clone(), PendingJump: m.pendingJump, isJumpUnmarked: m.isJumpUnmarked, RevisionGaps: m.store.RevisionGaps(),
 			Limits: m.limits.Load(), LeaseOwners: m.leaseOwners.Clone(), DiskShortage: m.GetDiskShortage(),
 		},
 	}
@@ -103,7 +105,7 @@ func (m *Machine) installLocked(capture *Capture) {
 	m.limits.Store(capture.Limits)
 	m.leaseOwners.Replace(capture.LeaseOwners)
 	m.origin.Store(capture.Origin)
-	m.pendingJump = capture.PendingJump
+	m.pendingJump, m.isJumpUnmarked = capture.PendingJump, capture.isJumpUnmarked
 	m.store.SetRevisionGaps(capture.RevisionGaps)
 	m.sessions, m.hashCheck = capture.sessions.clone(), hashCheck{}
 	m.requests = capture.requests.Clone()
@@ -117,7 +119,7 @@ func (m *Machine) installLocked(capture *Capture) {
 //	version byte | length uvarint | raft.AppendPosition | revision varint |
 //	compact revision varint | origin 8 bytes | lease.AppendLeases | auth.AppendState |
 //	count uvarint | count * (member ID 8 bytes | alarm type varint) | sessions |
-//	from version 2: requestid.AppendTable | from version 3: PendingJump.encode | mvcc.AppendRevisionGaps |
+//	from version 2: requestid.AppendTable | from version 3: encodePendingJump | mvcc.AppendRevisionGaps |
 //	from version 4: limit.AppendTable | limit.AppendLeaseOwners | appendDiskShortage | from version 5: lease.AppendCheckpoints
 func AppendCapture(destination []byte, capture *Capture) []byte {
 	formatVersion := byte(captureVersion)
@@ -144,7 +146,7 @@ func AppendCapture(destination []byte, capture *Capture) []byte {
 		destination = requestid.AppendTable(destination, &capture.requests)
 	}
 	if formatVersion >= captureVersionWithGaps {
-		destination = mvcc.AppendRevisionGaps(append(destination, capture.PendingJump.encode()), capture.RevisionGaps)
+		destination = mvcc.AppendRevisionGaps(append(destination, capture.encodePendingJump()), capture.RevisionGaps)
 	}
 	if formatVersion >= captureVersionWithLimits {
 		destination = limit.AppendLeaseOwners(limit.AppendTable(destination, capture.Limits), capture.LeaseOwners)
@@ -176,7 +178,8 @@ func DecodeCapture(data []byte) (*Capture, error) {
 		capture.requests = requestid.ReadTable(reader)
 	}
 	if formatVersion >= captureVersionWithGaps {
-		capture.PendingJump, capture.RevisionGaps = PendingJump(reader.Byte()&^pendingJumpMark), mvcc.ReadRevisionGaps(reader, capture.Revision)
+		capture.decodePendingJump(reader.Byte())
+		capture.RevisionGaps = mvcc.ReadRevisionGaps(reader, capture.Revision)
 	}
 	if formatVersion >= captureVersionWithLimits {
 		capture.Limits, capture.LeaseOwners, capture.DiskShortage = limit.ReadTable(reader), limit.ReadLeaseOwners(reader), readDiskShortage(reader)

@@ -57,9 +57,10 @@ type Machine struct {
 	failure    error
 	// puts is the reusable buffer of checkAddition.
 	puts []mvcc.Put
-	// pendingJump is Metadata.PendingJump.
-	pendingJump PendingJump
-	metadataLog metadataLog
+	// pendingJump and isJumpUnmarked are those of Metadata.
+	pendingJump    PendingJump
+	isJumpUnmarked bool
+	metadataLog    metadataLog
 
 	// applied is written with both mutexes held, and read with either.
 	appliedMutex sync.Mutex

@@ -34,6 +34,7 @@ func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 // applyRecovery keeps the revisions and auth revisions of lost writes from being used again.
 // next is the configuration of the entry that follows the applied one, and term is that entry's.
 func (m *Machine) applyRecovery(next *raft.Configuration, term uint64) {
+	mayUseTerm := m.HasPendingJump()
 	pending := m.takePendingJump(next.GetVersion())
 	if next.GetVersion() >= version.Cluster4 {
 		if pending != JumpNone || next.RevisionJump.Index == m.applied.Index+1 {
@@ -41,8 +42,8 @@ func (m *Machine) applyRecovery(next *raft.Configuration, term uint64) {
 		}
 		return
 	}
-	if pending != JumpNone && term >= uint64(raft.RevisionClockEpoch) {
-		// The founders began in the term of their clock. Those of release 0.5.0 did not.
+	if mayUseTerm && term >= uint64(raft.RevisionClockEpoch) {
+		// The founders began in the term of their clock.
 		m.jumpRevision(int64(term), true)
 		return
 	}

@@ -37,21 +37,26 @@ const (
 	JumpCompactingHistory
 )
 
-// pendingJumpMark is set in the encoding of a jump that is pending. Release 0.5.0 rejects it, and would apply another jump in cluster version 3.
+// pendingJumpMark is set in the encoding of a jump unless release 0.5.0 has requested it. That release
+// rejects the mark. In cluster version 3 it adds RestoreBump, so this one does the same without the mark.
 const pendingJumpMark = 0x10
 
-func (j PendingJump) encode() byte {
-	if j == JumpNone {
-		return 0
+func (m *Metadata) encodePendingJump() byte {
+	if m.PendingJump == JumpNone || m.isJumpUnmarked {
+		return byte(m.PendingJump)
 	}
-	return byte(j) | pendingJumpMark
+	return byte(m.PendingJump) | pendingJumpMark
 }
 
-// HasPendingJump reports whether m is restored, and awaits the jump of its first entry. No entry may be applied meanwhile.
-func (m *Machine) HasPendingJump() bool { return m.pendingJump != JumpNone }
+func (m *Metadata) decodePendingJump(encoded byte) {
+	m.PendingJump, m.isJumpUnmarked = PendingJump(encoded&^pendingJumpMark), encoded != 0 && encoded&pendingJumpMark == 0
+}
 
-// MakeOrigin returns Metadata.Origin for a digest of a restore's inputs. It is even for JumpCompactingHistory. A restore
-// that has bumped the revision sets no PendingJump, so it jumps only from cluster version 4.
+// HasPendingJump reports whether this release has restored m, which awaits the jump of its first entry. No entry may be applied meanwhile.
+func (m *Machine) HasPendingJump() bool { return m.pendingJump != JumpNone && !m.isJumpUnmarked }
+
+// MakeOrigin returns Metadata.Origin for a digest of a restore's inputs. It is even for JumpCompactingHistory. Release
+// 0.5.0 set no PendingJump if it had bumped the revision, and requested a jump by that parity.
 func MakeOrigin(digest uint64, jump PendingJump) uint64 {
 	if jump == JumpCompactingHistory {
 		return digest&^1 | 2
@@ -62,7 +67,7 @@ func MakeOrigin(digest uint64, jump PendingJump) uint64 {
 // takePendingJump returns the jump that a restore asks of the next entry, which has clusterVersion.
 func (m *Machine) takePendingJump(clusterVersion version.Cluster) PendingJump {
 	pending, origin := m.pendingJump, m.Origin()
-	m.pendingJump = JumpNone
+	m.pendingJump, m.isJumpUnmarked = JumpNone, false
 	if clusterVersion >= version.Cluster4 && m.applied.Configuration == nil && origin != 0 && origin%2 == 0 {
 		return JumpCompactingHistory
 	}

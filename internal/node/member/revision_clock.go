@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"math/bits"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -20,13 +21,13 @@ import (
 )
 
 // A revision jump exceeds a lost history only if that was not ahead of the clock. A bump by etcd, by release 0.4.0 or by the
-// operator can put it there, and no backup from before shows that. So while its revision is ahead, a member keeps an upper
-// bound of it in its host record, and the clock that it reports for a jump is beyond that bound. See journal/revision-gaps.md.
+// operator can put it there, and no backup from before shows that. So while its revision is ahead, a member keeps
+// it in its host record, and the clock that it reports for a jump is beyond it. See journal/revision-gaps.md.
 const (
-	// revisionReserve is added to the recorded revision. It lasts for 5 s at 200,000 writes/s, and is renewed at half of that.
+	// revisionReserve exceeds the revisions that the record can lack: 5 s at 200,000 writes/s. It is renewed at half of that.
 	revisionReserve = 1 << 20
-	// smallLead exceeds etcd's usual bump. Up to that lead a member adds this constant to its clock, which orders jumps without a record.
-	smallLead = 1 << 31
+	// maxOffsetLead is 25 days. Only a wrong clock or an extreme bump causes a larger lead, which must not double.
+	maxOffsetLead = 1 << 41
 	// revisionPollInterval and one sync bound the time in which the record lacks a jump.
 	revisionPollInterval = 50 * time.Millisecond
 )
@@ -55,20 +56,24 @@ func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClo
 func readUnixMicros() int64 { return time.Now().UnixMicro() } //nolint:forbidigo // No monotonic clock spans restores.
 
 func (c *revisionClock) readMicros() int64 {
-	return computeRevisionClock(max(c.recordedRevision.Load(), c.store.Revision()), readUnixMicros())
+	return computeRevisionClock(c.store.Revision(), c.recordedRevision.Load(), readUnixMicros())
 }
 
 func (c *revisionClock) readTime() time.Time { return time.UnixMicro(c.readMicros()) } //nolint:forbidigo // It is that clock.
 
-// computeRevisionClock returns clockMicros, unless a jump to that would not exceed revision. The voters ignore a clock before the epoch.
-func computeRevisionClock(revision, clockMicros int64) int64 {
-	switch lead := revision - (clockMicros - raft.RevisionClockEpoch); {
-	case lead < 0 || clockMicros < raft.RevisionClockEpoch:
+// computeRevisionClock returns clockMicros, unless a jump to that might not exceed both revisions. It then adds the next
+// power of two above their lead. Jumps from one copy get the same offset for a while, so the clock orders them even without a record.
+func computeRevisionClock(revision, recordedRevision, clockMicros int64) int64 {
+	clockRevision := clockMicros - raft.RevisionClockEpoch
+	highest := max(revision, recordedRevision)
+	switch lead := highest - clockRevision; {
+	case clockRevision < 0, max(revision, recordedRevision+revisionReserve) < clockRevision:
+		// The voters ignore a clock before the epoch.
 		return clockMicros
-	case lead < smallLead+revisionReserve: // The record of such a jump includes the reserve.
-		return clockMicros + smallLead
+	case lead < maxOffsetLead:
+		return clockMicros + 1<<bits.Len64(uint64(max(lead, revisionReserve)))
 	}
-	return raft.RevisionClockEpoch + state.ComputeJumpTarget(revision, clockMicros)
+	return raft.RevisionClockEpoch + state.ComputeJumpTarget(highest, clockMicros)
 }
 
 // recordRevisions keeps the record until ctx ends. No commit waits for it, and a failure only loses evidence.
@@ -77,11 +82,11 @@ func (n *node) recordRevisions(ctx context.Context) error {
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(ctx, revisionPollInterval) == nil
 		revision, clockRevision := c.store.Revision(), readUnixMicros()-raft.RevisionClockEpoch
-		if clockRevision < 0 || revision <= clockRevision || revision+revisionReserve/2 <= c.recordedRevision.Load() {
+		if clockRevision < 0 || revision <= clockRevision || revision < c.recordedRevision.Load()+revisionReserve/2 {
 			continue
 		}
-		c.recordedRevision.Store(revision + revisionReserve)
-		if err := c.records.writeRecord(c.recordName, strconv.AppendInt(nil, revision+revisionReserve, 10)); err != nil {
+		c.recordedRevision.Store(revision)
+		if err := c.records.writeRecord(c.recordName, strconv.AppendInt(nil, revision, 10)); err != nil {
 			failureLog.Do(func() {
 				n.logger.Warn("cannot record a revision that is ahead of the clock in --host-record-dir or --marker-dir, so a restore may reuse revisions", "error", err)
 			})

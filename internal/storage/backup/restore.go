@@ -23,20 +23,13 @@ import (
 // maxBumpedRevision leaves a quarter of the revisions that a JSON client reads exactly to writes and jumps.
 const maxBumpedRevision = 3 << 51
 
-const (
-	// usualBump is the --bump-revision of etcd's manual.
-	usualBump = 1_000_000_000
-	// minJumpedRevision is the clock of April 2026. A lower revision is far behind any correct clock.
-	minJumpedRevision = 10_000_000_000_000
-)
-
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Source Source
 	// Directory must have no state. The restore creates its subdirectory member.
 	Directory string
 	// BumpRevision is added to the revision, and all earlier history is marked
-	// as compacted, so that clients cannot resume from a lost revision. A small one leaves a revision that has jumped before to Jump.
+	// as compacted, so that clients cannot resume from a lost revision.
 	BumpRevision uint64
 	// Jump follows at the new cluster's first entry. Only the clock exceeds the jumps that followed the backup.
 	Jump state.PendingJump
@@ -158,11 +151,8 @@ func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, p
 	switch {
 	case options.BumpRevision > uint64(maxBump):
 		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because JSON clients cannot read revisions from 2^53 on", options.BumpRevision, maxBump)
-	case options.BumpRevision > 0 && options.BumpRevision <= usualBump && capture.Revision >= minJumpedRevision:
-		// The jump exceeds the lost history by itself. The bump could pass the clock, and a later restore would then lower the revision.
-		return 0, state.JumpCompactingHistory, nil
 	case options.BumpRevision > 0:
-		return int64(options.BumpRevision), state.JumpNone, nil
+		return int64(options.BumpRevision), options.Jump, nil
 	case options.Jump == state.JumpKeepingHistory && capture.CompactRevision == capture.Revision:
 		// openBackupView raises the revision of a backup without history by one, so a client can have seen a write at it.
 		return 0, state.JumpCompactingHistory, nil
