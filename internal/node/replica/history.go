@@ -49,9 +49,9 @@ func (r *Replica) IsLogBehind() bool {
 }
 
 // observeLag pauses the backfill if lag exceeds what the round trip to the source of the entries explains.
-func (r *Replica) observeLag(lag, roundTrip time.Duration) {
+func (s *importState) observeLag(runningTime, lag, roundTrip time.Duration) {
 	if lag-roundTrip >= maxBackfillLag {
-		r.importState.backfillResumesAt = r.runningTime + backfillPauseDuration
+		s.backfillResumesAt = runningTime + backfillPauseDuration
 	}
 }
 
@@ -98,7 +98,7 @@ func (r *Replica) updateHistory() {
 	if r.environment.HasCompleteHistory || r.serving.mode == routing.ModeUnavailable || len(r.rankPeers(true)) > 0 {
 		r.importState.historyReachableAt = r.runningTime
 	}
-	r.observeLag(r.serving.signals.Lag, r.monitor.GetRoundTrip(r.getUpstream()))
+	r.importState.observeLag(r.runningTime, r.serving.signals.Lag, r.monitor.GetRoundTrip(r.getUpstream()))
 	r.compactLostHistory()
 }
 

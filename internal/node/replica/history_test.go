@@ -27,9 +27,9 @@ func TestBackfillPausesOnlyWhileTheLogIsBehind(t *testing.T) {
 	} {
 		r := &Replica{}
 		r.serving.mode, r.serving.reason = test.mode, test.reason
-		r.observeLag(test.lag, test.roundTrip)
+		r.importState.observeLag(r.runningTime, test.lag, test.roundTrip)
 		r.runningTime += backfillPauseDuration / 2
-		r.observeLag(0, test.roundTrip)
+		r.importState.observeLag(r.runningTime, 0, test.roundTrip)
 		if actual := r.IsLogBehind(); actual != test.expectedPause {
 			t.Errorf("IsLogBehind() = %t in mode %s (%q) after lag %v, expected %t", actual, test.mode, test.reason, test.lag, test.expectedPause)
 		}
