@@ -12,7 +12,8 @@ import (
 var (
 	// errFinalTimeout is rpctypes.ErrTimeout for a caller of clientv3, which converts errors by their text but retries by their code.
 	errFinalTimeout = status.Error(codes.Unknown, rpctypes.ErrTimeout.Error())
-	errStaleToken   = status.Error(codes.Unavailable, "steadykv: invalid auth token; log in and resume the stream")
+	// ErrStaleToken ends a watch stream whose token is no longer valid, so that clientv3 logs in and resumes it.
+	ErrStaleToken = status.Error(codes.Unavailable, "steadykv: invalid auth token; log in and resume the stream")
 )
 
 // PreventLeaseRetry returns the error for clientv3, whose call of fullMethodName failed with err. It
@@ -32,7 +33,7 @@ func PreventLeaseRetry(fullMethodName string, err error) error {
 func PreserveWatches(fullMethodName string, requiresLeader bool, err error) error {
 	switch {
 	case fullMethodName == pb.Watch_Watch_FullMethodName && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken):
-		return errStaleToken
+		return ErrStaleToken
 	case fullMethodName != pb.Auth_Authenticate_FullMethodName, errors.Is(err, rpctypes.ErrGRPCNotCapable):
 	case errors.Is(err, rpctypes.ErrGRPCNoLeader) && requiresLeader:
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests), status.Code(err) == codes.Unavailable:

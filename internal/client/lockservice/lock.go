@@ -15,6 +15,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
+
+	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/wait"
 )
 
 // defaultLockTTL is the TTL in seconds of the lease for a request that names none, as in etcd.
@@ -259,7 +262,10 @@ func (c lockCall) waitForPredecessors(name []byte, self contender) (keyState, er
 				return event.Type == mvccpb.Event_DELETE, nil
 			})
 		})
-		if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		if errors.Is(err, apierror.ErrStaleToken) {
+			// The next Txn makes the client log in, or fails with the error that shouldUseLockToken expects.
+			_ = wait.Sleep(c.ctx, minRetryDelay) // That Txn reports the end of ctx too.
+		} else if err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 			return keyState{}, err
 		}
 	}
