@@ -30,8 +30,14 @@ import (
 // A server may trust it only from a Gateway or a peer.
 const CommonNameKey = "steadykv-common-name-bin"
 
-// rangePath is that of the only call with one request that is known to be a read.
-const rangePath = "/v3/kv/range"
+// readPaths has the calls with one request that never write.
+var readPaths = map[string]bool{
+	"/v3/kv/range": true, "/v3/cluster/member/list": true, "/v3/election/leader": true, "/v3/election/observe": true,
+	"/v3/lease/timetolive": true, "/v3/kv/lease/timetolive": true, "/v3/lease/leases": true, "/v3/kv/lease/leases": true,
+	"/v3/maintenance/status": true, "/v3/maintenance/hash": true, "/v3/maintenance/hashkv": true, "/v3/maintenance/snapshot": true,
+	"/v3/auth/status": true, "/v3/auth/authenticate": true,
+	"/v3/auth/user/get": true, "/v3/auth/user/list": true, "/v3/auth/role/get": true, "/v3/auth/role/list": true,
+}
 
 // Config holds the parameters of New.
 type Config struct {
@@ -100,7 +106,7 @@ func (g *Gateway) ServeRequest(writer http.ResponseWriter, request *http.Request
 	class := admission.CallWorking
 	path := "/v3/" + rest
 	isStream := path == watchPath || path == keepAlivePath
-	mayWrite := !isStream && path != rangePath && request.Method == http.MethodPost
+	mayWrite := !isStream && !readPaths[path] && request.Method == http.MethodPost
 	// The generated handlers would count the timeout only from the end of the wait for memory and a processor.
 	timeout, hasTimeout := grpcserver.ParseTimeout(request.Header.Get("Grpc-Timeout"))
 	if hasTimeout {

@@ -143,9 +143,11 @@ func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Requ
 	conn.RecordGatewayCall(time.Now())
 	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
 	if request.ProtoMajor == 1 {
+		arrival = arrival.LimitWait(conn.MeasureRequestAge())
 		// This runs after cancel, so a later request finds this one either watched or ended.
 		defer c.Frontend.WatchForClose(conn.Connection, cancel)()
 	} else {
+		arrival = arrival.LimitWait(conn.GetAge())
 		grpcserver.CallOnEnd(request.Context(), cancel)
 	}
 	defer cancel()

@@ -139,6 +139,7 @@ func (c *Connection) StartRequest() (mustClose bool) {
 
 // FinishRequest follows that handler.
 func (c *Connection) FinishRequest() {
+	c.socket.arrivals.idleTime = time.Now()
 	e := c.socket.evictor
 	_ = e.moveSocket(c.socket, &e.idle) // The next read reports a closed socket.
 }

@@ -35,6 +35,7 @@ type socket struct {
 	writtenBytes atomic.Int64
 	evictor      *idleEvictor
 	eviction     evictionState
+	arrivals     arrivalBounds
 
 	// readAhead holds the bytes that arrived during a hold.
 	readAhead []byte
@@ -48,6 +49,9 @@ type socket struct {
 func newSocket(conn net.Conn, budget *admission.Budget, evictor *idleEvictor) (*socket, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	s := &socket{Conn: conn, raw: raw, evictor: evictor}
+	if err == nil {
+		s.arrivals.initialize(raw)
+	}
 	s.budget.Store(budget)
 	_ = evictor.moveSocket(s, &evictor.idle) // It fails only after Close.
 	return s, err

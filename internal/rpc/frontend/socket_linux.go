@@ -18,6 +18,9 @@ const minRetransmissionTimeout = 45 * time.Millisecond
 
 const optionMinTimeoutMicroseconds = 45 // TCP_RTO_MIN_US
 
+// maxKernelTick is the coarsest resolution of the times in TCP_INFO.
+const maxKernelTick = 10 * time.Millisecond
+
 // configureListener sets the options that accepted TCP sockets inherit. They are optimizations, so errors are ignored.
 func configureListener(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(descriptor uintptr) {
@@ -70,6 +73,20 @@ func readLinkSample(raw descriptorOwner) (sample linkSample, ok bool) {
 		}
 	})
 	return sample, ok && err == nil
+}
+
+// readActivity returns false for a socket that is closed or is not TCP.
+func readActivity(raw descriptorOwner) (activity socketActivity, ok bool) {
+	_ = raw.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			activity, ok = socketActivity{
+				sinceSent:            time.Duration(info.Last_data_sent)*time.Millisecond + maxKernelTick,
+				sinceReceived:        time.Duration(info.Last_data_recv)*time.Millisecond + maxKernelTick,
+				receivedSegmentCount: info.Data_segs_in,
+			}, true
+		}
+	})
+	return activity, ok
 }
 
 // countUnacknowledgedBytes returns 0 for a socket that is closed.

@@ -41,6 +41,12 @@ func (s *Server) GetArrival(ctx context.Context) Arrival {
 	return Arrival{readTime: now, maxWait: s.pauses.findPause(now).getMaxWait(now)}
 }
 
+// LimitWait applies another bound on the age of the request.
+func (a Arrival) LimitWait(maxAge time.Duration) Arrival {
+	a.maxWait = min(a.maxWait, maxAge)
+	return a
+}
+
 // isTooOld implements rule 2. A timeout of 0 or less has expired in any case.
 func (a Arrival) isTooOld(timeout time.Duration) bool { return timeout > 0 && timeout < 2*a.maxWait }
 

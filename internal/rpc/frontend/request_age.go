@@ -1,0 +1,46 @@
+package frontend
+
+import "time"
+
+// socketActivity is what the kernel knows about the data of a TCP socket. Before any data, the durations are the socket's age.
+type socketActivity struct {
+	sinceSent, sinceReceived time.Duration
+	receivedSegmentCount     uint32
+}
+
+// arrivalBounds has the times before which no request of a connection can have arrived. A zero time bounds nothing.
+// Only the goroutine of an HTTP/1 connection changes it after initialize.
+type arrivalBounds struct {
+	// connectTime precedes the wait in the listener's queue. idleTime is that, or the end of the latest HTTP/1 handler.
+	connectTime, idleTime time.Time
+	// segmentCount is the number of segments that had arrived at the latest MeasureRequestAge.
+	segmentCount uint32
+}
+
+// initialize takes a socket that has sent nothing.
+func (b *arrivalBounds) initialize(raw descriptorOwner) {
+	now := time.Now()
+	if activity, ok := readActivity(raw); ok {
+		b.connectTime = now.Add(-activity.sinceSent)
+		b.idleTime = b.connectTime
+	}
+}
+
+// GetAge returns an upper bound on the time since the connection was established.
+func (c *Connection) GetAge() time.Duration { return time.Since(c.socket.arrivals.connectTime) }
+
+// MeasureRequestAge returns an upper bound on the time since the first byte of the HTTP/1 request whose handler has just started.
+func (c *Connection) MeasureRequestAge() time.Duration {
+	b := &c.socket.arrivals
+	activity, ok := readActivity(c.socket.raw)
+	if !ok {
+		return time.Since(b.idleTime)
+	}
+	isOneSegment := activity.receivedSegmentCount-b.segmentCount == 1
+	b.segmentCount = activity.receivedSegmentCount
+	if isOneSegment {
+		return activity.sinceReceived
+	}
+	// A pipelined request precedes idleTime.
+	return max(time.Since(b.idleTime), activity.sinceReceived)
+}

@@ -1,0 +1,57 @@
+package faults
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/testing/require"
+	"steadykv.example/steadykv/test/harness"
+)
+
+// The pause takes over half of the timeout, but a request that arrives at its end has not waited in it.
+func TestJSONRequestThatArrivesLateInAPauseSucceeds(t *testing.T) {
+	t.Parallel()
+	const pauseDuration, timeout = 4 * time.Second, "6S"
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	member := cluster.Members[0]
+	client, results := cluster.NewClient(member), map[string]chan int{}
+	post := func(transport *http.Transport, path string) (statusCode int) {
+		request := require.Value(http.NewRequestWithContext(t.Context(), http.MethodPost, member.ClientURL+path, strings.NewReader(`{"key":"YQ=="}`)))
+		request.Header.Set("Grpc-Timeout", timeout)
+		response, err := transport.RoundTrip(request)
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		_, _ = io.Copy(io.Discard, response.Body)
+		return response.StatusCode
+	}
+	startPost := func(name string, transport *http.Transport, path string) {
+		t.Cleanup(transport.CloseIdleConnections)
+		result := make(chan int, 1)
+		results[name] = result
+		go func() { result <- post(transport, path) }()
+	}
+	idle := &http.Transport{}
+	harness.WaitUntil(t, "a put succeeds", func() bool { return post(idle, "/v3/kv/put") == http.StatusOK })
+	pauseServer(t, member, client)
+	startPost("early read", &http.Transport{}, "/v3/maintenance/status")
+	startPost("early write", &http.Transport{}, "/v3/kv/put")
+	time.Sleep(pauseDuration)
+	startPost("late write on a new connection", &http.Transport{}, "/v3/kv/put")
+	startPost("late write on an idle connection", idle, "/v3/kv/put")
+	time.Sleep(50 * time.Millisecond)
+	harness.RequireNoError(t, member.Resume())
+	for name, result := range results {
+		expected := http.StatusOK
+		if name == "early write" {
+			expected = http.StatusServiceUnavailable
+		}
+		if statusCode := <-result; statusCode != expected {
+			t.Errorf("%s: status %d, expected %d", name, statusCode, expected)
+		}
+	}
+}
