@@ -36,6 +36,8 @@ type followerState struct {
 	round         uint64
 	// fenceIndex is the highest fence that the leader has requested, or 0.
 	fenceIndex uint64
+	// linkStallTime is when SetLeaderLinkStalled began to report a stall, or 0.
+	linkStallTime time.Duration
 	// hasContactedLeader stays set when the leader times out.
 	hasContactedLeader, hasLeaderResigned bool
 	// conflictIndex, unless 0, is a committed index at which the leader has another entry.
@@ -72,10 +74,20 @@ func (f *followerRole) getAcknowledgedIndex() uint64 {
 
 func (f *followerRole) newResponse(messageType MessageType, leaderID uint64) Message {
 	windowBytes := f.log.getWindowBytes(&f.config)
+	isLinkStalled := f.linkStallTime != 0 && f.clock-f.linkStallTime > f.getTimeout(blockedCommitTimeouts)
 	return Message{
 		Type: messageType, To: leaderID, Round: f.round,
 		CommitIndex: f.log.commitIndex, ReceivedIndex: f.receivedIndex, DurableIndex: f.getAcknowledgedIndex(),
-		WindowBytes: windowBytes, Flags: FlagHasFreeBuffer.selectIf(windowBytes > uint64(f.config.MaxUnsyncedBytes/4*3)),
+		WindowBytes: windowBytes, Flags: FlagHasFreeBuffer.selectIf(windowBytes > uint64(f.config.MaxUnsyncedBytes/4*3)) | FlagStalledLink.selectIf(isLinkStalled),
+	}
+}
+
+// SetLeaderLinkStalled says whether this follower's sequenced messages wait for the leader, which receives no part of them.
+func (c *Core) SetLeaderLinkStalled(isStalled bool) {
+	if !isStalled {
+		c.follower.linkStallTime = 0
+	} else if c.follower.linkStallTime == 0 {
+		c.follower.linkStallTime = c.clock
 	}
 }
 
@@ -152,9 +164,19 @@ func (c *Core) sendHeartbeatResponse() {
 	if c.leaderID != 0 {
 		c.subscriber.markReported()
 		response := c.follower.newResponse(MessageHeartbeatResponse, c.leaderID)
-		response.Index = c.follower.getConfirmedFence()
+		response.Index, response.Epoch = c.follower.getConfirmedFence(), c.countLinkedVoters()
 		c.outbox.send(response)
 	}
+}
+
+// countLinkedVoters returns the number of peers, except the leader, that are voters and exchange probes with this member.
+func (c *Core) countLinkedVoters() (voterCount uint64) {
+	for _, peer := range c.peers {
+		if peer.id != c.leaderID && c.hasRecentProbe(peer) && !peer.link.isOneWay {
+			voterCount++
+		}
+	}
+	return voterCount
 }
 
 func (c *Core) handleAppend(message *Message) {

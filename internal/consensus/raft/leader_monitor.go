@@ -49,24 +49,28 @@ func (m *leaderMonitor) findDemotionReason() LeaderChangeReason {
 	if m.members.getCommitted().IsRemoved(m.config.ID) {
 		return ReasonLeaderRemoved
 	}
-	if m.log.commitIndex == m.log.getLastIndex() {
-		m.progressTime, m.commitTime = m.clock, m.clock
-	}
-	delaysPromotions := m.isBacklogDelayingPromotions()
+	delaysPromotions, unheardCount := m.isBacklogDelayingPromotions(), m.countUnheardVoters()
 	// A restarted peer counts although it takes no handoff: its promotion needs a commit.
-	replacementCount, successorCount := 0, 0
+	replacementCount, successorCount, stalledLinkCount := 0, 0, 0
 	for _, peer := range m.peers {
 		if m.canReplaceLeader(peer) && m.hasFreeBuffer(peer) {
 			replacementCount++
 			if m.canSucceed(peer) {
 				successorCount++
 			}
+			if peer.flags.has(FlagStalledLink) {
+				stalledLinkCount++
+			}
 		}
+	}
+	// A leader that most voters' proposals do not reach has nothing to commit, but is not idle.
+	if m.log.commitIndex == m.log.getLastIndex() && stalledLinkCount+unheardCount <= m.members.voterCount/2 {
+		m.progressTime, m.commitTime = m.clock, m.clock
 	}
 	switch {
 	case m.isBlockedByBudget():
 		return ReasonBufferFull
-	case replacementCount <= m.members.voterCount/2:
+	case replacementCount+unheardCount <= m.members.voterCount/2:
 		m.progressTime = m.clock
 		return ReasonNone
 	case successorCount > m.members.voterCount/2 && m.log.getUnsyncedBytes() > m.config.MaxUnsyncedBytes/2 && m.isDiskBehindQuorum():
@@ -79,6 +83,21 @@ func (m *leaderMonitor) findDemotionReason() LeaderChangeReason {
 	default:
 		return ReasonNone
 	}
+}
+
+// countUnheardVoters returns how many voters at least do not answer this leader, but have a link to one that could replace it.
+// Such voters cannot depose the leader, because that one still hears it.
+func (m *leaderMonitor) countUnheardVoters() int {
+	activeCount, maxConnectedCount := 0, 0
+	for _, peer := range m.peers {
+		if peer.isVoter && m.isPeerActive(peer) {
+			activeCount++
+		}
+		if m.canReplaceLeader(peer) {
+			maxConnectedCount = max(maxConnectedCount, 1+peer.linkedVoterCount)
+		}
+	}
+	return max(0, maxConnectedCount-activeCount)
 }
 
 // hasFreeBuffer reports whether three quarters of peer's buffer of unsynced entries are free. Its limit may be below this member's.

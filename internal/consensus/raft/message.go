@@ -21,7 +21,8 @@ const (
 	MessageTail
 	// MessageHeartbeat is the first datagram type. It has no log position. Index, unless 0, requests a fence at that entry.
 	MessageHeartbeat
-	// MessageHeartbeatResponse repeats a follower's progress. Index, unless 0, confirms a fence. Release 0.5.0 confirms none.
+	// MessageHeartbeatResponse repeats a follower's progress. Index, unless 0, confirms a fence. Epoch counts
+	// the other voters with a working link to the sender, except the leader. Release 0.5.0 sets neither.
 	MessageHeartbeatResponse
 	// MessagePreVoteRequest asks whether the receiver would vote in the sender's
 	// next term. (Index, LogTerm) is the sender's last entry, and Round numbers the poll.
@@ -114,6 +115,8 @@ const (
 	FlagFed MessageFlags = 1 << 19
 	// FlagIsolatedFromGroup marks a feed request of a learner that reaches voters, but no learner that may feed it.
 	FlagIsolatedFromGroup MessageFlags = 1 << 20
+	// FlagStalledLink marks a response of a follower whose sequenced messages have long not reached the leader.
+	FlagStalledLink MessageFlags = 1 << 21
 
 	acceptanceFlags = FlagAccepted | FlagUnverifiedAccepted
 )

@@ -98,7 +98,7 @@ func (r *replicator) recordResponse(response *Message) *peer {
 	}
 	peer.durableIndex = max(peer.durableIndex, min(response.DurableIndex, response.ReceivedIndex))
 	if response.Type == MessageHeartbeatResponse {
-		peer.fenceIndex = max(peer.fenceIndex, response.Index)
+		peer.fenceIndex, peer.linkedVoterCount = max(peer.fenceIndex, response.Index), int(min(response.Epoch, maxMembers))
 	}
 	return peer
 }

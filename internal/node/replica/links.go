@@ -65,6 +65,7 @@ func (l *links) update() (isSendingLargeWrite bool) {
 		return l.peers.FindMember(route.destination) == nil && l.getReturnHop(route.destination) == 0
 	})
 	l.isCommitPathStalled = l.detectCommitPathStall()
+	l.core.SetLeaderLinkStalled(l.isCommitPathStalled && l.status.Leader != 0 && !l.isLeader() && !l.config.Network.HasPartialProgress(l.getNextHop(l.getUpstream())))
 	return isSendingLargeWrite
 }
 
