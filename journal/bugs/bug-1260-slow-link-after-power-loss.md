@@ -8,6 +8,8 @@
 - **Rejected.** A longer fixed timeout only moves the limit. The slowest voter's round trip at all times would let one distant member slow down every failover.
 - **Cost.** The recovery needs three round trips to the slow voter: the poll, the vote and the [fence](bug-1261-lagging-voter-after-power-loss.md). Connecting, and a split vote, add more.
   With five voters the first write came after 1.4 to 1.6 s at 300 ms (the variants with two and three reboots), and after 10.2 s at 1.5 s. Each was run once.
+- **Connecting.** From a round trip of 2 s on, no TCP connection succeeded within its timeout. A dial that follows a timeout now has 4 s, and the first write came after 21.8 s at a round trip of 3 s (one run).
+  Beyond 4 s a voter cannot connect at all, and counts as absent. A longer timeout would delay the reconnection after every partition, because the kernel backs off its SYNs. A dead peer URL now delays the next one by up to 2 s more.
 - **Status** now names each voter that the quorum lacks, whether it is down or runs with a hung disk. Before, it only said "start more members".
 - **Tests.** `raft.TestRebootsBesideDistantVoterNeedOnlyItsRoundTrips`, `sim.TestRebootsBesideSlowVoterNeedNoOperator`, `faults.TestPowerLossBesideDistantVoterEndsWithoutOperator`,
-  `faults.TestStatusNamesVoterForWhichPowerLossWaits`.
+  `faults.TestPowerLossEndsBesideVoterWhoseRoundTripExceedsFirstConnectTimeout`, `faults.TestStatusNamesVoterForWhichPowerLossWaits`.

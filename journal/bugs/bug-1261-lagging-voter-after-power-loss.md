@@ -38,7 +38,8 @@ The first write came after 1.1 s with five reboots, and after 0.7 s with two of 
 Five voters with two copies, and a change of voters with three entries, did not finish in 15 minutes, so random walks cover them. 6,000 seeds of the simulator passed.
 
 The process test first capped the lagging voter to 100 KB/s with the injected fault, and failed with three voters: its sessions kept breaking, so it could not even vote. That fault charges each TCP read at once,
-and drops all datagrams until it is paid for. A real link of that rate passed, as above, so the test uses 500 KB/s.
+and drops datagrams until it is paid for. Bug 1411, in which peers flood an importer on a link below 2 Mbit/s, is another possible cause; they were not told apart.
+A real link of 1 Mbit/s passed, as above. The test uses 500 KB/s.
 
 **Tests.** `internal/consensus/raft/fence_test.go`, `sim.TestRebootsBesideSlowVoterNeedNoOperator` and `faults.TestRebootsBesideLaggingVoterNeedNoCatchUp`.
 Three tests in `raft` expected a stall that fences now end. They keep their checks, with followers that ignore fences as those of 0.5.0 do.

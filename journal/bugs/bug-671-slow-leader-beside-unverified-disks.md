@@ -29,3 +29,7 @@ It failed in 4 of 6 later runs. In one, the saturated leader lost 65% of its inc
 **Without a handoff.** The bug also remained where the routing policy requests no handoff, as in a hold-down. A leader now steps down by itself if an entry has waited for 10 election timeouts
 while its commits need unverified disks. Its successor promotes them with its first entry, so this costs one leader change. `raft.TestSlowLeaderBesideUnverifiedDisksIsReplacedOrReported` shows it.
 `model/` cannot express that rule, because it has no timers. It already lets any leader stop at any step. `sim.TestLeaderWhoseBacklogDelaysPromotionsStepsDown` reaches the rule, and fails without it.
+
+**With [fences](bug-1261-lagging-voter-after-power-loss.md).** The saturated member now needs no entry, only to vote and to answer heartbeats. That did not close the bug: the test failed in 6 of 8 runs, and with 0.5.0 beside it in 4 of 8.
+No put succeeded in any of them; the passes are those in which status named the command at the end. In the log that was read, the saturated leader kept term 1, while its followers lost and found it several times a second.
+A quorum needs its vote, so the remaining fix is in the transport, which must leave room for datagrams on a saturated interface.

@@ -90,3 +90,23 @@ func TestReplicaAnswersNoReadFromHistoryThatRestoredVotersAbandoned(t *testing.T
 	}
 	waitForExitMessage(t, cluster, replica, "conflicts with a committed entry")
 }
+
+func TestPowerLossEndsBesideVoterWhoseRoundTripExceedsFirstConnectTimeout(t *testing.T) {
+	t.Parallel()
+	harness.RunInPrivateNetwork(t, func() {
+		options := harness.NewFaultOptions(3)
+		options.UseNamespaces = true
+		cluster := harness.StartCluster(t, options)
+		waitForGenerations(cluster)
+		rebooted, distant := cluster.Members[:2], cluster.Members[2]
+		killMembers(rebooted...)
+		cluster.SetFault(distant, harness.Fault{Network: harness.NetworkFault{PeerDelayIn: 2100 * time.Millisecond}})
+		startAfterReboot(t, cluster, rebooted...)
+		harness.WaitUntil(t, "a write succeeds", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := cluster.NewClient(rebooted...).Put(ctx, "key", "value")
+			return err == nil
+		})
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"os"
 	"syscall"
 	"time"
 
@@ -20,6 +21,9 @@ const (
 	// connectTimeout allows one retransmitted SYN. A new attempt is then faster
 	// than the kernel's backoff.
 	connectTimeout = 2 * time.Second
+	// repeatedConnectTimeout follows an attempt that timed out, because the round trip may be that long. After a power
+	// loss, a quorum can need such a voter. The retransmitted SYNs are still at most 2 s apart.
+	repeatedConnectTimeout = 4 * time.Second
 	// handshakeTimeout covers TLS and the handshake on a link with 30% loss.
 	handshakeTimeout = 10 * time.Second
 	// dialAttemptDelay is how long one address of a host is tried alone.
@@ -99,6 +103,8 @@ type peerDialer struct {
 	// segmentLimit, unless 0, is the maximum segment size of both directions.
 	segmentLimit int
 	localAddress netip.Addr
+	// followsTimeout selects repeatedConnectTimeout.
+	followsTimeout bool
 }
 
 func (d peerDialer) connectTCP(ctx context.Context, host, port string) (net.Conn, error) {
@@ -107,6 +113,9 @@ func (d peerDialer) connectTCP(ctx context.Context, host, port string) (net.Conn
 		return nil, err
 	}
 	dialer := net.Dialer{Timeout: connectTimeout}
+	if d.followsTimeout {
+		dialer.Timeout = repeatedConnectTimeout
+	}
 	if d.segmentLimit > 0 && d.segmentLimit < maxSegmentLimit {
 		dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 			return raw.Control(func(descriptor uintptr) {
@@ -219,7 +228,8 @@ func (l *link) dial(ctx context.Context, segmentLimit int, handshake handshakeFu
 		return fmt.Errorf("member %x has no peer URL", l.peer)
 	}
 	var result error
-	dialer := peerDialer{l.transport.resolver, l.transport.getClientTLS(), segmentLimit, l.transport.config.LocalAddress}
+	dialer := peerDialer{l.transport.resolver, l.transport.getClientTLS(), segmentLimit, l.transport.config.LocalAddress, l.hasDialTimedOut.Load()}
+	defer func() { l.hasDialTimedOut.Store(os.IsTimeout(result)) }()
 	first := int(l.urlIndex.Load())
 	for attempt := range *urls {
 		index := (first + attempt) % len(*urls)

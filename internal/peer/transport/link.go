@@ -44,6 +44,9 @@ type link struct {
 	// sessionSegmentLimit is the maximum segment size for the session's next connection, or 0 for any.
 	sessionSegmentLimit atomic.Int32
 
+	// hasDialTimedOut describes the latest dial.
+	hasDialTimedOut atomic.Bool
+
 	// delayTolerance is that of the last backgroundPacer, or nil.
 	delayTolerance atomic.Pointer[delayTolerance]
 
