@@ -78,6 +78,9 @@ func (m *model) hasBlockedSubset(s *state) bool {
 			if subset>>i&1 != 0 {
 				disks[i] = s.members[i].disks[0]
 			}
+			if s.isFenced(&disks[i]) {
+				disks[i].heldTokens = 0
+			}
 		}
 		redeemed := disks
 		verifiedCount := redeemAllTokens(&redeemed)

@@ -11,6 +11,9 @@ func (m *model) visitTokenSteps(i, k uint8) {
 	for j := uint8(0); j < s.memberCount && (canStop || canRedeem); j++ {
 		for l := uint8(0); l < s.members[j].diskCount && j != i; l++ {
 			holder := &s.members[j].disks[l]
+			if s.isFenced(holder) {
+				continue
+			}
 			if canStop && holder.status == statusVerified {
 				m.visitCleanStops(i, k, j, l)
 			}

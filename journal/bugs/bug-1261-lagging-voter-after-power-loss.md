@@ -28,6 +28,7 @@ So no format changes, and no cluster version is needed. A member of 0.5.0 confir
 ## Cost
 
 - Two more syncs on a verified voter that lags. If its process restarts before it has the entry, it is unverified until its promotion.
+  Like an unverified disk, it holds and confirms no token of a clean stop. At first it did, which 4 of 3,000 seeds of `raft.TestRandomFaults` rejected.
 - An unverified voter confirms a fence without a write, so its hung disk no longer blocks a leader that is in office. A verified one with a hung disk still does, and status names it.
 
 ## Checks

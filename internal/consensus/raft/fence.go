@@ -9,7 +9,7 @@ import "time"
 //   - An entry commits only if a majority has synced it, and a quorum has synced it or confirmed a fence at or after it.
 //   - A fenced disk counts as unverified in the election of a log that ends before its fence. A quorum with such
 //     disks shares an intact disk with the majority that has the entry.
-//   - The fence is only in memory. Before it is confirmed, the disk has synced a status that is not verified, and it gets no token.
+//   - The fence is only in memory. Before it is confirmed, the disk has synced a status that is not verified, and it neither gets nor holds a token.
 
 // fenceRequester is the leader's side.
 type fenceRequester struct {

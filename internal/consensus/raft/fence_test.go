@@ -206,3 +206,13 @@ func TestVoterThatCannotVoteIsNamed(t *testing.T) {
 		c.expectAbsentVoter(absent, others...)
 	}
 }
+
+// A holder's next process would be unverified, and could not confirm the token.
+func TestFencedVoterHoldsNoToken(t *testing.T) {
+	s := newFenceScenario(t, 1)
+	s.crash(s.leader)
+	s.stopCleanly(s.copied)
+	if token := s.copied.disk.hardState.StopToken; token.Value != 0 {
+		t.Errorf("the stopped member has the token %+v, expected none", token)
+	}
+}

@@ -116,7 +116,7 @@ func (s *cleanStop) tickStop() {
 // handleStopRequest draws the token on the holder, so that a delayed request cannot restore a redeemed one.
 func (s *cleanStop) handleStopRequest(request *Message) {
 	peer := s.findPeer(request.From)
-	canHold := peer != nil && s.trust.status == DiskVerified && !s.trust.isAccepted && !s.isAnnounced
+	canHold := peer != nil && s.trust.getDurableStatus() == DiskVerified && !s.trust.isAccepted && !s.isAnnounced
 	response := Message{Type: MessageStopResponse, To: request.From, ToIncarnation: request.Incarnation}
 	response.Flags = FlagRejected.selectIf(!canHold) | FlagNeedsToken.selectIf(s.isDiskStalled())
 	if canHold && request.Flags.has(FlagNeedsToken) {
@@ -154,7 +154,7 @@ func (s *cleanStop) offerToken() {
 
 func (s *cleanStop) handleRedeemRequest(request *Message) {
 	peer, receipt := s.findPeer(request.From), tokenReceipt{request.Incarnation, request.Extension.Token}
-	if peer == nil || s.trust.status != DiskVerified {
+	if peer == nil || s.trust.getDurableStatus() != DiskVerified {
 		return
 	}
 	if s.trust.deleteToken(Token{peer.id, receipt.value}) {
