@@ -52,8 +52,8 @@ func TestMemberUsesARelayToAnUnknownLeader(t *testing.T) {
 	absentIDs := []uint64{cluster.GetMemberID(absent)}
 	harness.RequireNoError(t, absent.Terminate(harness.Timeout))
 	added := joinAsKubeadm(t, cluster, voters)
-	_, err := cluster.NewClient(cluster.WaitForLeader(voters...)).MoveLeader(harness.NewContext(t), cluster.GetMemberID(added))
-	harness.RequireNoError(t, err)
+	// The added member is refused as isolated until its links are up.
+	cluster.MoveLeader(added)
 	cluster.SetFault(added, harness.Fault{Link: transport.LinkFault{BlockedIn: absentIDs, BlockedOut: absentIDs}})
 	startWithoutWaiting(t, absent)
 	cluster.WaitForStatus(absent, "has the new membership", func(status harness.Status) bool { return len(status.Members) == 5 && status.Mode == "serve" })
