@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -34,7 +35,7 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 				flags.endpoints = []string{endpoint}
 				return flags.newEtcdClient(ctx)
 			}
-			checkStop := func(ctx context.Context, endpoint string, isStopping func(string) bool) statefulset.StopCheck {
+			checkStop := func(ctx context.Context, endpoint string, isStopping func(string) bool) (statefulset.StopCheck, error) {
 				flags.endpoints = []string{endpoint}
 				return checkPodStop(ctx, &flags, isStopping)
 			}
@@ -50,16 +51,20 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 }
 
 // checkPodStop is `member can-stop` by the status of the pod's own member, which is the only endpoint of flags.
-func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name string) bool) (check statefulset.StopCheck) {
+func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name string) bool) (check statefulset.StopCheck, _ error) {
 	client, err := flags.newHTTPClient()
 	if err != nil {
-		return check
+		return check, err
 	}
 	defer client.CloseIdleConnections()
 	_ = wait.Sleep(ctx, inactivityDelay) // The request fails if ctx has ended.
-	view := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)[0].Status
-	if view == nil || view.IsLearner {
-		return check
+	response := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)[0]
+	view := response.Status
+	if view == nil {
+		return check, fmt.Errorf("read the status of %s: %s", response.Endpoint, response.Error)
+	}
+	if view.IsLearner {
+		return check, nil
 	}
 	var stopped []member.MemberStatus
 	for _, known := range view.Members {
@@ -72,5 +77,5 @@ func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name 
 	}
 	check.HasLeader = view.Leader != 0
 	_, check.Err = checkStop(view, stopped)
-	return check
+	return check, nil
 }

@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- The estimate measures a future revision as the current one, for reads too. A range with a filter and a limit counts all its keys, because one change can move its last match to the end.
+- The estimate measures a future revision as the current one, for reads too. Every applier counts the keys of a range with a filter and a limit up to its last match, which one change can move to the end.
 - From cluster version 5, every member charges each range to the [entry's budget](bug-1262-unbounded-failing-compares.md) by the tree's count of live keys, and rejects the Txn before any write.
 - That count omits deleted keys, history and the length of keys, which members do not share or would have to scan for. So the member that responds also meters its own work and the
   memory of all results that await their response. Beyond either bound it drops the response and still applies the writes. That holds at every cluster version, and for a repeated request ID.
@@ -17,7 +17,7 @@
 
 **Rejected.** Scanning each range on every member for an exact charge: a lock with many waiters would cost each follower what it costs the member that responds, and a member without history could not do it.
 
-**Cost.** Followers search the tree twice for each range of several keys in a write. A writing Txn with a filtered range of over a million keys is rejected, even with a limit.
+**Cost.** Followers search the tree twice for each range of several keys in a write.
 One range can exceed the local bounds before they end the response. With `--max-txn-ops` above 256, nesting no longer follows that flag.
 
 **Tests.** `TestApplierRejectsExpensiveTxnFromVersion5`, `TestFutureRevisionIsMeasuredAsTheCurrentOne`, `TestRangesOfHistoryFailOnlyTheResponse`, `TestWaitingResultsHoldBoundedItems`,

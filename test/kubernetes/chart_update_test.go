@@ -19,17 +19,34 @@ func TestChartUpdateTakesNoPodThatTheQuorumNeeds(t *testing.T) {
 		r.waitForReadyCount(1)
 		client := r.newClient(r.listReadyAddresses()...)
 		defer client.Close()
-		for endTime := time.Now().Add(12 * time.Second); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
-			_, err := client.Put(harness.NewContext(t), "probe", "value")
-			harness.RequireNoError(t, err)
+		requirePuts := func(duration time.Duration) {
+			for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+				_, err := client.Put(harness.NewContext(t), "probe", "value")
+				harness.RequireNoError(t, err)
+			}
 		}
+		requirePuts(6 * time.Second)
+		// The terminating pod cannot resolve its own name for a while.
+		host := releaseName + "-2." + memberDomain
+		r.mutex.Lock()
+		address := r.addresses[host]
+		r.mutex.Unlock()
+		r.setAddress(host, "")
+		requirePuts(12 * time.Second)
+		r.setAddress(host, address)
 		r.setPendingPrefix("")
 		r.waitForReadyCount(3)
 		r.requireCluster(3)
 	})
 }
 
-func TestChartUninstallsWhileAPodIsDown(t *testing.T) {
+func TestChartUninstallsWhileAPodIsDown(t *testing.T) { testDeletionWhileAPodIsDown(t, "background") }
+
+func TestChartIsDeletedInTheForegroundWhileAPodIsDown(t *testing.T) {
+	testDeletionWhileAPodIsDown(t, "foreground")
+}
+
+func testDeletionWhileAPodIsDown(t *testing.T, cascade string) {
 	runWithControlPlane(t, func(r *release) {
 		r.upgradeChart("--set=replicas=3")
 		r.requireCluster(3)
@@ -37,7 +54,7 @@ func TestChartUninstallsWhileAPodIsDown(t *testing.T) {
 		r.runKubectl("deleted", "delete", "pod", releaseName+"-0", "--force")
 		r.waitForReadyCount(2)
 		// The garbage collector does not run.
-		r.runKubectl("deleted", "delete", "statefulset", releaseName)
+		r.runKubectl("deleted", "delete", "statefulset", releaseName, "--wait=false", "--cascade="+cascade)
 		r.runKubectl("deleted", "delete", "pod", releaseName+"-1", releaseName+"-2", "--timeout=25s")
 	})
 }

@@ -55,7 +55,7 @@ type Options struct {
 	// NewClient returns a client of one endpoint, with the right to change the membership.
 	NewClient func(ctx context.Context, endpoint string) (*clientv3.Client, error)
 	// CheckStop asks the member at endpoint about the stop of the members whose names satisfy isStopping.
-	CheckStop func(ctx context.Context, endpoint string, isStopping func(name string) bool) StopCheck
+	CheckStop func(ctx context.Context, endpoint string, isStopping func(name string) bool) (StopCheck, error)
 }
 
 type pod struct {

@@ -75,6 +75,18 @@ func (r *scaleReader) readReplicaCount(ctx context.Context) (int, error) {
 	return scale.Spec.Replicas, err
 }
 
+// readRemainingCount is readReplicaCount, but 0 during a deletion in the foreground, which the scale does not show.
+func (r *scaleReader) readRemainingCount(ctx context.Context) (int, error) {
+	var set struct {
+		Metadata struct{ DeletionTimestamp string }
+		Spec     struct{ Replicas int }
+	}
+	if err := r.getJSON(ctx, r.setURL, &set); err != nil || set.Metadata.DeletionTimestamp != "" {
+		return 0, err
+	}
+	return set.Spec.Replicas, nil
+}
+
 // listClaims returns the PersistentVolumeClaims of the StatefulSet. Like its controller, it selects them by name,
 // because a claim that was created by hand or from a backup can lack the labels.
 func (r *scaleReader) listClaims(ctx context.Context) ([]claim, error) {

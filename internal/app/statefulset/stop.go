@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// stopTimeout bounds how long a terminating pod waits for a leader, or for its own removal while the quorum does not need it.
+	// stopTimeout bounds how long a terminating pod waits for a leader, for the first status of its member, or for its own removal while the quorum does not need it.
 	stopTimeout = 30 * time.Second
 	// minRedundantVoterCount is the size from which a cluster can serve without one voter.
 	minRedundantVoterCount = 3
@@ -26,8 +26,10 @@ type StopCheck struct {
 // delayStop keeps a terminating pod running while the quorum needs it, because the StatefulSet controller replaces a pod whatever
 // the state of those with lower ordinals. A pod beyond the replica count also waits for its removal. The grace period bounds the wait.
 func (p *pod) delayStop(ctx context.Context) {
+	// check is the latest that the member has answered.
+	check := StopCheck{VoterCount: minRedundantVoterCount}
 	for deadline := time.Now().Add(stopTimeout); ; {
-		replicaCount, scaleErr := p.scale.readReplicaCount(ctx)
+		replicaCount, scaleErr := p.scale.readRemainingCount(ctx)
 		if errors.Is(scaleErr, errInaccessible) || scaleErr == nil && replicaCount == 0 {
 			return
 		}
@@ -36,16 +38,19 @@ func (p *pod) delayStop(ctx context.Context) {
 		if isExcess {
 			removalErr = p.reconcileMembers(ctx, replicaCount)
 		}
-		check := p.CheckStop(ctx, p.clientURL.String(), func(name string) bool {
+		current, checkErr := p.CheckStop(ctx, p.clientURL.String(), func(name string) bool {
 			return name == p.Settings.Name || isExcess && p.parseOrdinal(name) >= replicaCount
 		})
+		if checkErr == nil {
+			check = current
+		}
 		if !isExcess && check.VoterCount < minRedundantVoterCount {
 			return
 		}
 		if check.Err != nil && check.HasLeader {
 			deadline = time.Now().Add(stopTimeout)
 		}
-		err := errors.Join(check.Err, removalErr)
+		err := errors.Join(checkErr, check.Err, removalErr)
 		if err == nil || time.Now().After(deadline) || wait.Sleep(ctx, retryInterval) != nil {
 			return
 		}

@@ -78,7 +78,7 @@ func (t *transaction) chargeComparedKeys(compare *comparison) error {
 	return t.budget.getError()
 }
 
-// chargeRange charges for a range without visiting its keys, which only the member that responds does.
+// chargeRange charges for a range. Unless it has a filter and a limit, only the member that responds visits its keys.
 // The charge is at most what MeasureTxn counts in the same state. responseMeter bounds the rest.
 func (t *transaction) chargeRange(query *rangeQuery) error {
 	isHistorical := query.revision > 0
@@ -86,10 +86,32 @@ func (t *transaction) chargeRange(query *rangeQuery) error {
 		return nil
 	}
 	work := t.countLatest(query.keys)
-	if !isHistorical && !query.hasFilters() && !query.selectsExtremum() {
-		work = min(work, query.getScanLimit()) * (1 + copyWork)
+	switch scanLimit := query.getScanLimit(); {
+	case isHistorical || query.selectsExtremum():
+	case !query.hasFilters():
+		work = min(work, scanLimit) * (1 + copyWork)
+	case scanLimit < work:
+		return t.chargeFilteredKeys(query, scanLimit)
 	}
 	t.budget.charge(work)
+	return t.budget.getError()
+}
+
+// chargeFilteredKeys charges for the live keys up to the last of matchCount matches, which one change can move to the end of the range.
+func (t *transaction) chargeFilteredKeys(query *rangeQuery, matchCount int64) error {
+	err := t.scanKeys(query.keys, t.baseRevision, func(keyID uint32, key []byte) bool {
+		version := t.findLiveVersion(keyID, t.baseRevision)
+		if version == nil {
+			return true
+		}
+		if query.matches(version) {
+			matchCount--
+		}
+		return t.budget.charge(getVisitWork(key)) && matchCount > 0
+	})
+	if err != nil {
+		return err
+	}
 	return t.budget.getError()
 }
 

@@ -171,8 +171,7 @@ func (m *meter) measureRange(request *pb.RangeRequest) Cost {
 			m.work += getVisitWork(key)
 			return !m.isExcessive()
 		})
-	} else if m.isWrite && (query.selectsExtremum() || query.hasFilters() && query.limit > 0 && !query.isCountOnly) {
-		// One change can move the last match of a filter to the end of the range.
+	} else if m.isWrite && query.selectsExtremum() {
 		m.work += x.countLatest(query.keys)
 	}
 	if query.isCountOnly {

@@ -203,3 +203,13 @@ func BenchmarkApplyPutOnLargeLease(b *testing.B) {
 		m.expectError(nil, newPut(fmt.Sprint("a/new", index), 1).WithGuard(guard))
 	}
 }
+
+func TestFilteredRangesWhoseMatchesComeFirstAreAccepted(t *testing.T) {
+	m, operation := newLoadedMachine(t, version.Cluster5), newBudgetRange(&pb.RangeRequest{Limit: 1, MinModRevision: 1})
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("result")}}}
+	request := &pb.TxnRequest{Success: append(slices.Repeat([]*pb.RequestOp{operation}, 110), put)}
+	if cost := m.Store().MeasureTxn(new(mvcc.Scratch), request); cost.ApplierBytes > mvcc.MaxApplierBytes {
+		t.Errorf("the estimate is %+v, expected it to be admitted", cost)
+	}
+	m.expectError(nil, NewTxnCommand(request))
+}
