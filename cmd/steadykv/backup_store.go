@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -63,20 +64,22 @@ func (f *storeFlags) openStore(ctx context.Context, location string) (archive.St
 
 // loadCredentials returns only keys that the operator gave, so that no request goes to an instance metadata service or an identity provider.
 func (f *storeFlags) loadCredentials() (*credentials.Credentials, error) {
-	_, err := (*keyProvider)(f).Retrieve()
-	return credentials.New((*keyProvider)(f)), err
+	getKeys, err := config.WatchFiles("--s3-credentials-file", []string{f.credentialsFile}, slog.Default(), f.readKeys)
+	return credentials.New(keyProvider(getKeys)), err
 }
 
-// keyProvider is a credentials.Provider that reads the file for each request, so that its rotation takes effect.
-type keyProvider storeFlags
+// keyProvider is a credentials.Provider that is called for each request, so that a rotation of the file takes effect.
+type keyProvider func() credentials.Value
 
-func (f *keyProvider) IsExpired() bool { return f.credentialsFile != "" }
+func (keyProvider) IsExpired() bool { return true }
 
-func (f *keyProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
-	return f.Retrieve()
+func (p keyProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
+	return p.Retrieve()
 }
 
-func (f *keyProvider) Retrieve() (credentials.Value, error) {
+func (p keyProvider) Retrieve() (credentials.Value, error) { return p(), nil }
+
+func (f *storeFlags) readKeys() (credentials.Value, error) {
 	keyID, secret, token := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN")
 	if f.credentialsFile != "" {
 		file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, IgnoreContinuation: true}, f.credentialsFile)

@@ -23,7 +23,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"steadykv.example/steadykv/internal/api"
-	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/node/member"
 )
@@ -40,6 +39,8 @@ const (
 // clientFlags has the flags with which a subcommand reaches members. Their
 // names and ETCDCTL_* variables are etcdctl's.
 type clientFlags struct {
+	// getTLS is set by the first loadTLS, so that all clients of a command share one read of a pipe.
+	getTLS                    func() *tls.Config
 	endpoints                 []string
 	caFile, certFile, keyFile string
 	user, password            string
@@ -71,25 +72,17 @@ func (f *clientFlags) registerCredentials(command *cobra.Command) {
 }
 
 func (f *clientFlags) loadTLS() (*tls.Config, error) {
-	clientTLS := &tls.Config{InsecureSkipVerify: f.skipsTLSVerification}
-	if f.caFile != "" {
-		authorities, err := config.ReadAuthorities(f.caFile)
+	if f.getTLS == nil {
+		getTLS, err := f.watchTLSFiles()
 		if err != nil {
-			return nil, fmt.Errorf("--cacert: %w", err)
+			return nil, err
 		}
-		clientTLS.RootCAs = authorities
-	}
-	if f.certFile != "" || f.keyFile != "" {
-		certificate, err := config.ReadKeyPair(f.certFile, f.keyFile)
-		if err != nil {
-			return nil, fmt.Errorf("--cert %q, --key %q: %w", f.certFile, f.keyFile, err)
-		}
-		clientTLS.Certificates = []tls.Certificate{certificate}
+		f.getTLS = getTLS
 	}
 	if len(f.endpoints) == 0 {
 		return nil, errors.New("--endpoints is empty")
 	}
-	return clientTLS, nil
+	return f.getTLS(), nil
 }
 
 func (f *clientFlags) newHTTPClient() (*http.Client, error) {

@@ -36,7 +36,7 @@ func (f *clientFlags) newEtcdClient(ctx context.Context) (*clientv3.Client, erro
 	}
 	// clientv3 uses the scheme of the first endpoint for all.
 	if first := config.Endpoints[0]; strings.HasPrefix(first, "https:") || strings.HasPrefix(first, "unixs:") {
-		config.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(clientTLS), f})}
+		config.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(clientTLS), f.getTLS})}
 	}
 	client, err := clientv3.New(config)
 	if err != nil {
