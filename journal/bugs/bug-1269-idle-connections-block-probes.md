@@ -22,6 +22,8 @@ Each response then also has `Connection: close`, so that busy clients take turns
 
 **Cost.** None while descriptors are free. Otherwise a scrape or probe that takes over 0.5 s can be closed.
 
+Bug 1640 replaced these timeouts with ones that count only the wait for the client.
+
 **What remains.** HTTP/2 clients can still take all descriptors of the client URLs. That is why the metrics URLs have their own.
 
 **Tests.** `server.TestOtherConnectionsToTheMetricsURLBlockNoProbe`, with six kinds of connection on a member and a proxy, and `frontend.TestSilentConnectionGivesItsDescriptorToANewOneAndAGRPCConnectionDoesNot`.

@@ -94,7 +94,7 @@ func (c *HTTPConfig) startServer(listener net.Listener, handler http.Handler) *h
 func trackRequests(next http.Handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		conn := GetHTTPConnection(request)
-		if conn.StartRequest() {
+		if conn.StartRequest(request.ContentLength != 0) {
 			writer.Header().Set("Connection", "close")
 		}
 		defer conn.FinishRequest()

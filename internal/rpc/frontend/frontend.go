@@ -103,7 +103,7 @@ type Frontend struct {
 	// pendingCount is the number of accepted connections that no server has yet.
 	pendingCount                  atomic.Int64
 	handshakeSlots                *handshakeSlots
-	clientEvictor, metricsEvictor idleEvictor
+	clientEvictor, metricsEvictor *idleEvictor
 	// mixedServer and newMixedContext are the arguments of ServeMixedHTTP2, or nil.
 	mixedServer     *grpcserver.Server
 	newMixedContext func(*Connection) context.Context
@@ -134,17 +134,14 @@ func New(config Config) *Frontend {
 		connectionCounts: newConnectionCounts(readNetworkIdentity()),
 		checkLimiter:     rate.NewLimiter(checksPerSecond, unpacedCount),
 		timing:           defaultDrainTiming,
-		clientEvictor:    idleEvictor{idle: evictionQueue{timeout: clientIdleTimeout, backlogTimeout: clientIdleTimeout}},
-		metricsEvictor: idleEvictor{
-			idle:    evictionQueue{timeout: metricsIdleTimeout, backlogTimeout: backlogIdleTimeout},
-			working: evictionQueue{timeout: metricsIdleTimeout, backlogTimeout: metricsIdleTimeout},
-		},
-		httpQueue:      newConnectionQueue(),
-		metricsQueue:   newConnectionQueue(),
-		handshakeSlots: newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
-		warningLimiter: rate.NewLimiter(warningsPerSecond, 10),
-		disconnections: disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
-		connections:    make(map[*Connection]struct{}),
+		clientEvictor:    newClientEvictor(),
+		metricsEvictor:   newMetricsEvictor(),
+		httpQueue:        newConnectionQueue(),
+		metricsQueue:     newConnectionQueue(),
+		handshakeSlots:   newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
+		warningLimiter:   rate.NewLimiter(warningsPerSecond, 10),
+		disconnections:   disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
+		connections:      make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
 	var err error
@@ -236,9 +233,9 @@ func removeStaleSocket(path string) {
 }
 
 func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
-	budget, evictor := f.config.Descriptors.Clients, &f.clientEvictor
+	budget, evictor := f.config.Descriptors.Clients, f.clientEvictor
 	if owner.kind == PortMetrics {
-		budget, evictor = f.config.Descriptors.Monitoring, &f.metricsEvictor
+		budget, evictor = f.config.Descriptors.Monitoring, f.metricsEvictor
 	}
 	for pacer := newConnectionPacer(f.config.IsCongested); ; {
 		// handshakeSlots paces TLS clients. Accepting them at once keeps the kernel's backlog
@@ -310,7 +307,7 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 			return nil
 		}
 		// A held client waits for this server.
-		if err = socket.evictor.moveSocket(socket, nil); err == nil {
+		if err = socket.evictor.setPhase(socket, phaseExempt); err == nil {
 			admitted, err = f.holdConnection(conn)
 		}
 		return err
@@ -334,7 +331,7 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		return err
 	}
 	if isGRPC {
-		if err := socket.evictor.moveSocket(socket, nil); err != nil {
+		if err := socket.evictor.setPhase(socket, phaseExempt); err != nil {
 			return err
 		}
 	}

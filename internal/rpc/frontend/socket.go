@@ -53,7 +53,7 @@ func newSocket(conn net.Conn, budget *admission.Budget, evictor *idleEvictor) (*
 		s.arrivals.initialize(raw)
 	}
 	s.budget.Store(budget)
-	_ = evictor.moveSocket(s, &evictor.idle) // It fails only after Close.
+	_ = evictor.setPhase(s, phaseBeforeRequest) // It fails only after Close.
 	return s, err
 }
 
@@ -139,10 +139,10 @@ func (s *socket) Read(destination []byte) (int, error) {
 		return takeBytes(destination, &s.readAhead), nil
 	}
 	if s.handshake == nil {
-		return s.Conn.Read(destination)
+		return s.readFromClient(destination)
 	}
 	s.handshake.releaseSlot()
-	length, err := s.Conn.Read(destination)
+	length, err := s.readFromClient(destination)
 	if err == nil {
 		if err := s.handshake.acquireSlot(); err != nil {
 			return 0, err
@@ -155,7 +155,7 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.handshake != nil {
 		s.handshake.releaseSlot()
 	}
-	length, err := s.Conn.Write(data)
+	length, err := s.writeToClient(data)
 	s.writtenBytes.Add(int64(length))
 	return length, err
 }
