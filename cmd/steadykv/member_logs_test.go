@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -27,16 +28,26 @@ func TestOnlyAnUnlistedVoterOfTheClusterCounts(t *testing.T) {
 	}{
 		"cut-off voter":   {voter, "follower", end},
 		"former learner":  {voter, "learner", end},
-		"learner":         {newStatusHandler(member.Status{ID: 2, ClusterID: 7, DiskLogEnd: &raft.LogEnd{}}), "learner", raft.LogEnd{}},
+		"learner":         {newStatusHandler(member.Status{ID: 2, ClusterID: 7, DiskLogEnd: &end}), "learner", raft.LogEnd{}},
 		"another cluster": {newStatusHandler(member.Status{ID: 2, ClusterID: 8, LogEnd: end}), "follower", raft.LogEnd{}},
 		"another program": {http.NotFoundHandler(), "follower", raft.LogEnd{}},
 	} {
 		server := httptest.NewServer(test.handler)
 		responses := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Role: test.role, ClientURLs: []string{server.URL}}}}}}
-		longest, err := findLongestLog(new(acceptOptions).findUnlistedMembers(t.Context(), server.Client(), responses), voterLog{})
+		unlisted := new(acceptOptions).findUnlistedMembers(t.Context(), server.Client(), responses)
 		server.Close()
-		if err != nil || longest.LogEnd != test.expected {
+		// A learner's log never becomes the longest. If no voter has its end, it forbids the recovery.
+		longest, err := findLongestLog(unlisted, voterLog{})
+		hasExpectedError := err == nil
+		if name == "learner" {
+			hasExpectedError = err != nil && strings.Contains(err.Error(), "the log of the learner")
+		}
+		if !hasExpectedError || longest.LogEnd != test.expected {
 			t.Errorf("%s: the longest log is %+v with error %v, expected %+v", name, longest, err, test.expected)
+		}
+		listedVoter := voterLog{end, "listed"}
+		if longest, err := findLongestLog(unlisted, listedVoter); err != nil || longest != listedVoter {
+			t.Errorf("%s: beside a voter with the same log end, the longest log is %+v with error %v, expected %+v", name, longest, err, listedVoter)
 		}
 	}
 }
@@ -63,7 +74,12 @@ func TestTimeoutOnReusedConnectionIsNoStoppedMember(t *testing.T) {
 	flags, client := clientFlags{endpoints: []string{server.URL}}, server.Client()
 	flags.requestAll(t.Context(), client, http.MethodGet, "/")
 	client.Timeout = 2 * time.Second
-	if response := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]; response.isUnreachable || response.isOtherProgram || response.Status != nil {
+	response := flags.requestAll(t.Context(), client, http.MethodGet, "/")[0]
+	hasTimedOut := strings.Contains(response.Error, "Client.Timeout exceeded") || strings.Contains(response.Error, context.DeadlineExceeded.Error())
+	if !hasTimedOut || response.isUnreachable || response.isOtherProgram || response.Status != nil {
 		t.Errorf("the answer is %+v, expected a timeout of a reachable member", response)
+	}
+	if _, err := findLongestLog([]endpointStatus{response}, voterLog{}); err == nil || !strings.Contains(err.Error(), "is unknown") {
+		t.Errorf("the error is %v, expected an unknown log", err)
 	}
 }
