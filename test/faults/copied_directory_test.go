@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -196,8 +197,8 @@ func TestMembersWithWildcardListenersAndHostNamesRestart(t *testing.T) {
 	requireKey(t, cluster, "kept", cluster.Members...)
 }
 
-// forwardSessions passes the connections of listener to address, and closes those that begin with a query.
-func forwardSessions(listener net.Listener, address string) {
+// forwardConnections passes the connections of listener to address. It closes those that begin with a query, unless admitQuery returns true.
+func forwardConnections(listener net.Listener, address string, admitQuery func() bool) {
 	const purposeOffset, purposeQuery = 5, 255
 	for {
 		accepted, err := listener.Accept()
@@ -207,7 +208,7 @@ func forwardSessions(listener net.Listener, address string) {
 		go func() {
 			defer accepted.Close()
 			header := make([]byte, purposeOffset+1)
-			if _, err := io.ReadFull(accepted, header); err != nil || header[purposeOffset] == purposeQuery {
+			if _, err := io.ReadFull(accepted, header); err != nil || header[purposeOffset] == purposeQuery && !admitQuery() {
 				return
 			}
 			dialed, err := net.Dial("tcp", address)
@@ -230,11 +231,41 @@ func TestMemberThatCannotQueryItsOwnURLJoinsAfterDialOfPeer(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	harness.RequireNoError(t, err)
 	defer listener.Close()
-	go forwardSessions(listener, strings.TrimPrefix(mapped.PeerURL, "http://"))
+	go forwardConnections(listener, strings.TrimPrefix(mapped.PeerURL, "http://"), func() bool { return false })
 	updatePeerURL(t, cluster, cluster.GetMemberID(mapped), "http://"+listener.Addr().String(), mapped)
 	mapped.Kill()
 	cluster.DeleteMarkers(mapped)
 	putKey(t, cluster, "kept", cluster.ListOthers(mapped)...)
 	cluster.StartMembers(mapped)
 	requireKey(t, cluster, "kept", mapped)
+}
+
+// The member answers its own query of the first new URL after the second update.
+func TestMemberKeepsRunningAfterTwoQuickUpdates(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	updated := cluster.ListOthers(cluster.WaitForLeader())[0]
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	harness.RequireNoError(t, err)
+	defer listener.Close()
+	var hasQuery atomic.Bool
+	queryHold, releaseQuery := context.WithCancel(t.Context())
+	defer releaseQuery()
+	go forwardConnections(listener, strings.TrimPrefix(updated.PeerURL, "http://"), func() bool {
+		hasQuery.Store(true)
+		<-queryHold.Done()
+		return true
+	})
+	id := cluster.GetMemberID(updated)
+	// The peers send queries too when they begin to serve.
+	time.Sleep(2 * time.Second)
+	updatePeerURL(t, cluster, id, "http://"+listener.Addr().String(), updated)
+	harness.WaitUntil(t, "the member queries its new URL", hasQuery.Load)
+	updatePeerURL(t, cluster, id, strings.Replace(updated.PeerURL, "127.0.0.1", "localhost", 1), updated)
+	releaseQuery()
+	time.Sleep(2 * time.Second)
+	if !updated.IsRunning() {
+		t.Fatalf("the member has exited: %s", updated.ReadLogTail(512))
+	}
+	putKey(t, cluster, "kept", updated)
 }

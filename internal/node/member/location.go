@@ -100,7 +100,8 @@ func (g *locationGuard) monitorLocation(ctx context.Context) error {
 			g.updateLocation(response)
 			return g.confirmLocation()
 		}))
-		if g.confirmLocation() {
+		// If the listed URLs have changed meanwhile, a response from the queried ones can be this process's own.
+		if currentURLs, _ := g.getLocation(); g.confirmLocation() || hasStartedSessions && !slices.Equal(currentURLs, listedURLs) {
 			continue
 		}
 		isThisMember := func(response formation.Identity) bool {
