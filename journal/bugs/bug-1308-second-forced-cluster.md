@@ -8,3 +8,5 @@
   and which starts first after a power loss. That one would replace a working cluster, and lose the writes that only the others have.
 - **Test.** `backup.TestStatusNamesFileThatPreventsSecondForcedCluster`, and the end of `TestForcedClusterServesGrowsAndIgnoresLeftoverFlag`.
 - **Scripts.** The testers' scripts follow the former procedure, so they still fail. Their controls, which have the restart, hold.
+- **Open.** Acting again after a graceful stop without a quorum is unsafe too. A member with a leftover flag that is restarted while it is cut off has that history, and would split a cluster that has a quorum.
+  `backup.TestSecondForceActsWithoutStartWithoutFlagInBetween` is the expected failure.

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -44,5 +45,34 @@ func TestRestoredMembersAtNewPeerURLsStopAfterReturnToOldCluster(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	if restored[1].IsRunning() && restored[1].WaitReady(harness.NewContext(t)) == nil {
 		t.Fatalf("%s serves beside the old cluster", restored[1].Name)
+	}
+}
+
+// The member has the files and arguments of one whose flag was left in its unit file, and which restarts while it reaches no peer.
+func TestSecondForceActsWithoutStartWithoutFlagInBetween(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1308, "the second --force-new-cluster has no effect")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 2})
+	forced, lost := cluster.Members[0], cluster.Members[1]
+	cluster.Kill()
+	addForceFlag(forced)
+	cluster.StartMembers(forced)
+	_, err := cluster.NewClient(forced).MemberAdd(harness.NewContext(t), []string{lost.PeerURL})
+	harness.RequireNoError(t, err)
+	harness.RequireNoError(t, lost.Erase())
+	lost.InitialClusterState = "existing"
+	cluster.StartMembers(lost)
+	harness.WaitUntil(t, "the added member is a voter", func() bool {
+		response, err := cluster.NewClient(forced).MemberList(harness.NewContext(t))
+		return err == nil && !response.Members[0].IsLearner && !response.Members[1].IsLearner
+	})
+	putOnAll(t, cluster, "kept")
+	lost.Kill()
+	harness.RequireNoError(t, forced.Terminate(harness.Timeout))
+	startMembers(t, forced)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if forced.WaitReady(ctx) != nil {
+		t.Error("the second --force-new-cluster has no effect")
 	}
 }
