@@ -3,8 +3,10 @@ package backup_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -46,5 +48,22 @@ func TestRestoreStopsClusterWhoseMembershipChangedAfterBackup(t *testing.T) {
 			requireRejectedStart(t, cluster, replacedText, others...)
 			requireServing(t, cluster, changed)
 		})
+	}
+}
+
+// The resumed members have the files and messages of a production beside a drill whose backup lacks the common peer URL.
+func TestRestoreAtURLThatItsBackupLacksStopsPausedCluster(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1204, "the replaced cluster has acknowledged a write")
+	earlier, restored := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewCluster(t, harness.Options{})
+	restoreMembers(t, saveSnapshot(t, earlier), restored.Members)
+	addAbsentLearner(t, earlier, earlier.Members[0], restored.Members[0].PeerURL)
+	putOnAll(t, earlier, "lost")
+	resume := pauseMembers(t, earlier.Members...)
+	restored.StartMembers(restored.Members...)
+	resume()
+	time.Sleep(5 * time.Second)
+	if acceptsWrite(t, earlier, earlier.Members[0]) {
+		t.Error("the replaced cluster has acknowledged a write")
 	}
 }

@@ -127,3 +127,25 @@ func TestStatusNamesFileThatPreventsSecondForcedCluster(t *testing.T) {
 	cluster.StartMembers(forced)
 	requireKeys(t, cluster.NewClient(forced), "kept")
 }
+
+// The flags of the forced member list only itself, so only its former membership names the other one.
+func TestForcedMemberAtNewURLWaitsForLaterLog(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	forced, later := cluster.Members[0], cluster.Members[1]
+	putOnAll(t, cluster, "kept")
+	forced.Kill()
+	putOnAll(t, cluster, "later")
+	cluster.Kill()
+	startMembers(t, later)
+	waitForLogEnds(t, later)
+	spare, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	forced.PeerURL, forced.InitialCluster = spare.PeerURL, forced.Name+"="+spare.PeerURL
+	addForceFlag(forced)
+	startMembers(t, forced)
+	waitForStatusError(t, cluster, forced, fmt.Sprintf("the log of member %q ends at", later.Name))
+	later.Kill()
+	cluster.WaitForMembers(forced)
+	requireKeys(t, cluster.NewClient(forced), "kept")
+}

@@ -13,7 +13,7 @@ import (
 // Before it forms (CheckPredecessors):
 //
 //	The earlier cluster                          The restored member
-//	serves                                       stops, once that has lasted for some seconds
+//	serves                                       stops (ServingReports)
 //	runs a majority of its voters                waits
 //	runs fewer, or is unreachable                forms its cluster
 //
@@ -25,6 +25,9 @@ import (
 //	serves                     serves                           the earlier
 //	served since before it     has one member                   the later
 //
+// A restore cannot find, and so cannot check, a cluster whose common peer URL its backup lacks. isRestoredAtListedURL
+// therefore stops only a member that is starting, and only while no member of its cluster reports that it serves.
+//
 // Invariants:
 //
 //   - Replaces is antisymmetric, so two clusters never stop each other.
@@ -33,10 +36,13 @@ import (
 
 // Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
 func (i Identity) Replaces(other Identity) bool {
+	isMember := func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil }
+	return i.isLaterThan(other) && slices.ContainsFunc(i.Succession.Replaced, isMember)
+}
+
+// isLaterThan orders two different, formed clusters. It is false for any other pair.
+func (i Identity) isLaterThan(other Identity) bool {
 	if !i.IsFormed || !other.IsFormed || i.ClusterID == other.ClusterID {
-		return false
-	}
-	if !i.hasTakenURLOf(other) {
 		return false
 	}
 	// A generation is random, so a cluster that knows one is later, whatever the clocks were.
@@ -47,12 +53,14 @@ func (i Identity) Replaces(other Identity) bool {
 	return i.Succession.Epoch > other.Succession.Epoch
 }
 
-// hasTakenURLOf reports whether i's cluster was restored or reinstated at a peer URL of other's.
-// A restore does not know the members that were added or moved after its backup, so other's own record of that URL counts too.
-func (i Identity) hasTakenURLOf(other Identity) bool {
-	isMember := func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil }
-	return slices.ContainsFunc(i.Succession.Replaced, isMember) ||
-		i.StateDigest != 0 && other.URLListings.listedBefore(cmp.Or(i.FirstConfiguration, i.Position.Configuration), i.Succession.Epoch)
+// isRestoredAtListedURL reports whether i's cluster was restored at a peer URL that other's had listed before, and has not served beside it.
+// That covers the members that were added or moved after the backup, whose IDs i lacks.
+func (i Identity) isRestoredAtListedURL(other Identity) bool {
+	return i.StateDigest != 0 && i.isLaterThan(other) && other.URLListings.listedBefore(i.getInitialMembers(), i.Succession.Epoch)
+}
+
+func (i Identity) getInitialMembers() *raft.Configuration {
+	return cmp.Or(i.FirstConfiguration, i.Position.Configuration)
 }
 
 func (i Identity) knowsGeneration(other Identity) bool {
@@ -117,7 +125,8 @@ func (s Survey) FindReplacement() *Identity {
 	}
 	for _, other := range s.Responses {
 		displaced := FindByPeerURLs(cluster.Position.Configuration, other.getPeerURLs())
-		if !other.Replaces(cluster) || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
+		isReplacement := other.Replaces(cluster) || s.IsStarting && !isServing && other.isRestoredAtListedURL(cluster)
+		if !isReplacement || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
 			continue
 		}
 		switch {
@@ -128,6 +137,16 @@ func (s Survey) FindReplacement() *Identity {
 		}
 	}
 	return nil
+}
+
+// RenewListings returns listings, which are Own's, after it has served beside the clusters of Responses. None of those then stops it by a listing.
+func (s Survey) RenewListings(listings URLListings) URLListings {
+	for _, other := range s.Responses {
+		if s.Own.IsServing && other.isRestoredAtListedURL(s.Own) {
+			listings = listings.renew(other)
+		}
+	}
+	return listings
 }
 
 // PlanReinstatement returns the succession with which i's cluster would replace other's.
@@ -196,8 +215,8 @@ type Predecessors struct {
 	Loading []Peer
 }
 
-// CheckPredecessors returns a serving member for which Own must stop, or else the majority for which it must wait.
-func CheckPredecessors(found Predecessors) (serving *Identity, majority []Peer) {
+// CheckPredecessors returns the members that report that they serve, or else the majority for which Own must wait.
+func CheckPredecessors(found Predecessors) (serving []Identity, majority []Peer) {
 	initialMembers, running := found.Own.Position.Configuration, slices.Clone(found.Loading)
 	for _, response := range found.Running {
 		// Every initial member has answered since any dial from its peer URL.
@@ -205,9 +224,12 @@ func CheckPredecessors(found Predecessors) (serving *Identity, majority []Peer) 
 			continue
 		}
 		if response.IsServing {
-			return &response, nil
+			serving = append(serving, response)
 		}
 		running = append(running, Peer{PeerURLs: response.getPeerURLs()})
+	}
+	if serving != nil {
+		return serving, nil
 	}
 	for _, cluster := range slices.Concat(found.Running, found.Recorded) {
 		configuration := cluster.Position.Configuration

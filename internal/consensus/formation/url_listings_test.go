@@ -13,8 +13,8 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		isRestored, isReplaced bool
 	}{
 		"listed before the restore": {-time.Minute, -time.Minute, true, true},
-		"only a peer knew in time":  {time.Minute, -time.Minute, true, true},
-		"only this member knew":     {-time.Minute, time.Minute, true, true},
+		"a peer missed a removal":   {time.Minute, -time.Minute, true, false},
+		"this member missed it":     {-time.Minute, time.Minute, true, false},
 		"listed after the restore":  {time.Minute, time.Minute, true, false},
 		"new, empty cluster":        {-time.Minute, -time.Minute, false, false},
 	} {
@@ -28,10 +28,22 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		}
 		later := createCluster(t, listPeers(1), 2, test.isRestored, nil, restoreTime)[0]
 		later.URLListings = later.URLListings.Update(later.Position.Configuration, restoreTime)
-		if isReplaced := (Survey{Own: own, Responses: []Identity{peer, later}}).FindReplacement() != nil; isReplaced != test.isReplaced {
-			t.Errorf("%s: the earlier cluster stops: %t, expected %t", name, isReplaced, test.isReplaced)
+		later.IsServing = true
+		checkStop := func(state string, own, peer Identity, isStarting, expected bool) {
+			if isReplaced := (Survey{Own: own, Responses: []Identity{peer, later}, IsStarting: isStarting}).FindReplacement() != nil; isReplaced != expected {
+				t.Errorf("%s, %s: the earlier cluster stops: %t, expected %t", name, state, isReplaced, expected)
+			}
 		}
-		if own.Replaces(later) {
+		servingPeer, renewedPeer := peer, peer
+		servingPeer.IsServing = true
+		renewedPeer.URLListings = Survey{Own: servingPeer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
+		peer.URLListings = Survey{Own: peer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
+		checkStop("starting", own, peer, true, test.isReplaced)
+		checkStop("starting beside a serving peer", own, servingPeer, true, false)
+		checkStop("starting beside a peer that has served since", own, renewedPeer, true, false)
+		checkStop("running without a leader", own, peer, false, false)
+		checkStop("running beside a serving peer", own, servingPeer, false, false)
+		if own.Replaces(later) || own.isRestoredAtListedURL(later) {
 			t.Errorf("%s: the earlier cluster replaces the later one", name)
 		}
 	}

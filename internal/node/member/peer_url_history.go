@@ -41,8 +41,18 @@ func (h *peerURLHistory) addMembers(configuration *raft.Configuration) {
 		}
 	}
 	h.peerURLs = h.peerURLs[max(0, len(h.peerURLs)-maxHistoryURLs):]
-	if updated := h.listings.Update(configuration, time.Now()); !maps.Equal(updated, h.listings) {
-		h.listings = updated
+	h.setListingsLocked(h.listings.Update(configuration, time.Now()))
+}
+
+func (h *peerURLHistory) renewListings(survey formation.Survey) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.setListingsLocked(survey.RenewListings(h.listings))
+}
+
+func (h *peerURLHistory) setListingsLocked(listings formation.URLListings) {
+	if !maps.Equal(listings, h.listings) {
+		h.listings = listings
 		wait.Notify(h.changed)
 	}
 }

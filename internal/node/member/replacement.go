@@ -155,6 +155,7 @@ func (n *node) detectReplacement(ctx context.Context) error {
 		survey.Responses, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
 		survey.Own = *n.member.describeSelf()
 		_, survey.ConnectedIDs = n.listUnconnectedPeers()
+		n.network.history.renewListings(survey)
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {
 			return n.stopAsReplaced(survey.Own, *replacement)
 		}

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -19,8 +18,7 @@ const (
 	dialerLifetime = 1200 * time.Millisecond
 	// maxGateDialers bounds restoreGate.dialers.
 	maxGateDialers = 64
-	// A member reports that it serves for a while after it has lost its leader or has resumed. Only a report
-	// that lasts for minServingReportDuration, and for servingReportTimeouts election timeouts, stops a restored member.
+	// formation.ServingReports.Timeout is the longer of minServingReportDuration and servingReportTimeouts election timeouts.
 	minServingReportDuration = 5 * time.Second
 	servingReportTimeouts    = 5
 )
@@ -35,9 +33,8 @@ type restoreGate struct {
 	recorded, running []formation.Identity
 	dialers           map[uint64]recentDialer
 	// isOpen saves the queries of unreachable machines while the initial members finish their agreement.
-	isOpen bool
-	// servingSince is the first of the consecutive checks in which a member of the earlier cluster has reported that it serves, or zero.
-	servingSince time.Time
+	isOpen  bool
+	reports formation.ServingReports
 }
 
 type recentDialer struct {
@@ -53,7 +50,8 @@ func (m *Member) describeBackup() formation.Identity {
 func (m *Member) newRestoreGate(store *storage.Storage) restoreGate {
 	record, _ := m.hostRecords.readMembershipRecord()
 	recorded := slices.DeleteFunc([]formation.Identity{record.Identity, m.describeBackup()}, func(cluster formation.Identity) bool { return cluster.Position.Configuration == nil })
-	return restoreGate{member: m, store: store, recorded: recorded, dialers: map[uint64]recentDialer{}}
+	reports := formation.ServingReports{Timeout: max(minServingReportDuration, servingReportTimeouts*m.config.ElectionTimeout)}
+	return restoreGate{member: m, store: store, recorded: recorded, dialers: map[uint64]recentDialer{}, reports: reports}
 }
 
 // listEarlierClusters returns every description of another cluster that the gate has.
@@ -81,8 +79,7 @@ func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
 // initial members run, so that the members of a cluster can be restored one after the other.
 func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitialMembers bool) (waitReason, conflict error) {
 	m, dialers := g.member, g.takeDialers()
-	servingSince := g.servingSince
-	g.isOpen, g.servingSince = g.isOpen && hasEnoughInitialMembers, time.Time{}
+	g.isOpen = g.isOpen && hasEnoughInitialMembers
 	if g.isOpen || !hasEnoughInitialMembers {
 		return nil, nil
 	}
@@ -108,30 +105,31 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 		g.running = found.Running
 	}
 	serving, majority := formation.CheckPredecessors(found)
-	if serving != nil {
-		g.servingSince = cmp.Or(servingSince, time.Now())
-		if time.Since(g.servingSince) < max(minServingReportDuration, servingReportTimeouts*m.config.ElectionTimeout) {
-			return fmt.Errorf("member %q of the earlier cluster serves, or has not yet noticed the loss of its leader", serving.Name), nil
+	hasPausedPeer := slices.ContainsFunc(results, func(result queryResult) bool { return errors.Is(result.err, transport.ErrNoResponse) })
+	g.reports.Update(found.Running, serving, hasPausedPeer, time.Now())
+	if sender, isFinal := g.reports.FindSender(time.Now()); sender != nil {
+		if !isFinal {
+			return fmt.Errorf("member %q of the earlier cluster serves, or has not yet noticed the loss of its leader", sender.Name), nil
 		}
 		// Otherwise the next outage of that cluster would let this member replace it.
-		return nil, m.recordConflict(g.store, describeServingPredecessor(*serving), formation.Succession{})
+		return nil, m.recordConflict(g.store, describeServingPredecessor(*sender), formation.Succession{})
 	}
 	if majority != nil {
 		return fmt.Errorf("this restore replaces a cluster of which a majority still runs; stop %s", formatPeers(majority)), nil
 	}
-	waitReason, conflict = g.checkRemainingMembers(results)
+	waitReason, conflict = g.checkRemainingMembers(own, results)
 	g.isOpen = waitReason == nil && conflict == nil
 	return waitReason, conflict
 }
 
 // checkRemainingMembers is the part of checkPredecessors for --force-new-cluster.
-func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, conflict error) {
+func (g *restoreGate) checkRemainingMembers(own formation.Identity, results []queryResult) (waitReason, conflict error) {
 	forced := g.member.lineage.current.Load().Forced
 	if forced.ClusterID == 0 {
 		return nil, nil
 	}
 	var stopped []formation.Peer
-	for _, result := range results {
+	for _, result := range slices.Concat(results, g.queryOtherFormerPeers(own, results)) {
 		switch {
 		case result.err == nil:
 			isFinal, err := forced.CheckRemainingMember(result.response)
@@ -140,6 +138,7 @@ func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, 
 			}
 			waitReason = errors.Join(waitReason, err)
 		case errors.Is(result.err, transport.RejectionUnavailable), errors.Is(result.err, transport.ErrNoResponse):
+			g.reports.HasAwaitedMember = true
 			waitReason = errors.Join(waitReason, fmt.Errorf("the log of %s is unknown, because that member is loading or paused; "+
 				"let it start, or stop it, which loses the writes that only it has", formatPeers([]formation.Peer{result.peer})))
 		default:
@@ -150,6 +149,20 @@ func (g *restoreGate) checkRemainingMembers(results []queryResult) (waitReason, 
 		g.member.config.Logger.Warn("the new cluster lacks the writes that only these members have, which do not answer", "members", formatPeers(stopped))
 	}
 	return waitReason, nil
+}
+
+// queryOtherFormerPeers asks the members of the earlier cluster that results lacks, which are all if the forced member has a new peer URL.
+// It returns nil if one of them serves, because the forced member is then a copy for a drill.
+func (g *restoreGate) queryOtherFormerPeers(own formation.Identity, results []queryResult) []queryResult {
+	peers := slices.DeleteFunc(formation.ListPredecessorPeers(own, nil, g.member.describeBackup().ListPeers()), func(peer formation.Peer) bool {
+		return slices.ContainsFunc(results, func(result queryResult) bool { return slices.Equal(result.peer.PeerURLs, peer.PeerURLs) })
+	})
+	isServing := func(response formation.Identity) bool { return response.IsServing }
+	otherResults := g.member.querier.queryEach(g.member.ctx, peers, isServing)
+	if responses, _ := splitResults(otherResults); slices.ContainsFunc(responses, isServing) {
+		return nil
+	}
+	return otherResults
 }
 
 func describeServingPredecessor(serving formation.Identity) string {

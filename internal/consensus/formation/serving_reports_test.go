@@ -1,0 +1,41 @@
+package formation
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyItsSenderWithdrawsProvisionalReport(t *testing.T) {
+	const timeout = 5 * time.Second
+	members := createCluster(t, listPeers(3), 1, false, nil, formationTime)
+	voter, otherVoter, learner := members[:1], members[1:2], members[2:]
+	learner[0].Position.Configuration.FindMember(learner[0].ID).IsLearner = true
+	// serving reports first. One second later, laterRunning answers, and of it laterServing reports.
+	for name, test := range map[string]struct {
+		serving, laterRunning, laterServing []Identity
+		hasAwaitedMember, hasPausedPeer     bool
+		stopsAtOnce, stopsAtTimeout         bool
+	}{
+		"voter":                        {serving: voter, stopsAtOnce: true},
+		"learner and voter":            {serving: []Identity{learner[0], voter[0]}, stopsAtOnce: true},
+		"learner keeps serving":        {serving: learner, laterRunning: learner, laterServing: learner, stopsAtTimeout: true},
+		"learner becomes unreachable":  {serving: learner, stopsAtTimeout: true},
+		"learner withdraws":            {serving: learner, laterRunning: learner},
+		"learner withdraws in a pause": {serving: learner, laterRunning: learner, hasPausedPeer: true, stopsAtTimeout: true},
+		"resumed voter withdraws":      {serving: voter, laterRunning: voter, hasAwaitedMember: true},
+		"another voter lacks a leader": {serving: voter, laterRunning: otherVoter, hasAwaitedMember: true, stopsAtTimeout: true},
+	} {
+		reports := ServingReports{Timeout: timeout, HasAwaitedMember: test.hasAwaitedMember}
+		reports.Update(test.serving, test.serving, false, formationTime)
+		if sender, isFinal := reports.FindSender(formationTime); sender == nil || isFinal != test.stopsAtOnce {
+			t.Errorf("%s: waits: %t, stops at once: %t, expected true and %t", name, sender != nil, isFinal, test.stopsAtOnce)
+		}
+		if test.stopsAtOnce {
+			continue
+		}
+		reports.Update(test.laterRunning, test.laterServing, test.hasPausedPeer, formationTime.Add(time.Second))
+		if sender, isFinal := reports.FindSender(formationTime.Add(timeout)); (sender != nil) != test.stopsAtTimeout || isFinal != test.stopsAtTimeout {
+			t.Errorf("%s: has a report: %t, stops at the timeout: %t, expected %t", name, sender != nil, isFinal, test.stopsAtTimeout)
+		}
+	}
+}

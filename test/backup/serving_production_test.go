@@ -1,0 +1,70 @@
+package backup_test
+
+import (
+	"strings"
+	"testing"
+
+	"steadykv.example/steadykv/test/harness"
+)
+
+// addAbsentLearner adds a learner at peerURL to the cluster of voter, and starts no process for it.
+func addAbsentLearner(t *testing.T, cluster *harness.Cluster, voter *harness.Member, peerURL string) {
+	t.Helper()
+	client := cluster.NewClient(voter)
+	harness.WaitUntil(t, "the learner is added", func() bool {
+		_, err := client.MemberAddAsLearner(harness.NewContext(t), []string{peerURL})
+		return err == nil
+	})
+}
+
+// The initial members that form the drill get no dial from production, and their backup lacks the third one's peer URL.
+func TestDrillAtURLThatItsBackupLacksDoesNotStopProduction(t *testing.T) {
+	t.Parallel()
+	options := harness.Options{MemberCount: 3}
+	production, drill := harness.StartCluster(t, options), harness.NewCluster(t, options)
+	restoreMembers(t, saveSnapshot(t, production), drill.Members)
+	addAbsentLearner(t, production, production.Members[0], drill.Members[0].PeerURL)
+	drill.StartMembers(drill.Members[1:]...)
+	drill.StartMembers(drill.Members[0])
+	requireServing(t, production, production.Members...)
+	production.Kill()
+	production.StartMembers(production.Members...)
+	requireServing(t, production, production.Members...)
+}
+
+// The returning voter has missed the removal of the peer URL, and its addition after the restore.
+func TestReturningVoterDoesNotStopProductionBesideDrill(t *testing.T) {
+	t.Parallel()
+	options := harness.Options{MemberCount: 3}
+	production, drill := harness.StartCluster(t, options), harness.NewCluster(t, options)
+	restoreMembers(t, saveSnapshot(t, production), drill.Members)
+	returning, peerURL := production.Members[2], drill.Members[0].PeerURL
+	production.MoveLeader(production.Members[0])
+	client := production.NewClient(production.Members[0])
+	added, err := client.MemberAddAsLearner(harness.NewContext(t), []string{peerURL})
+	harness.RequireNoError(t, err)
+	putOnAll(t, production, "listed")
+	harness.RequireNoError(t, returning.Terminate(harness.Timeout))
+	_, err = client.MemberRemove(harness.NewContext(t), added.Member.ID)
+	harness.RequireNoError(t, err)
+	drill.StartMembers(drill.Members...)
+	addAbsentLearner(t, production, production.Members[0], peerURL)
+	production.StartMembers(returning)
+	requireServing(t, production, production.Members...)
+}
+
+func TestMistakenRestoreDoesNotReplaceProductionThatPausesAfterItsReport(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	path, restored := saveSnapshot(t, cluster), cluster.ListOthers(cluster.WaitForLeader())[0]
+	production := cluster.ListOthers(restored)
+	restoreAsCluster(t, path, restored)
+	startMembers(t, restored)
+	harness.WaitUntil(t, "the restored member has a report of serving", func() bool {
+		return !restored.IsRunning() || strings.Contains(strings.Join(cluster.ReadStatus(restored).Errors, "\n"), "of the earlier cluster serves")
+	})
+	resume := pauseMembers(t, production...)
+	waitForExit(t, cluster, mistakeText, restored)
+	resume()
+	requireServing(t, cluster, production...)
+}
