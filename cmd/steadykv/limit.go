@@ -136,7 +136,7 @@ type quantityFlag struct {
 	field    **int64
 }
 
-var fractionalBytesPattern = regexp.MustCompile(`\.\d*\s*[Bb]?\s*$`)
+var fractionalBytesPattern = regexp.MustCompile(`\.\d*[\s\pZ\x85]*[Bb]?[\s\pZ\x85]*$`)
 
 func isByteQuantity(quantity limit.Quantity) bool {
 	return quantity == limit.Bytes || quantity == limit.WriteByteRate

@@ -35,8 +35,8 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 				flags.endpoints = []string{endpoint}
 				return flags.newEtcdClient(ctx)
 			}
-			checkStop := func(ctx context.Context, endpoint string, isStopping func(string) bool) (statefulset.StopCheck, error) {
-				flags.endpoints = []string{endpoint}
+			checkStop := func(ctx context.Context, endpoints []string, isStopping func(string) bool) (statefulset.StopCheck, error) {
+				flags.endpoints = endpoints
 				return checkPodStop(ctx, &flags, isStopping)
 			}
 			return runServer(command.Context(), settings, func(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(string)) error {
@@ -50,7 +50,8 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 	return command
 }
 
-// checkPodStop is `member can-stop` by the status of the pod's own member, which is the only endpoint of flags.
+// checkPodStop is `member can-stop` for the pod whose member is the first endpoint of flags.
+// One of its links may be what makes a peer look faulty, so the status of any other member suffices too.
 func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name string) bool) (check statefulset.StopCheck, _ error) {
 	client, err := flags.newHTTPClient()
 	if err != nil {
@@ -58,6 +59,8 @@ func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name 
 	}
 	defer client.CloseIdleConnections()
 	_ = wait.Sleep(ctx, inactivityDelay) // The request fails if ctx has ended.
+	otherEndpoints := flags.endpoints[1:]
+	flags.endpoints = flags.endpoints[:1]
 	response := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)[0]
 	view := response.Status
 	if view == nil {
@@ -76,6 +79,17 @@ func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name 
 		}
 	}
 	check.HasLeader = view.Leader != 0
-	_, check.Err = checkStop(view, stopped)
+	if _, check.Err = checkStop(view, stopped); check.Err == nil {
+		return check, nil
+	}
+	flags.endpoints = otherEndpoints
+	for _, other := range flags.requestAll(ctx, client, http.MethodGet, api.StatusPath) {
+		if other.Status == nil || other.Status.ClusterID != view.ClusterID || isStopping(other.Status.Name) {
+			continue
+		}
+		if _, err := checkStop(other.Status, stopped); err == nil {
+			check.Err = nil
+		}
+	}
 	return check, nil
 }

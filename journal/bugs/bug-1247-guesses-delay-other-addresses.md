@@ -4,5 +4,5 @@
 - **Cause.** Guesses are counted for each user and address, so none of these was throttled. Within a priority, the queue for bcrypt was in order of arrival.
 - **Fix.** Within a priority, the queue serves the source hosts in round robin. A login waits for at most two computations of each other host, whatever those present.
   A count of guesses for each address was rejected: a fleet behind a proxy or NAT with old passwords would throttle all its users. One position for each address would limit such a fleet to one slot.
-- **Cost.** An insertion passes the waiters of later rounds, under the queue's mutex. Remembered passwords do not queue. Clients behind one proxy share its turn.
+- **Cost.** Remembered passwords do not queue. Clients behind one proxy share its turn.
 - **Tests.** `auth.TestWrongPasswordsOfManyUsersDoNotDelayAnotherAddress` and `auth.TestSequentialCallersDoNotStarveAnAddressWithManyCalls`.

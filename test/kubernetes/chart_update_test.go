@@ -1,6 +1,8 @@
 package kubernetes
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,5 +58,19 @@ func testDeletionWhileAPodIsDown(t *testing.T, cascade string) {
 		// The garbage collector does not run.
 		r.runKubectl("deleted", "delete", "statefulset", releaseName, "--wait=false", "--cascade="+cascade)
 		r.runKubectl("deleted", "delete", "pod", releaseName+"-1", releaseName+"-2", "--timeout=25s")
+	})
+}
+
+func TestChartStopsAPodThatCannotReachAnother(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=3")
+		r.requireCluster(3)
+		r.mutex.Lock()
+		faulty, other := r.addresses[releaseName+"-2."+memberDomain], r.addresses[releaseName+"-1."+memberDomain]
+		r.mutex.Unlock()
+		runShell(t, fmt.Sprintf("ip -n pod%s route add blackhole %s", strings.TrimPrefix(faulty, "10.213.0."), other))
+		time.Sleep(2 * time.Second) // The pod then reports the other as silent.
+		r.runKubectl("deleted", "delete", "pod", releaseName+"-2", "--timeout=25s")
+		r.requireCluster(3)
 	})
 }

@@ -54,8 +54,8 @@ type Options struct {
 	Notify   func(state string)
 	// NewClient returns a client of one endpoint, with the right to change the membership.
 	NewClient func(ctx context.Context, endpoint string) (*clientv3.Client, error)
-	// CheckStop asks the member at endpoint about the stop of the members whose names satisfy isStopping.
-	CheckStop func(ctx context.Context, endpoint string, isStopping func(name string) bool) (StopCheck, error)
+	// CheckStop asks the members at endpoints, of which the first is this one, about the stop of the members whose names satisfy isStopping.
+	CheckStop func(ctx context.Context, endpoints []string, isStopping func(name string) bool) (StopCheck, error)
 }
 
 type pod struct {

@@ -38,7 +38,13 @@ func (p *pod) delayStop(ctx context.Context) {
 		if isExcess {
 			removalErr = p.reconcileMembers(ctx, replicaCount)
 		}
-		current, checkErr := p.CheckStop(ctx, p.clientURL.String(), func(name string) bool {
+		endpoints := []string{p.clientURL.String()}
+		for ordinal := range replicaCount {
+			if ordinal != p.ordinal {
+				endpoints = append(endpoints, p.formatURL(p.clientURL, ordinal))
+			}
+		}
+		current, checkErr := p.CheckStop(ctx, endpoints, func(name string) bool {
 			return name == p.Settings.Name || isExcess && p.parseOrdinal(name) >= replicaCount
 		})
 		if checkErr == nil {

@@ -31,10 +31,10 @@ const (
 type bcryptQueue struct {
 	mutex         sync.Mutex
 	freeSlotCount int
-	// waiters hold *bcryptWaiter, ordered by round. The callers bound their number.
-	waiters [priorityCount]list.List
-	// sources has an element while a call of runInSlot with its key is in progress.
-	sources map[sourceKey]sourceState
+	// rotations hold the *sourceQueue of each element of sources, with the next to be served first.
+	rotations [priorityCount]list.List
+	// sources has only queues with waiters. The callers bound their number.
+	sources map[sourceKey]*sourceQueue
 }
 
 type sourceKey struct {
@@ -42,45 +42,39 @@ type sourceKey struct {
 	priority Priority
 }
 
-type sourceState struct {
-	callCount int
-	lastRound uint64
+type sourceQueue struct {
+	key      sourceKey
+	position *list.Element
+	// waiters holds *bcryptWaiter.
+	waiters list.List
 }
 
 type bcryptWaiter struct {
 	// deadline is zero if the caller has none.
 	deadline time.Time
 	granted  chan struct{}
-	// A source has at most one waiter in each round.
-	round uint64
+	source   *sourceQueue
+	position *list.Element
 }
 
-// insertWaiter requires mutex.
-func (q *bcryptQueue) insertWaiter(key sourceKey, waiter *bcryptWaiter) *list.Element {
-	waiters, source := &q.waiters[key.priority], q.sources[key]
-	waiter.round = source.lastRound + 1
-	if first := waiters.Front(); first != nil {
-		// The first round takes no further waiters, so that it ends.
-		waiter.round = max(waiter.round, first.Value.(*bcryptWaiter).round+1)
-	}
+// insertWaiter requires mutex, as does removeWaiter.
+func (q *bcryptQueue) insertWaiter(key sourceKey, waiter *bcryptWaiter) {
 	if q.sources == nil {
-		q.sources = map[sourceKey]sourceState{}
+		q.sources = map[sourceKey]*sourceQueue{}
 	}
-	q.sources[key] = sourceState{source.callCount + 1, waiter.round}
-	for element := waiters.Back(); element != nil; element = element.Prev() {
-		if element.Value.(*bcryptWaiter).round <= waiter.round {
-			return waiters.InsertAfter(waiter, element)
-		}
+	source := q.sources[key]
+	if source == nil {
+		source = &sourceQueue{key: key}
+		q.sources[key], source.position = source, q.rotations[key.priority].PushBack(source)
 	}
-	return waiters.PushFront(waiter)
+	waiter.source, waiter.position = source, source.waiters.PushBack(waiter)
 }
 
-// releaseSource requires mutex.
-func (q *bcryptQueue) releaseSource(key sourceKey) {
-	if source := q.sources[key]; source.callCount > 1 {
-		q.sources[key] = sourceState{source.callCount - 1, source.lastRound}
-	} else {
-		delete(q.sources, key)
+func (q *bcryptQueue) removeWaiter(waiter *bcryptWaiter) {
+	source := waiter.source
+	if source.waiters.Remove(waiter.position); source.waiters.Len() == 0 {
+		q.rotations[source.key.priority].Remove(source.position)
+		delete(q.sources, source.key)
 	}
 }
 
@@ -89,7 +83,7 @@ func (q *bcryptQueue) runInSlot(ctx context.Context, priority Priority, source n
 	key, waiter := sourceKey{source, priority}, &bcryptWaiter{granted: make(chan struct{})}
 	waiter.deadline, _ = ctx.Deadline()
 	q.mutex.Lock()
-	element := q.insertWaiter(key, waiter)
+	q.insertWaiter(key, waiter)
 	q.grantSlot(0)
 	q.mutex.Unlock()
 	select {
@@ -103,13 +97,12 @@ func (q *bcryptQueue) runInSlot(ctx context.Context, priority Priority, source n
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.releaseSource(key)
 	select {
 	case <-waiter.granted:
 		q.freeSlotCount++
 		q.grantSlot(2 * time.Since(startTime))
 	default:
-		q.waiters[priority].Remove(element)
+		q.removeWaiter(waiter)
 	}
 	return status.FromContextError(err).Err()
 }
@@ -120,17 +113,23 @@ func (q *bcryptQueue) grantSlot(minRemaining time.Duration) {
 	if q.freeSlotCount == 0 {
 		return
 	}
-	var selected *list.Element
-	var selectedList *list.List
-	hasTime := false
-	for priority := range q.waiters {
-		for element := q.waiters[priority].Front(); element != nil && !hasTime; element = element.Next() {
-			deadline := element.Value.(*bcryptWaiter).deadline
-			selected, selectedList, hasTime = element, &q.waiters[priority], deadline.IsZero() || time.Until(deadline) >= minRemaining
+	if selected := q.selectWaiter(minRemaining); selected != nil {
+		q.freeSlotCount--
+		q.rotations[selected.source.key.priority].MoveToBack(selected.source.position)
+		q.removeWaiter(selected)
+		close(selected.granted)
+	}
+}
+
+func (q *bcryptQueue) selectWaiter(minRemaining time.Duration) (selected *bcryptWaiter) {
+	for priority := range q.rotations {
+		for source := q.rotations[priority].Front(); source != nil; source = source.Next() {
+			for element := source.Value.(*sourceQueue).waiters.Front(); element != nil; element = element.Next() {
+				if selected = element.Value.(*bcryptWaiter); selected.deadline.IsZero() || time.Until(selected.deadline) >= minRemaining {
+					return selected
+				}
+			}
 		}
 	}
-	if selected != nil {
-		q.freeSlotCount--
-		close(selectedList.Remove(selected).(*bcryptWaiter).granted)
-	}
+	return selected
 }

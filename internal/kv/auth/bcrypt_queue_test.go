@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,5 +62,37 @@ func TestSequentialCallersDoNotStarveAnAddressWithManyCalls(t *testing.T) {
 			t.Errorf("10 computations beside three other addresses took %v, expected at most 45 s", elapsed)
 		}
 		sequential.Wait()
+	})
+}
+
+func TestCallsThatTimeOutCostTheirAddressNoTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := bcryptQueue{freeSlotCount: 1}
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
+		defer cancel()
+		var callers sync.WaitGroup
+		var computationCounts [2]atomic.Int64
+		for index, source := range []struct {
+			callerCount int
+			timeout     time.Duration
+		}{{8, time.Hour}, {100, 5 * time.Second}} {
+			for callerIndex := range source.callerCount {
+				callers.Go(func() {
+					time.Sleep(time.Duration(callerIndex) * 50 * time.Millisecond)
+					for ctx.Err() == nil {
+						callCtx, cancel := context.WithTimeout(ctx, source.timeout)
+						_ = queue.runInSlot(callCtx, PriorityNew, netip.AddrFrom4([4]byte{192, 0, 2, byte(index)}), func() {
+							computationCounts[index].Add(1)
+							time.Sleep(time.Second)
+						})
+						cancel()
+					}
+				})
+			}
+		}
+		callers.Wait()
+		if count := computationCounts[1].Load(); count < 45 {
+			t.Errorf("the address whose calls time out got %d computations and the other %d, expected equal shares", count, computationCounts[0].Load())
+		}
 	})
 }
