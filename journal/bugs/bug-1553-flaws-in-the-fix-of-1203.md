@@ -1,4 +1,4 @@
-# Bugs 1553-1557: flaws in the fix of bug 1203 (no release has them)
+# Bugs 1553-1557 and 1621: flaws in the fix of bug 1203 (no release has them)
 
 A model tester found these on real processes. [Bug 1203](bug-1203-restore-lowers-the-revision.md) has the present rules. The tests are in `test/backup/revision_order_test.go`.
 
@@ -9,3 +9,4 @@ A model tester found these on real processes. [Bug 1203](bug-1203-restore-lowers
 | 1555 | In version 3, a restore with a bump did not jump, so two gave the same revisions. | It jumps. A recovery in version 3 still adds its constants, which 0.4.0 must be able to replay. | `TestEachRestoreIntoClusterVersion3RaisesTheRevision` |
 | 1556 | One new machine, or new peer URLs, defeat the record. | Open, as part of 1203 | `TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock` |
 | 1557 | On directories that 0.5.0 had restored, members of the two releases applied different jumps. | Only a jump that this release has requested uses the term. | `TestRestoreByTheLatestReleaseKeepsItsJumpInClusterVersion3` |
+| 1621 | Another tester found that the offset could exceed the record by less than the writes that it lacks. | The reserve is a lower bound. | `member.TestJumpExceedsTheRevisionsThatTheRecordCanLack` |

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/app/server"
@@ -39,6 +40,8 @@ const (
 	// scaleInterval is the period at which a pod compares the members with the replica count, and retryInterval the delay after a failure.
 	scaleInterval = 5 * time.Second
 	retryInterval = 500 * time.Millisecond
+	// rejectedLoginInterval follows a login that the cluster has rejected, which costs each member a bcrypt computation.
+	rejectedLoginInterval = time.Minute
 	// warningInterval is the least time between two log lines about failed attempts.
 	warningInterval = 10 * time.Second
 	// removedDirectoryName has the state of a removed member while it is deleted.
@@ -176,13 +179,18 @@ func (p *pod) runMember(ctx context.Context) error {
 // Every attempt lists the members, because the count can rise and fall again between two reads.
 func (p *pod) followScale(ctx context.Context, initialPlan startPlan) error {
 	isRescaled := false
+	var rejectedPlan startPlan
+	var rejectionTime time.Time
 	attempt := func() error {
 		plan, err := p.readStartPlan(ctx)
 		isRescaled = err == nil && plan != initialPlan && p.needsJoin()
-		if err != nil || isRescaled {
+		if err != nil || isRescaled || plan == rejectedPlan && time.Since(rejectionTime) < rejectedLoginInterval {
 			return err
 		}
 		err = p.reconcileMembers(ctx, plan.replicaCount)
+		if errors.Is(err, rpctypes.ErrAuthFailed) || errors.Is(err, rpctypes.ErrUserEmpty) {
+			rejectedPlan, rejectionTime = plan, time.Now()
+		}
 		// A server with data can wait for the peers in its flags, which will not start if they are beyond the count.
 		isRescaled = err != nil && !p.hasServed.Load() && p.ordinal < plan.replicaCount && plan.replicaCount < initialPlan.replicaCount
 		if isRescaled {

@@ -24,8 +24,8 @@ import (
 // operator can put it there, and no backup from before shows that. So while its revision is ahead, a member keeps
 // it in its host record, and the clock that it reports for a jump is beyond it. See journal/revision-gaps.md.
 const (
-	// revisionReserve exceeds the revisions that the record can lack: 5 s at 200,000 writes/s. It is renewed at half of that.
-	revisionReserve = 1 << 20
+	// revisionReserve exceeds the revisions that the record can lack: 1.3 s at 200,000 writes/s. It is renewed at a quarter of that.
+	revisionReserve = 1 << 18
 	// maxOffsetLead is 25 days. Only a wrong clock or an extreme bump causes a larger lead, which must not double.
 	maxOffsetLead = 1 << 41
 	// revisionPollInterval and one sync bound the time in which the record lacks a jump.
@@ -71,7 +71,7 @@ func computeRevisionClock(revision, recordedRevision, clockMicros int64) int64 {
 		// The voters ignore a clock before the epoch.
 		return clockMicros
 	case lead < maxOffsetLead:
-		return clockMicros + 1<<bits.Len64(uint64(max(lead, revisionReserve)))
+		return max(clockMicros+1<<bits.Len64(uint64(max(lead, revisionReserve))), raft.RevisionClockEpoch+highest+revisionReserve)
 	}
 	return raft.RevisionClockEpoch + state.ComputeJumpTarget(highest, clockMicros)
 }
@@ -82,7 +82,7 @@ func (n *node) recordRevisions(ctx context.Context) error {
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(ctx, revisionPollInterval) == nil
 		revision, clockRevision := c.store.Revision(), readUnixMicros()-raft.RevisionClockEpoch
-		if clockRevision < 0 || revision <= clockRevision || revision < c.recordedRevision.Load()+revisionReserve/2 {
+		if clockRevision < 0 || revision <= clockRevision || revision < c.recordedRevision.Load()+revisionReserve/4 {
 			continue
 		}
 		c.recordedRevision.Store(revision)
