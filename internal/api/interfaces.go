@@ -65,6 +65,8 @@ type Admin interface {
 	// GetSuccession and IsRestored say how the cluster relates to earlier ones.
 	GetSuccession() formation.Succession
 	IsRestored() bool
+	// ListIncarnations identifies the processes of the running cluster.
+	ListIncarnations() []uint64
 	// ChangeMembership commits change. A rejection wraps one of package raft's errors.
 	ChangeMembership(ctx context.Context, change raft.Change) error
 	// MoveLeader passes leadership to target.

@@ -157,7 +157,8 @@ func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 		MethodName: "Succession",
 		Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 			succession := a.backend.admin.GetSuccession()
-			return &borrowedMessage{data: binary.LittleEndian.AppendUint64(wire.AppendBool(nil, a.backend.admin.IsRestored()), succession.Epoch)}, nil
+			data := binary.LittleEndian.AppendUint64(wire.AppendBool(nil, a.backend.admin.IsRestored()), succession.Epoch)
+			return &borrowedMessage{data: requestid.AppendIncarnations(data, a.backend.admin.ListIncarnations())}, nil
 		},
 	}}}
 }

@@ -37,6 +37,8 @@ type Endpoint struct {
 	clusterID uint64
 	// succession is that of the latest connection.
 	succession Succession
+	// incarnations is that of the latest connection of a given endpoint to the current cluster.
+	incarnations []uint64
 	// memberID is that of the member that advertises the URL, or 0.
 	memberID uint64
 
@@ -129,6 +131,8 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 		if len(urls) == 0 {
 			continue
 		}
+		// Only the first URL of a member is ever added, so a user who gives that one is in the network of the added ones.
+		p.trustsAdvertisedURLs = p.trustsAdvertisedURLs || p.hasUniqueID && p.isGivenURL(urls[0])
 		index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return slices.Contains(urls, e.URL) })
 		if index < 0 {
 			index = len(p.endpoints)

@@ -16,6 +16,8 @@ var (
 	ErrMismatchedCluster = errors.New("the endpoint belongs to another cluster")
 	errNotGiven          = errors.New("the endpoint was not given, and the cluster ID does not prove that it leads to the same cluster")
 	errDuplicate         = errors.New("the endpoint leads to a member that is connected already")
+	errMixedServers      = errors.New("the endpoints lead to both proxies and members, and only one kind is used at a time; give only one kind")
+	errUnrelatedProcess  = errors.New("the advertised URL leads to a process that no given endpoint knows, which may run on a copy of the cluster's volumes")
 )
 
 // Identity is what a new connection reports.
@@ -29,9 +31,13 @@ type Identity struct {
 	IsForeign bool
 	// MayReportEarlyProgress is set if the server's progress for a whole watch stream can precede events that it covers.
 	MayReportEarlyProgress bool
+	// LacksRequestIDs is set for a server that has no sessions, such as a proxy or etcd.
+	LacksRequestIDs bool
+	// Incarnations is that of requestid.SuccessionMethod. It is nil for a server that has no such field.
+	Incarnations []uint64
 }
 
-// GetIdentity returns what m's connection has reported, without the members.
+// GetIdentity returns what m's connection has reported, without the members and incarnations.
 func (m *Member) GetIdentity() Identity { return m.identity }
 
 // HasUniqueID reports whether no other cluster has the result of GetClusterID. Otherwise only the given URLs are known to lead to this one.
@@ -134,9 +140,10 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	}
 	if p.clusterID != formerID {
 		p.history.replaceCluster(formerID, p.findSuccession(p.clusterID))
-		p.hasUniqueID = false
+		p.hasUniqueID, p.hasRequestIDs, p.trustsAdvertisedURLs = false, false, false
 	}
-	p.hasUniqueID = p.hasUniqueID || slices.ContainsFunc(p.arrivals, func(m *Member) bool { return m.identity.ClusterID == p.clusterID && !m.identity.IsForeign })
+	p.adoptRequestIDs(now, plan)
+	p.hasUniqueID = p.hasUniqueID || p.hasRequestIDs && slices.ContainsFunc(p.arrivals, func(m *Member) bool { return m.identity.ClusterID == p.clusterID && !m.identity.IsForeign })
 	if formerID == 0 {
 		// The dials may have been slow, but a delay that is too short costs only copies within the budget.
 		distance := min(p.arrivals[0].roundTrip, minDelay)
@@ -150,7 +157,35 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	p.arrivals = nil
 }
 
+// adoptRequestIDs ends the use of proxies once a member has arrived, unless one of them is still usable.
+// The two kinds are never mixed, because a proxy rejects a request ID, and neither checks the fence of the other.
+func (p *Policy) adoptRequestIDs(now time.Time, plan *Plan) {
+	isMember := func(m *Member) bool { return m.identity.ClusterID == p.clusterID && !m.identity.LacksRequestIDs }
+	if p.hasRequestIDs || p.IsReady() || !slices.ContainsFunc(p.arrivals, isMember) {
+		return
+	}
+	p.hasRequestIDs, plan.AdoptsRequestIDs = true, true
+	for _, m := range slices.Clone(p.members) {
+		p.RemoveMember(m, errFailed, now)
+		plan.Retired = append(plan.Retired, m)
+	}
+}
+
+// checkAdvertisedURLs reports whether the learned URL of m may be used. A copy of the volumes has the same IDs and URLs,
+// but knows no process of the given cluster. One proof holds for all URLs and later processes, because it concerns this client's network.
+func (p *Policy) checkAdvertisedURLs(m *Member) bool {
+	isKnown := func(incarnation uint64) bool { return slices.Contains(m.identity.Incarnations, incarnation) }
+	p.trustsAdvertisedURLs = p.trustsAdvertisedURLs || slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool {
+		return e.isGiven && slices.ContainsFunc(e.incarnations, isKnown)
+	})
+	return p.trustsAdvertisedURLs
+}
+
 func (p *Policy) admitMember(m *Member, now time.Time) bool {
+	if e := m.Endpoint; e.isGiven && m.identity.ClusterID == p.clusterID && !m.identity.LacksRequestIDs {
+		// Release 0.5.0 can give no proof.
+		e.incarnations, p.trustsAdvertisedURLs = m.identity.Incarnations, p.trustsAdvertisedURLs || m.identity.Incarnations == nil && !m.identity.IsForeign
+	}
 	switch e := m.Endpoint; {
 	case m.identity.ClusterID != p.clusterID:
 		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x; the proxy follows only a restore at a given endpoint, and uses any other cluster after a restart",
@@ -158,6 +193,13 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 		return false
 	case !e.isGiven && !p.hasUniqueID:
 		p.RemoveMember(m, errNotGiven, now)
+		return false
+	case m.identity.LacksRequestIDs == p.hasRequestIDs:
+		p.RemoveMember(m, errMixedServers, now)
+		return false
+	case !e.isGiven && !p.checkAdvertisedURLs(m):
+		e.clusterID = 0 // It must not keep selectCluster from following a restore.
+		p.RemoveMember(m, errUnrelatedProcess, now)
 		return false
 	case p.isMemberConnected(m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)
@@ -169,7 +211,7 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 		p.setPenalty(m, 1, now)
 	}
 	p.learnEndpoints(m.identity.Members)
-	m.Endpoint.hasConnected, m.identity.Members, p.members = true, nil, append(p.members, m)
+	m.Endpoint.hasConnected, m.identity.Members, m.identity.Incarnations, p.members = true, nil, nil, append(p.members, m)
 	return true
 }
 

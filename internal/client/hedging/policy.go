@@ -44,6 +44,8 @@ type Policy struct {
 	history     clusterHistory
 	dialing     dialState
 	urgent      urgentDials
+	// hasRequestIDs is set by adoptRequestIDs. trustsAdvertisedURLs is set once such a URL is known to lead to the given cluster.
+	hasRequestIDs, trustsAdvertisedURLs bool
 
 	// primary got the first copy of the latest call.
 	primary *Member
@@ -74,6 +76,8 @@ type Plan struct {
 	Retired []*Member
 	// Each of Probes needs a linearizable read, run as the Call of NewProbe.
 	Probes []*Member
+	// AdoptsRequestIDs is set if the calls go to servers with sessions from now on.
+	AdoptsRequestIDs bool
 }
 
 // Maintain evaluates the members and the endpoints.

@@ -117,6 +117,9 @@ func (c *Cluster) maintain() {
 		}
 		c.clusterID = id
 	}
+	if plan.AdoptsRequestIDs {
+		c.sessions.unsupportedTime = time.Time{}
+	}
 	for _, e := range plan.Dials {
 		ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 		c.dials[e] = cancel

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/base/zone"
@@ -53,6 +55,15 @@ func DecodeResponse(response *pool.Buffer, message any) error {
 
 // fetchResponse returns the first response to a call without a caller.
 func fetchResponse(ctx context.Context, connection *grpcclient.Connection, method string, request []byte) (*pool.Buffer, error) {
+	response, err := fetchResponseOnce(ctx, connection, method, request)
+	if errors.Is(err, grpcclient.ErrUnsent) {
+		// The first calls precede the server's SETTINGS, and can exceed its limit of streams. The connection knows that limit now.
+		return fetchResponseOnce(ctx, connection, method, request)
+	}
+	return response, err
+}
+
+func fetchResponseOnce(ctx context.Context, connection *grpcclient.Connection, method string, request []byte) (*pool.Buffer, error) {
 	header, changed := newHeader(context.Background(), method, Metadata{}, requestid.ProxyWithoutAlternative, 0), make(chan struct{}, 1)
 	var stream *grpcclient.Stream
 	if method == pb.Watch_Watch_FullMethodName {
@@ -79,6 +90,17 @@ func isAuthError(err error) bool {
 }
 
 func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Connection, source endpoint) (hedging.Identity, error) {
+	var knownID uint64
+	c.update(func(time.Time) {
+		if c.policy.HasUniqueID() {
+			knownID = c.policy.GetClusterID()
+		}
+	})
+	// A reconnection takes one round trip.
+	var getSuccession func() (*pool.Buffer, error)
+	if knownID != 0 {
+		getSuccession = startFetch(ctx, connection, requestid.SuccessionMethod)
+	}
 	var list pb.MemberListResponse
 	response, err := fetchResponse(ctx, connection, pb.Cluster_MemberList_FullMethodName, nil)
 	if err == nil {
@@ -93,20 +115,34 @@ func (c *Cluster) fetchIdentity(ctx context.Context, connection *grpcclient.Conn
 		return hedging.Identity{}, fmt.Errorf("read the cluster ID: %w", err)
 	}
 	identity := hedging.Identity{ClusterID: list.Header.ClusterId, MemberID: list.Header.MemberId, Members: c.convertMembers(&list, source.isLocal())}
-	var isKnown bool
-	c.update(func(time.Time) { isKnown = c.policy.GetClusterID() == identity.ClusterID && c.policy.HasUniqueID() })
-	if !isKnown {
-		err = c.fetchSuccession(ctx, connection, &identity)
+	if identity.ClusterID != knownID {
+		// An earlier response may be from before the member had loaded its data.
+		getSuccession = startFetch(ctx, connection, requestid.SuccessionMethod)
 	}
+	err = c.readSuccession(ctx, connection, getSuccession, &identity)
 	return identity, err
 }
 
-func (c *Cluster) fetchSuccession(ctx context.Context, connection *grpcclient.Connection, identity *hedging.Identity) error {
-	response, err := fetchResponse(ctx, connection, requestid.SuccessionMethod, nil)
+// startFetch runs fetchResponse with an empty request, and returns a function that waits for it.
+func startFetch(ctx context.Context, connection *grpcclient.Connection, method string) func() (*pool.Buffer, error) {
+	getResponse := sync.OnceValues(func() (*pool.Buffer, error) { return fetchResponse(ctx, connection, method, nil) })
+	go func() { _, _ = getResponse() }()
+	return getResponse
+}
+
+func (c *Cluster) readSuccession(ctx context.Context, connection *grpcclient.Connection, getSuccession func() (*pool.Buffer, error), identity *hedging.Identity) error {
+	response, err := getSuccession()
 	if status.Code(err) == codes.Unimplemented {
+		// A member of release 0.4.0 rejects this request as malformed.
+		getSession := startFetch(ctx, connection, requestid.OpenMethod)
 		header, _ := fetchHeader(ctx, connection) // Without it, nothing shows a restore.
 		identity.Succession.IsRestored = c.config.PresumesRestore || header.GetRevision() >= minRestoredRevision
 		identity.IsForeign, identity.MayReportEarlyProgress = true, mayReportEarlyProgress(ctx, connection)
+		_, err = getSession()
+		identity.LacksRequestIDs = status.Code(err) == codes.Unimplemented
+		if !identity.LacksRequestIDs && !errors.Is(err, requestid.ErrMalformedRequest) && !errors.Is(err, apierror.ErrRedirect) {
+			return fmt.Errorf("read whether the server has request IDs: %w", err)
+		}
 		return nil
 	}
 	if err != nil {
@@ -115,6 +151,9 @@ func (c *Cluster) fetchSuccession(ctx context.Context, connection *grpcclient.Co
 	defer response.Release()
 	reader := wire.NewReader(response.Data)
 	identity.Succession = hedging.Succession{IsRestored: reader.Bool(), Epoch: reader.Uint64()}
+	if reader.Remaining() > 0 {
+		identity.Incarnations = requestid.ReadIncarnations(reader)
+	}
 	return reader.Err()
 }
 

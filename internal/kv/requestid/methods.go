@@ -37,8 +37,27 @@ const RetireMethod = "/" + ServiceName + "/Retire"
 const PingMethod = "/" + ServiceName + "/Ping"
 
 // SuccessionMethod tells a proxy whether it may follow to this cluster. It needs no user, and release 0.5.0. The request
-// is empty, and the response is: is restored bool | epoch 8 bytes. A reader ignores any later fields.
+// is empty, and the response is: is restored bool | epoch 8 bytes | from release 0.6.0: AppendIncarnations. A reader ignores any later fields.
 const SuccessionMethod = "/" + ServiceName + "/Succession"
+
+// AppendIncarnations appends: count uvarint | count * 8 bytes. They are the random numbers of the member's
+// own process and of those that it has heard from. None is read from disk, so a copy of the volumes reports others.
+func AppendIncarnations(destination []byte, incarnations []uint64) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(incarnations)))
+	for _, incarnation := range incarnations {
+		destination = binary.LittleEndian.AppendUint64(destination, incarnation)
+	}
+	return destination
+}
+
+// ReadIncarnations never returns nil.
+func ReadIncarnations(reader *wire.Reader) []uint64 {
+	incarnations := make([]uint64, reader.Count())
+	for index := range incarnations {
+		incarnations[index] = reader.Uint64()
+	}
+	return incarnations
+}
 
 // ClientAddressKey is the header field in which a proxy states the HOST:PORT of its client, for logs and `steadykv top`.
 const ClientAddressKey = "steadykv-client"

@@ -48,6 +48,7 @@ type node struct {
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
 	location         locationGuard
+	incarnations     incarnationHistory
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -94,16 +95,17 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	}
 	n.network.SetConfiguration(initialPeers.Configuration)
 	n.runningClock.FirstPauseDuration = replica.MaxLeaseStepGap
+	n.incarnations.own = rand.Uint64() | 1
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
-			ID: identity.ID, Incarnation: rand.Uint64() | 1, InitialConfiguration: identity.Position.Configuration, IsInitialMember: isInitialMember,
+			ID: identity.ID, Incarnation: n.incarnations.own, InitialConfiguration: identity.Position.Configuration, IsInitialMember: isInitialMember,
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.lineage.getReinstatementMicros,
 			ReadRevisionClock: n.revisionClock.readTime, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
-		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints,
+		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints, RecordPeerIncarnation: n.incarnations.recordPeer,
 		TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep, Timeline: &m.timeline,
 	}, restored, 0)
 	n.steps = worker.Steps{ID: identity.ID, Storage: store, Replica: n.replica}
