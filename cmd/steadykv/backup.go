@@ -68,12 +68,12 @@ func newBackupVerifyCommand() *cobra.Command {
 		isCorrupted := false
 		intactCount, err := archive.Verify(command.Context(), store, newProgressPrinter(command.ErrOrStderr()), func(fault error) {
 			isCorrupted = true
-			fmt.Fprintln(command.ErrOrStderr(), "Damaged:", fault)
+			fmt.Fprintln(command.ErrOrStderr(), getFaultLabel(fault)+":", fault)
 		})
 		if err != nil {
 			return err
 		} else if isCorrupted {
-			return errors.New("the states from each damaged or missing backup up to the next full one cannot be restored, unless other backups lead to them")
+			return errors.New("the states from each unusable or missing backup up to the next full one cannot be restored, unless other backups lead to them")
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Verified %d backups.\n", intactCount)
 		return nil
@@ -100,6 +100,7 @@ func newBackupExtractCommand() *cobra.Command {
 		} else if path == "" {
 			return errors.New("FILE is empty")
 		}
+		plan.ReportWarning = func(warning string) { fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", warning) }
 		if err := archive.Extract(command.Context(), plan, path, newProgressPrinter(command.ErrOrStderr())); err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ func newBackupRunCommand() *cobra.Command {
 		defer loginClient.Close()
 		etcdClient.Auth = loginClient.Auth
 		if directory, isDirectory := settings.Store.(archive.Directory); isDirectory {
-			if err := os.MkdirAll(string(directory), 0o700); err != nil {
+			if err := createDirectory(command.Context(), string(directory)); err != nil {
 				return err
 			}
 		}
@@ -85,4 +85,16 @@ func newBackupRunCommand() *cobra.Command {
 		return writer.Run(command.Context())
 	}
 	return command
+}
+
+// createDirectory returns at the end of ctx, even if path is on a hung mount.
+func createDirectory(ctx context.Context, path string) error {
+	result := make(chan error, 1)
+	go func() { result <- os.MkdirAll(path, 0o700) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("stopped before the location %q responded", path)
+	}
 }

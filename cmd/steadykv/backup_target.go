@@ -49,9 +49,16 @@ func (f *targetFlags) makePlan(command *cobra.Command, location string) (plan *a
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Selected %s.\n", plan.Describe())
 	plan.ReportDamage = func(damage error) {
-		fmt.Fprintf(command.ErrOrStderr(), "Damaged, so other backups are used: %v\n", damage)
+		fmt.Fprintf(command.ErrOrStderr(), "%s, so other backups are used: %v\n", getFaultLabel(damage), damage)
 	}
 	return plan, nil
+}
+
+func getFaultLabel(fault error) string {
+	if errors.Is(fault, archive.ErrUnreadable) {
+		return "Unreadable"
+	}
+	return "Damaged"
 }
 
 // parseTargetTime reads a time without a zone in that of now. A time of day is its last occurrence.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -185,5 +186,76 @@ func TestPrintedFlagsRestoreTheRolesOfTheDryRun(t *testing.T) {
 		if expected := min(index+1, len(selections)); len(roles.Roles) != expected {
 			t.Errorf("%q restores the roles %q, expected %d", flags, roles.Roles, expected)
 		}
+	}
+}
+
+func TestRevisionIncludesItsMetadataChangesInNextIncrement(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
+	client, writer := source.NewClient(), backups.startWriter(source)
+	revision := putKey(t, client, "key")
+	backups.waitForRevision(revision)
+	writer.kill()
+	for _, role := range []string{"before", "after"} {
+		_, err := client.RoleAdd(harness.NewContext(t), role)
+		harness.RequireNoError(t, err)
+		putKey(t, client, "mistake")
+	}
+	backups.startWriter(source)
+	backups.waitForRevision(revision + 2)
+	flags := findExactFlags(backups.run("extract", "unused", "--dry-run", fmt.Sprint("--at-revision=", revision)))
+	restored := backups.startRestored(flags...).NewClient()
+	roles, err := restored.RoleList(harness.NewContext(t))
+	harness.RequireNoError(t, err)
+	if keys := readKeys(t, restored, 0).Kvs; fmt.Sprint(roles.Roles) != "[before]" || len(keys) != 1 {
+		t.Errorf("%q restores the roles %q and the keys %v, expected the first role and the first key", flags, roles.Roles, keys)
+	}
+}
+
+func TestWriterReplacesObjectThatServiceNeverDelivers(t *testing.T) {
+	t.Parallel()
+	backups, source := startSeaweed(t).location, harness.StartCluster(t, harness.Options{})
+	endpoint, err := url.Parse(strings.TrimPrefix(backups.environment[0], "AWS_ENDPOINT_URL="))
+	harness.RequireNoError(t, err)
+	// The first object that is uploaded to a path with the text of target is never delivered.
+	var target, unreadablePath atomic.Value
+	proxy := httputil.NewSingleHostReverseProxy(endpoint)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if text, _ := target.Load().(string); text != "" && request.Method == http.MethodPut && strings.Contains(request.URL.Path, text) && target.CompareAndSwap(text, "") {
+			unreadablePath.Store(request.URL.Path)
+		}
+		if request.Method == http.MethodGet && request.URL.Path == unreadablePath.Load() {
+			response.WriteHeader(http.StatusForbidden)
+			return
+		}
+		proxy.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	backups.environment[0] = "AWS_ENDPOINT_URL=" + server.URL
+	target.Store("/full/")
+	client, writer := source.NewClient(), backups.startWriter(source)
+	writer.waitForOutput("wrote and verified a full backup")
+	backups.waitForRevision(putKey(t, client, "key"))
+	target.Store("/changes/")
+	putKey(t, client, "key")
+	harness.WaitUntil(t, "a second full backup is verified", func() bool { return strings.Count(writer.getOutput(), "wrote and verified") > 1 })
+	revision := putKey(t, client, "key")
+	harness.WaitUntil(t, "the latest write is restorable", func() bool { return backups.canRestore(fmt.Sprint("--at-revision=", revision)) })
+	backups.requireFailure("Unreadable: read", "verify")
+}
+
+func TestStopEndsWriterWhoseLocationHangs(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{}), newDirectoryLocation(t)
+	writer := backups.startWriter(source)
+	writer.waitForOutput("wrote and verified a full backup")
+	// A read of a named pipe blocks in a system call, as one of a hung mount does.
+	pipePath := filepath.Join(t.TempDir(), "pipe")
+	harness.RequireNoError(t, unix.Mkfifo(pipePath, 0o600))
+	harness.RequireNoError(t, os.Rename(pipePath, backups.listFiles("full/*")[0]))
+	writer.waitForOutput("a backup is missing or damaged")
+	timer := time.AfterFunc(harness.Timeout, writer.kill)
+	if writer.stop() || !timer.Stop() || !strings.Contains(writer.getOutput(), "known to be restorable") {
+		t.Errorf("the writer ended with %v, expected a failure with its cause", writer.command.ProcessState)
 	}
 }

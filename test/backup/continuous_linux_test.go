@@ -85,21 +85,32 @@ func TestEachRevisionWithinIncrementHasItsOwnLeasesAndUsers(t *testing.T) {
 
 func TestRevisionWithUnknownMetadataRestoresOnlyKeys(t *testing.T) {
 	t.Parallel()
-	source, backups := harness.StartCluster(t, harness.Options{Arguments: []string{"--max-cluster-version=4"}}), newDirectoryLocation(t)
+	// A member remembers a number of changes of roles in cluster version 4, and a number of their bytes since version 5.
+	t.Run("version4", func(t *testing.T) { checkUnknownMetadata(t, 70, 1, "--max-cluster-version=4") })
+	t.Run("latest", func(t *testing.T) { checkUnknownMetadata(t, 1200, 8000) })
+}
+
+func checkUnknownMetadata(t *testing.T, roleCount, roleNameBytes int, arguments ...string) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{Arguments: arguments}), newDirectoryLocation(t)
 	client := source.NewClient()
+	savedRevision := putKey(t, client, "/shop/early")
 	writer := backups.startWriter(source)
 	writer.waitForOutput("wrote and verified a full backup")
 	writer.kill()
 	revisionFlag := fmt.Sprint("--at-revision=", putKey(t, client, "/shop/early"))
-	const roleCount = 70 // In cluster version 4, a member remembers fewer changes of roles.
 	for index := range roleCount {
-		_, err := client.RoleAdd(harness.NewContext(t), fmt.Sprint("role", index))
+		_, err := client.RoleAdd(harness.NewContext(t), fmt.Sprint(strings.Repeat("r", roleNameBytes), index))
 		harness.RequireNoError(t, err)
 	}
 	lastRevision := putKey(t, client, "/shop/late")
 	backups.startWriter(source)
 	backups.waitForRevision(lastRevision)
 	backups.requireFailure("lacks the order of changes", "extract", "unused", "--dry-run", revisionFlag)
+	output, err := backups.newCommand("extract", "unused", "--dry-run", fmt.Sprint("--at-revision=", savedRevision)).CombinedOutput()
+	if err != nil || !strings.Contains(string(output), "may lack later changes") {
+		t.Errorf("the dry run of the revision before the interruption printed %q with error %v, expected only a warning", output, err)
+	}
 	roles, err := backups.startRestored().NewClient().RoleList(harness.NewContext(t))
 	harness.RequireNoError(t, err)
 	backups.run("restore-keys", append(listClientFlags(source), "--prefix=/shop/", revisionFlag)...)

@@ -53,7 +53,7 @@ func countBytes(objects []object) (byteCount int64) {
 	return byteCount
 }
 
-// damageError says that an object is corrupt or gone, and not merely out of reach.
+// damageError says that an object is corrupt, gone or ErrUnreadable, and that the Store is not merely out of reach.
 type damageError struct {
 	object object
 	cause  error
@@ -67,6 +67,15 @@ func (o object) wrapReadError(err error) error {
 		return &damageError{object: o, cause: err}
 	}
 	return fmt.Errorf("read %s: %w", o.getName(), err)
+}
+
+// wrapStoreError is wrapReadError for an error of store itself, which may concern only o.
+func (o object) wrapStoreError(ctx context.Context, store Store, err error) error {
+	wrapped := o.wrapReadError(err)
+	if _, isDamage := errors.AsType[*damageError](wrapped); !isDamage && ctx.Err() == nil && o.isUnreadable(ctx, store) {
+		return &damageError{object: o, cause: fmt.Errorf("%w: %w", ErrUnreadable, err)}
+	}
+	return wrapped
 }
 
 func (o object) isFull() bool { return o.startIndex == 0 }
@@ -177,10 +186,14 @@ func (t timeline) listAllObjects(ctx context.Context, store Store) ([]object, er
 func (o object) read(ctx context.Context, store Store, meter *progressMeter, visit func(mvcc.Version) error) (backup.SegmentHeader, error) {
 	content, err := store.Open(ctx, o.getName())
 	if err != nil {
-		return backup.SegmentHeader{}, o.wrapReadError(err)
+		return backup.SegmentHeader{}, o.wrapStoreError(ctx, store, err)
 	}
 	defer content.Close()
-	header, err := backup.ReadSegment(&meteredReader{ctx: ctx, source: content, meter: meter}, visit)
+	source := &meteredReader{ctx: ctx, source: content, meter: meter}
+	header, err := backup.ReadSegment(source, visit)
+	if source.sourceErr != nil && errors.Is(err, source.sourceErr) {
+		return header, o.wrapStoreError(ctx, store, err)
+	}
 	if err == nil && (header.ClusterID != o.timeline.clusterID || header.Start.Index != o.startIndex || header.End.Index != o.endIndex ||
 		header.End.Revision != o.revision || o.isFull() && header.Capture == nil) {
 		err = fmt.Errorf("%w: it holds revision %d at log index %d of cluster %x", backup.ErrCorrupt, header.End.Revision, header.End.Index, header.ClusterID)

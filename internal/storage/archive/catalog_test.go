@@ -71,7 +71,31 @@ func FuzzLinkNames(f *testing.F) {
 				}
 			}
 		}
+		for _, last := range objects {
+			for _, plan := range []*Plan{
+				{RestorePoint: last.getPoint(), endIndex: last.endIndex, usable: objects},
+				{RestorePoint: last.getPoint(), selectsRevision: true, usable: objects},
+				{RestorePoint: RestorePoint{Revision: last.revision - 1}, selectsRevision: true, usable: objects},
+			} {
+				if plan.linkObjects() {
+					requireLinkedPlan(t, plan)
+				}
+			}
+		}
 	})
+}
+
+func requireLinkedPlan(t *testing.T, plan *Plan) {
+	linked := plan.objects
+	last := linked[len(linked)-1]
+	if !linked[0].isFull() || plan.isExceededBy(linked[0]) || last.endIndex != plan.endIndex && !plan.isExceededBy(last) {
+		t.Fatalf("%v does not lead from a full backup to revision %d at log index %d", linked, plan.Revision, plan.endIndex)
+	}
+	for index, previous := range linked[:len(linked)-1] {
+		if linked[index+1].startIndex > previous.endIndex || plan.isExceededBy(previous) {
+			t.Fatalf("%v has a gap after element %d, or that exceeds revision %d", linked, index, plan.Revision)
+		}
+	}
 }
 
 // addObjects stores a full backup and the increment after it for each of times, and returns the last revision.

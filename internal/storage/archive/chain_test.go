@@ -236,3 +236,21 @@ func TestTimeSelectsLatestStateBesideObjectThatArrivedLate(t *testing.T) {
 		}
 	}
 }
+
+func TestRevisionRemainsRestorableWithoutItsLastObject(t *testing.T) {
+	idle := newObject(testTimeline, 4, 5)
+	idle.revision = 4
+	for _, damaged := range []object{idle, newObject(testTimeline, 4, 6)} {
+		store := newTestDirectory(t, 0, 2, 2, 4)
+		putObject(t, store, damaged)
+		corruptObject(t, store, damaged)
+		plan, err := MakePlan(t.Context(), store, Target{Revision: 4})
+		require.NoError(t, err)
+		warningCount := 0
+		plan.ReportWarning = func(string) { warningCount++ }
+		err = Extract(t.Context(), plan, "", ignoreProgress)
+		if flags := plan.FormatFlags(); err != nil || warningCount != 1 || !strings.Contains(flags, "--at-time 2027-01-31T00:00:04.000Z") {
+			t.Errorf("beside a damaged %s, the flags are %q with %d warnings and error %v, expected the time of log index 4 and one warning", damaged.getName(), flags, warningCount, err)
+		}
+	}
+}

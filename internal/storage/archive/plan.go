@@ -44,9 +44,15 @@ type Plan struct {
 	Timeline string
 	// ReportDamage, if set, is called for each damaged object that a restore replaces by others.
 	ReportDamage func(error)
+	// ReportWarning, if set, is called if the state may not be the last one with the revision of the Target.
+	ReportWarning func(string)
 
 	store Store
-	// endIndex is the log index of the state, or 0 if no object ends at Revision.
+	// selectsRevision means that the state is the last one with Revision to which usable leads.
+	selectsRevision bool
+	// lastListedIndex is the highest log index in the timeline.
+	lastListedIndex uint64
+	// endIndex is the log index of the state, or 0 if it lies within the last object and is selected by Revision.
 	endIndex uint64
 	// objects is a full backup and the increments after it. The last one may go past the state.
 	objects []object
@@ -75,17 +81,25 @@ func (p *Plan) isExceededBy(o object) bool {
 
 // linkObjects sets objects, with the latest full backup that leads to the state, and reports whether there is one.
 func (p *Plan) linkObjects() bool {
+	if p.selectsRevision {
+		p.endIndex = 0
+	}
 	chains := findChains(slices.DeleteFunc(slices.Clone(p.usable), p.isExceededBy))
 	if len(chains) == 0 {
 		return false
 	}
 	linked := chains[len(chains)-1].linkObjects()
-	if endIndex := linked[len(linked)-1].endIndex; endIndex != p.endIndex {
-		index := slices.IndexFunc(p.usable, func(o object) bool { return !o.isFull() && o.startIndex <= endIndex && p.isExceededBy(o) })
-		if index < 0 {
+	if last := linked[len(linked)-1]; p.selectsRevision || last.endIndex != p.endIndex {
+		// Even if last has the revision, the next increment may begin with changes of leases, users and limits that have it too.
+		index := slices.IndexFunc(p.usable, func(o object) bool { return !o.isFull() && o.startIndex <= last.endIndex && p.isExceededBy(o) })
+		switch {
+		case index >= 0:
+			linked = append(linked, p.usable[index])
+		case p.selectsRevision && last.revision == p.Revision:
+			p.Time, p.endIndex = last.time, last.endIndex
+		default:
 			return false
 		}
-		linked = append(linked, p.usable[index])
 	}
 	p.objects = linked
 	return true
@@ -97,6 +111,9 @@ func (p *Plan) replayAroundDamage(replayObjects func() (*replay, error)) (*repla
 		replayed, err := replayObjects()
 		damage, isDamage := errors.AsType[*damageError](err)
 		if !isDamage {
+			if err == nil && p.selectsRevision && p.ReportWarning != nil && (replayed.lacksChanges || p.endIndex != 0 && p.endIndex < p.lastListedIndex) {
+				p.ReportWarning(fmt.Sprintf("the state may lack later changes of leases, users and limits at revision %d, because no usable backup has them in order", p.Revision))
+			}
 			return replayed, err
 		}
 		p.usable = slices.DeleteFunc(p.usable, func(o object) bool { return o == damage.object })
@@ -119,7 +136,7 @@ func describeChains(objects []object) (description string) {
 // findObject returns the element of restorable that holds t, however long before t.Time it is. restorable may have gaps.
 func (t Target) findObject(restorable []object) (found object, isFound bool) {
 	if t.Revision != 0 {
-		// The last state with the revision has every change of leases, users and limits that the backups have for it.
+		// Plan.linkObjects finds the last state with the revision, which may follow this object.
 		for _, candidate := range slices.Backward(slices.Concat(findChains(restorable)...)) {
 			if candidate.revision == t.Revision {
 				return candidate, true
@@ -184,8 +201,8 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 		return nil, fmt.Errorf("%w. The timelines are:%s", err, strings.Join(ranges, ""))
 	}
 	plan := &Plan{RestorePoint: last.getPoint(), Timeline: last.timeline.getName(), store: store, endIndex: last.endIndex, usable: restorable[last.timeline]}
-	if target.Revision != 0 && target.Revision != last.revision {
-		plan.Revision, plan.endIndex = target.Revision, 0
+	if target.Revision != 0 {
+		plan.Revision, plan.selectsRevision, plan.lastListedIndex = target.Revision, true, plan.usable[len(plan.usable)-1].endIndex
 	}
 	if err := plan.linkToTarget(target); err != nil {
 		return nil, fmt.Errorf("%w. The timelines are:%s", err, strings.Join(ranges, ""))

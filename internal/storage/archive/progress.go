@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 )
 
@@ -24,6 +25,8 @@ type meteredReader struct {
 	ctx    context.Context
 	source io.Reader
 	meter  *progressMeter
+	// sourceErr is the last error of source other than io.EOF.
+	sourceErr error
 }
 
 func (r *meteredReader) Read(buffer []byte) (int, error) {
@@ -31,6 +34,9 @@ func (r *meteredReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	length, err := r.source.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.sourceErr = err
+	}
 	if meter := r.meter; meter != nil {
 		meter.byteCount += int64(length)
 		meter.report(meter.phase, min(float64(meter.byteCount)/float64(meter.totalBytes), 1))

@@ -34,6 +34,8 @@ type replay struct {
 	capture *state.Capture
 	// inexactErr is set if the metadata at plan.Revision is unknown.
 	inexactErr error
+	// lacksChanges is set if the metadata is known for the first states with plan.Revision, but not for later ones.
+	lacksChanges bool
 }
 
 // replayPlan reads and verifies all objects of plan.
@@ -80,6 +82,8 @@ func (r *replay) finishObject(header backup.SegmentHeader, index int) error {
 	current := header.Capture
 	if current == nil {
 		current = cloneCapture(r.capture)
+	} else if isPartial && r.plan.selectsRevision && r.point.Revision == r.plan.Revision {
+		r.lacksChanges = true
 	} else if isPartial {
 		r.inexactErr = fmt.Errorf("the backup lacks the order of changes to leases and users between revisions %d and %d, "+
 			"because it was interrupted then; restore one of those two, or only keys", r.point.Revision, header.End.Revision)

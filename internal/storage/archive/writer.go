@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	fullTimeout = 5 * time.Minute
 	// stopTimeout bounds the delay of a stop. It leaves time to skip several frozen members.
 	stopTimeout = 15 * time.Second
+	// cancelTimeout bounds the wait for canceled goroutines. One in a system call on a hung mount never returns.
+	cancelTimeout = time.Second
 )
 
 // errMismatchedCluster stops a Writer whose Store has another cluster's backups.
@@ -92,16 +95,22 @@ func (w *Writer) Run(ctx context.Context) error {
 		return (&checkLoop{Writer: w, increments: verifier{store: w.config.Store}}).run(loopContext)
 	})
 	group.Go(func() error { return w.runRetention(loopContext) })
-	group.Go(func() error {
-		defer cancel()
-		select {
-		case <-loopContext.Done():
-			return nil
-		case <-ctx.Done():
-			return w.saveLastChanges(loopContext)
-		}
-	})
-	return group.Wait()
+	var err error
+	select {
+	case <-loopContext.Done():
+	case <-ctx.Done():
+		err = w.saveLastChanges(loopContext)
+	}
+	// An error of a goroutine is also the cause of one of saveLastChanges.
+	err = cmp.Or(context.Cause(loopContext), err)
+	cancel()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_ = group.Wait()
+	}()
+	waitForSignal(context.WithoutCancel(ctx), ended, cancelTimeout)
+	return err
 }
 
 // requestIncrement has an increment stored at once, even without changes. It is stored when cursor.requestCount reaches the result.

@@ -98,7 +98,7 @@ func (l *checkLoop) checkChain(ctx context.Context) (chainStatus, error) {
 			if _, isDamage := errors.AsType[*damageError](err); !isDamage {
 				return status, err
 			}
-			l.config.Logger.Warn("an incremental backup is damaged", "error", err)
+			l.config.Logger.Warn("an incremental backup is "+describeFault(err), "error", err)
 			continue
 		}
 		// An object arrives up to maxIncrementTimeout after the cluster had its state.
@@ -111,18 +111,26 @@ func (l *checkLoop) checkChain(ctx context.Context) (chainStatus, error) {
 	}
 }
 
-// listFromBase returns base and the increments after it, or nothing if base has changed or is gone.
-func (l *checkLoop) listFromBase(ctx context.Context, base object, now time.Time) ([]object, error) {
+// listTimeoutStore bounds each listing, and not their sum, which grows with the hours since a full backup.
+type listTimeoutStore struct{ Store }
+
+func (s listTimeoutStore) List(ctx context.Context, directory string) ([]Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
 	defer cancel()
-	hours, err := base.timeline.listHours(ctx, l.config.Store)
+	return s.Store.List(ctx, directory)
+}
+
+// listFromBase returns base and the increments after it, or nothing if base has changed or is gone.
+func (l *checkLoop) listFromBase(ctx context.Context, base object, now time.Time) ([]object, error) {
+	store := listTimeoutStore{l.config.Store}
+	hours, err := base.timeline.listHours(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	// The hour before allows for the clock of a second Writer.
 	firstHour := min(base.time.Add(-time.Hour).UTC().Format(hourLayout), now.Add(-time.Hour).UTC().Format(hourLayout))
 	hours = slices.DeleteFunc(hours, func(hour string) bool { return path.Base(hour) < firstHour })
-	objects, err := base.timeline.listObjects(ctx, l.config.Store, append(hours, fullDirectory)...)
+	objects, err := base.timeline.listObjects(ctx, store, append(hours, fullDirectory)...)
 	if index := slices.Index(objects, base); index >= 0 {
 		return slices.DeleteFunc(objects[index:], func(o object) bool { return o.isFull() && o != base }), nil
 	}

@@ -21,6 +21,8 @@ type fullLoop struct {
 	// unverifiedName is that of the full backup that this process began at writeTime, until it has been read back.
 	unverifiedName string
 	writeTime      time.Time
+	// hasUnreadableUpload means that a full backup of this process was ErrUnreadable, and no later one has been verified.
+	hasUnreadableUpload bool
 }
 
 func (l *fullLoop) run(ctx context.Context) error {
@@ -61,7 +63,7 @@ func (l *fullLoop) writeFullIfDue(ctx context.Context) error {
 	err = l.verifyFull(ctx, last)
 	if l.fulls.isDamaged(last) {
 		l.metrics.failures.WithLabelValues(kindCheck).Inc()
-		l.config.Logger.Warn("a full backup is damaged, and a new one follows", "error", err)
+		l.config.Logger.Warn("a full backup is "+describeFault(err)+", and a new one follows", "error", err)
 		return l.writeFull(ctx, current)
 	}
 	if status := l.status.Load(); time.Since(last.time).Abs() >= l.config.FullInterval || status != nil && status.base == last && status.needsFull {
@@ -91,6 +93,7 @@ func (l *fullLoop) verifyFull(ctx context.Context, full object) error {
 	isUnverified := full.getName() == l.unverifiedName
 	if err == nil {
 		l.setLastFull(&full)
+		l.hasUnreadableUpload = l.hasUnreadableUpload && !isUnverified
 		if isUnverified {
 			l.unverifiedName = ""
 			l.config.Logger.Info("wrote and verified a full backup", "name", full.getName(), "bytes", full.byteCount, "duration", time.Since(l.writeTime).Round(time.Millisecond))
@@ -102,7 +105,13 @@ func (l *fullLoop) verifyFull(ctx context.Context, full object) error {
 	if base := l.lastFull.Load(); base != nil && *base == full {
 		l.setLastFull(nil)
 	}
-	if isUnverified {
+	if isUnverified && errors.Is(err, ErrUnreadable) {
+		// It may be intact, so it stays. If its replacement is unreadable too, that is read again until the next full backup is due.
+		if l.hasUnreadableUpload {
+			delete(l.fulls.results, full)
+		}
+		l.hasUnreadableUpload = true
+	} else if isUnverified {
 		// It never was intact, and retries must not fill the Store.
 		ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
 		defer cancel()

@@ -23,7 +23,11 @@ const (
 	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 3 * time.Second
 	// maxParallelTimelines is how many of the last timelines findStart compares. Writers that start together begin one each.
 	maxParallelTimelines = 4
+	// endReadTimeout is how long findStart retries the last object of a Store that lists objects, but delivers none.
+	endReadTimeout = time.Minute
 )
+
+var errEndNotRead = errors.New("cannot find the end of the timeline")
 
 // incrementLoop is the goroutine of a Writer that extends the timeline.
 type incrementLoop struct {
@@ -33,6 +37,8 @@ type incrementLoop struct {
 	// endedTimeline is the name of the last timeline that the cluster could not continue.
 	endedTimeline string
 	saveTime      time.Time
+	// endReadTime is the start of the consecutive failures to read the last object, or zero.
+	endReadTime time.Time
 	// failureCount and rejectionCount are those since the last success.
 	failureCount, rejectionCount int
 }
@@ -40,7 +46,12 @@ type incrementLoop struct {
 func (l *incrementLoop) run(ctx context.Context) error {
 	for {
 		startTime := time.Now()
+		// No timeout ends a system call on a hung mount.
+		warningTimer := time.AfterFunc(maxIncrementTimeout, func() {
+			l.config.Logger.Warn("an incremental backup has not ended; check that the location responds", "duration", maxIncrementTimeout)
+		})
 		err := l.writeIncrement(ctx)
+		warningTimer.Stop()
 		delay := l.config.Interval - time.Since(startTime)
 		switch {
 		case ctx.Err() != nil:
@@ -84,7 +95,10 @@ func (l *incrementLoop) openIncrement(ctx context.Context, request backup.Segmen
 
 func (l *incrementLoop) writeIncrement(ctx context.Context) (err error) {
 	if l.start == nil {
-		if l.start, err = l.findStart(ctx); err != nil {
+		if l.start, err = l.findStart(ctx); !errors.Is(err, errEndNotRead) {
+			l.endReadTime = time.Time{}
+		}
+		if err != nil {
 			return err
 		}
 		l.saveTime = time.Time{}
@@ -161,12 +175,15 @@ func (l *incrementLoop) readLatestEnd(ctx context.Context, timelines []timeline,
 	if latest == nil {
 		return nil, nil
 	}
+	if l.endReadTime.IsZero() {
+		l.endReadTime = time.Now()
+	}
 	header, err := latest.read(ctx, l.config.Store, nil, nil)
-	if _, isDamage := errors.AsType[*damageError](err); isDamage {
+	if _, isDamage := errors.AsType[*damageError](err); isDamage || err != nil && time.Since(l.endReadTime) >= endReadTimeout {
 		l.config.Logger.Warn("the timeline ends, and a new one follows", "timeline", latest.timeline.getName(), "cause", err)
 		return nil, nil
 	} else if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errEndNotRead, err)
 	}
 	return &cursor{timeline: latest.timeline, point: header.End}, nil
 }
