@@ -26,6 +26,10 @@ func (m *Machine) PreviewAuth(entries []*raft.Entry) *auth.State {
 		if entry.Index != 0 && entry.Index <= capture.Position.Index {
 			continue
 		}
+		if entry.Type == raft.EntryConfiguration {
+			// A jump depends on the store revision, which the copy does not track. The result is exact unless that is below the auth revision.
+			preview.store.BumpRevision(max(0, max(capture.Revision, int64(preview.Auth().Revision()))-preview.store.Revision()))
+		}
 		reduced := &raft.Entry{Index: preview.applied.Index + 1, Term: entry.Term, Type: entry.Type, Data: reduceToAuth(entry)}
 		if _, err := preview.Apply(reduced, 0); err != nil {
 			break // The applier stops at the same entry.

@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -47,5 +48,40 @@ func TestPreviewAuthEqualsApply(t *testing.T) {
 				t.Errorf("Apply did not result in isEnabled=%t", test.isEnabled)
 			}
 		})
+	}
+}
+
+// The copy has no keys, so its store revision is not the one at which Apply jumps (bug 1623).
+func TestPreviewAuthFollowsAnUnappliedRevisionJump(t *testing.T) {
+	clockMicros := raft.RevisionClockEpoch + 1e9
+	m := newTestMachine(t)
+	m.expectError(nil, listAuthSetupCommands()...)
+	lagging := newTestMachine(t)
+	lagging.expectError(nil, listAuthSetupCommands()...)
+	var entries []*raft.Entry
+	applyEntry := func(entryType raft.EntryType, data []byte) {
+		m.applyEntry(entryType, data)
+		entries = append(entries, &raft.Entry{Index: m.Applied().Index, Term: testTerm, Type: entryType, Data: data})
+	}
+	applyAsRoot := func(authRevision uint64, command Command) {
+		header := BatchHeader{Member: 1, Incarnation: testIncarnation, Sequence: uint64(100 + len(entries)), HasChecksum: true}
+		applyEntry(raft.EntryCommand, AppendBatch(nil, header, []Command{command.WithGuard(Guard{AuthRevision: authRevision, User: auth.Root})}))
+	}
+	changePassword := func(authRevision uint64, hash string) {
+		applyAsRoot(authRevision, NewAuthCommand(auth.Change{Kind: auth.ChangePassword, User: auth.Root, Secret: []byte(hash)}))
+	}
+	for range 20 {
+		applyAsRoot(m.Auth().Revision(), newPut("a", 0))
+	}
+	applyEntry(raft.EntryConfiguration, raft.AppendConfiguration(nil, &raft.Configuration{
+		Version: version.Cluster4, RevisionJump: raft.RevisionJump{Index: m.Applied().Index + 1, ClockMicros: uint64(clockMicros)},
+	}))
+	changePassword(m.Auth().Revision(), "first")
+	changePassword(m.Auth().Revision(), "second")
+	changePassword(m.Auth().Revision()-1, "stale guard")
+
+	preview := lagging.PreviewAuth(entries)
+	if hash := string(preview.GetUser(auth.Root).PasswordHash); hash != "second" || preview.Hash() != m.Auth().Hash() {
+		t.Errorf("the preview has root's hash %q at auth revision %d, expected \"second\" at %d", hash, preview.Revision(), m.Auth().Revision())
 	}
 }
