@@ -21,8 +21,8 @@ type followerRole struct {
 	outbox *outbox
 
 	followerState
-	// comparedTerm is the latest term in which compareRecoveries had all recovery entries and found no conflict.
-	comparedTerm uint64
+	// comparedRecoveries is from the latest append in which compareRecoveries had all recovery entries and found no conflict.
+	comparedRecoveries RecoveryList
 	// importRecoveries is leaderRecoveries of the last leader. It outlasts terms and restarts, until a leader is heard.
 	importRecoveries []RecoveryEntry
 	// fenceTime is when a leader last requested a fence.
@@ -268,7 +268,7 @@ func (f *followerRole) compareRecoveries(message *Message) {
 	f.importRecoveries = recoveries
 	f.leaderRecoveries = recoveries
 	if f.conflictIndex == 0 {
-		f.comparedTerm = f.term
+		f.comparedRecoveries = RecoveryList{f.term, recoveries}
 	}
 }
 

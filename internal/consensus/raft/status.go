@@ -92,6 +92,8 @@ type Status struct {
 	MayHaveAbandonedEntries bool
 	// ComparedTerm is the latest term up to which no recorded recovery has abandoned an entry of the committed log.
 	ComparedTerm uint64
+	// ComparedRecoveries is the latest list of a leader that had no conflict with the committed log or the import.
+	ComparedRecoveries RecoveryList
 	// IsStopped is true once the process may exit after BeginStop.
 	IsStopped bool
 	// IsRemoved is true once this member knows that its removal is committed.
@@ -136,7 +138,8 @@ func (c *Core) Status() Status {
 		BlockingMember: c.recovery.findBlockingMember(), WriteEnd: c.stall.getWriteEnd(), MayHaveAbandonedEntries: c.follower.mayHaveAbandonedEntries(),
 
 		NeedsSnapshot: c.minSnapshotIndex != 0, MinSnapshotIndex: c.minSnapshotIndex,
-		MinSnapshotTerm: c.minSnapshotTerm, IsImporting: c.isImporting, ComparedTerm: max(c.follower.comparedTerm, c.log.getLastTerm()),
+		MinSnapshotTerm: c.minSnapshotTerm, IsImporting: c.isImporting,
+		ComparedTerm: max(c.follower.comparedRecoveries.Term, c.log.getLastTerm()), ComparedRecoveries: c.follower.comparedRecoveries,
 	}
 	if c.recovery.action == RecoveryAcceptUnverified {
 		status.AbsentVoters = c.recovery.absentVoters

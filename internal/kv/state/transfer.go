@@ -16,6 +16,8 @@ import (
 //	metadata  uvarint offset | is-last byte | 8-byte key hash | part of AppendCapture
 //	history   mvcc chunk of history
 //	discard   nothing. The receiver writes it, and the replay of a release before 0.4.0 skips it and keeps the keys.
+//	ancestry  uvarint index and term of a source whose log has the imported entry. The receiver writes it before that source's
+//	          keys. The replay of 0.5.0 and earlier releases skips it, and their import then starts again at its cutover.
 //
 // The last metadata record is the cutover. The version of keys and metadata is the
 // cluster version of their source, so that no release imports state that it cannot continue.
@@ -26,13 +28,14 @@ const (
 	transferMetadata
 	transferHistory
 	transferDiscard
+	transferAncestry
 )
 
 // transferState is the newest entry whose effects an import in progress holds.
 // The rest of the progress is in the key store. It is guarded by appliedMutex, so that a reader waits for no chunk. A writer also holds applyMutex.
 type transferState struct {
 	index, term uint64
-	// spansRecovery is set while the store has chunks from both sides of a recovery.
+	// spansRecovery is set while the store has chunks from both sides of a recovery that may have abandoned the earlier ones.
 	spansRecovery bool
 }
 
@@ -48,6 +51,11 @@ func AppendHistoryRecordHeader(destination []byte) []byte {
 
 // NewDiscardRecord returns the record for mvcc.Store.DiscardUnvisitedKeys.
 func NewDiscardRecord() []byte { return []byte{byte(version.Cluster1), transferDiscard} }
+
+// NewAncestryRecord returns a record that advances the imported entry to source, whose log has it.
+func NewAncestryRecord(source raft.LogEnd) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint([]byte{byte(version.Cluster1), transferAncestry}, source.Index), source.Term)
+}
 
 // IsHistoryRecord reports whether record belongs to a backfill, not to an import.
 func IsHistoryRecord(record []byte) bool { return len(record) > 1 && record[1] == transferHistory }
@@ -76,9 +84,22 @@ func (m *Machine) ApplyTransfer(record []byte, address uint64) error {
 		return m.importMetadata(header.offset, body, header.IsCutover, header.KeyHash)
 	case transferHistory:
 		return m.store.Receiver().BackfillChunk(body, address)
+	case transferAncestry:
+		return m.advanceImportedEntry(header.source)
 	default:
 		return m.discardKeys()
 	}
+}
+
+func (m *Machine) advanceImportedEntry(source transferState) error {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	if m.transfer.term == 0 || source.term <= m.transfer.term {
+		return fmt.Errorf("ancestry record of term %d does not follow the imported term %d of an import in progress", source.term, m.transfer.term)
+	}
+	source.spansRecovery = m.transfer.spansRecovery
+	m.setTransferState(source)
+	return nil
 }
 
 func (m *Machine) discardKeys() error {
@@ -114,7 +135,7 @@ func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, er
 	reader := wire.NewReader(record)
 	reader.Version("cluster", byte(version.MaxCluster))
 	switch header.kind = reader.Byte(); header.kind {
-	case transferKeys:
+	case transferKeys, transferAncestry:
 		header.source.index, header.source.term = reader.Uvarint(), reader.Uvarint()
 	case transferMetadata:
 		header.offset, header.IsCutover, header.KeyHash = reader.Uvarint(), reader.Bool(), reader.Uint64()
@@ -122,7 +143,7 @@ func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, er
 	default:
 		reader.Fail("unknown kind")
 	}
-	if header.kind != transferDiscard {
+	if header.kind != transferDiscard && header.kind != transferAncestry {
 		body = reader.Raw(reader.Remaining())
 	}
 	if err := reader.Finish(); err != nil {
@@ -179,7 +200,7 @@ func (m *Machine) GetImportedEntry() (index, term uint64) {
 	return m.transfer.index, m.transfer.term
 }
 
-// ImportSpansRecovery reports whether the import in progress holds chunks from both sides of a recovery.
+// ImportSpansRecovery reports whether the import in progress holds chunks from both sides of a recovery that may have abandoned the earlier ones.
 func (m *Machine) ImportSpansRecovery() bool {
 	m.appliedMutex.Lock()
 	defer m.appliedMutex.Unlock()

@@ -74,6 +74,7 @@ func (s *Steps) NewReceiver(config snapshot.ReceiverConfig) *snapshot.Receiver {
 	config.Machine, config.IsAbandoned = s.Storage.Machine(), s.Replica.IsAbandoned
 	config.GetMinTerm = func() uint64 { return s.Replica.GetRaftStatus().MinSnapshotTerm }
 	config.GetComparedTerm = func() uint64 { return s.Replica.GetRaftStatus().ComparedTerm }
+	config.GetRecoveries = func() raft.RecoveryList { return s.Replica.GetRaftStatus().ComparedRecoveries }
 	return snapshot.NewReceiver(config)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // discardAbandonedVersions restarts the import without keys if header is that of a cutover that would combine versions from both sides
-// of a recovery. The recovery may have abandoned the earlier ones, and the cutover's hash covers no history.
+// of a recovery. Unless recordAncestry has shown otherwise, it may have abandoned the earlier ones, and the cutover's hash covers no history.
 func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDiscarded bool, err error) {
 	machine := r.config.Machine
 	// A member with other latest versions fails the cutover, and keeps them.
@@ -31,11 +31,28 @@ func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDis
 	return true, nil
 }
 
+// recordAncestry precedes the record of header. If that is the first chunk after a recovery which kept the imported entry,
+// as one after a power loss does, it keeps discardAbandonedVersions from restarting the import.
+func (r *Receiver) recordAncestry(header state.TransferHeader) error {
+	index, term := r.config.Machine.GetImportedEntry()
+	source := header.GetSourceEntry()
+	if term == 0 || !raft.MaySpanRecovery(term, source.Term) || r.config.GetRecoveries == nil {
+		return nil
+	}
+	if !r.config.GetRecoveries().ProvesAncestry(raft.LogEnd{Index: index, Term: term}, source, r.areRecoveriesRecorded(header)) {
+		return nil
+	}
+	return r.config.ApplyTransfer(state.NewAncestryRecord(source))
+}
+
+func (r *Receiver) areRecoveriesRecorded(header state.TransferHeader) bool {
+	return min(header.SourceVersion, r.config.Machine.ClusterVersion()) >= version.Cluster3
+}
+
 // maySpanUnrecordedRecovery reports whether a recovery below cluster version 3 can lie between the applied entry and sourceTerm.
 // A recovery in cluster version 3 is recorded, so a member that has applied abandoned entries begins no import after it.
 func (r *Receiver) maySpanUnrecordedRecovery(header state.TransferHeader, sourceTerm uint64) bool {
-	machine := r.config.Machine
-	return min(header.SourceVersion, machine.ClusterVersion()) < version.Cluster3 && raft.MaySpanRecovery(machine.Applied().Term, sourceTerm)
+	return !r.areRecoveriesRecorded(header) && raft.MaySpanRecovery(r.config.Machine.Applied().Term, sourceTerm)
 }
 
 // checkSourceTerm rejects a source whose state precedes a recovery that the import must pass. Its index proves nothing then.

@@ -228,3 +228,54 @@ func TestResumedImportOfEmptyMemberWaitsForLogComparison(t *testing.T) {
 		t.Fatalf("error = %v, expected a rejection of the first chunk", err)
 	}
 }
+
+// newRecoveryList returns what the leader of log shows to an importer.
+func newRecoveryList(log *testLog) raft.RecoveryList {
+	return raft.RecoveryList{Term: recoveryTerm, Entries: []raft.RecoveryEntry{{Index: log.recoveryIndex, Term: recoveryTerm, PreviousTerm: 1}}}
+}
+
+// Bug 1600: the recovery after a power loss abandons nothing.
+func TestImportAcrossLosslessRecoveryDiscardsNoKeys(t *testing.T) {
+	for _, appliedIndex := range []uint64{0, 10} {
+		for restartCount := range 4 {
+			log, member := newTestLog(t, 1), newTestMember(t)
+			log.raiseClusterVersion(version.Cluster4)
+			log.commitPuts(0, 40, 10)
+			member.follow(log, appliedIndex)
+			member.receiver.BeginImport(log.getLastIndex())
+			member.transfer(&Source{Machine: log.machine, ChunkBytes: 100}, 2, func() {})
+			log.recoveryIndex = log.getLastIndex() + 1
+			// These values exceed MinReplayBytes, so maintenance writes a checkpoint.
+			log.commitPuts(40, 100, 1000)
+			// After a restart, the receiver has no list.
+			member.receiver.config.GetRecoveries = func() raft.RecoveryList { return newRecoveryList(log) }
+			for range 2 {
+				require.NoError(t, member.runStream(log))
+			}
+			for i := range restartCount {
+				member.maintain(1000 * i)
+				member.sync()
+				member.losePower(log.random)
+			}
+			for member.receiver.BeginImport(log.getLastIndex()); member.receiver.GetPhase() != PhaseFinal; {
+				require.NoError(t, member.runStream(log))
+			}
+			require.NoError(t, member.runStream(log))
+			if member.receiver.IsImporting() {
+				t.Fatalf("the import from applied index %d started again at its cutover, after %d restarts", appliedIndex, restartCount)
+			}
+			member.importWithRestart(log, -1)
+		}
+	}
+}
+
+func TestRecoveryListKeepsNoImportedVersionThatRecoveryAbandoned(t *testing.T) {
+	for restartCount := range 8 {
+		abandoned, recovered := newDivergentLogs(t, version.Cluster3, 10)
+		member := newTestMember(t)
+		member.receiver.config.GetRecoveries = func() raft.RecoveryList { return newRecoveryList(recovered) }
+		member.receiver.BeginImport(abandoned.getLastIndex())
+		member.transfer(&Source{Machine: abandoned.machine, ChunkBytes: 100}, 2, func() {})
+		member.importWithRestart(recovered, restartCount)
+	}
+}

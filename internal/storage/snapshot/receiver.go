@@ -27,6 +27,8 @@ type ReceiverConfig struct {
 	GetMinTerm func() uint64
 	// GetComparedTerm, unless nil, returns raft.Status.ComparedTerm.
 	GetComparedTerm func() uint64
+	// GetRecoveries, unless nil, returns raft.Status.ComparedRecoveries.
+	GetRecoveries func() raft.RecoveryList
 	// IsAbandoned, unless nil, is raft.Core.IsAbandoned.
 	IsAbandoned func(raft.LogEnd) bool
 	// SmallRoundBytes is the size of a round after which the final one starts, and
@@ -145,6 +147,9 @@ func (r *Receiver) applyResponse(now time.Duration, decoded receivedResponse) (i
 		return true, err
 	}
 	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {
+		return true, err
+	}
+	if err := r.recordAncestry(header); err != nil {
 		return true, err
 	}
 	if err := r.applyRecord(record); err != nil {

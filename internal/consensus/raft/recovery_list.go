@@ -1,0 +1,27 @@
+package raft
+
+import "slices"
+
+// RecoveryList has the recovery entries that the leader of Term has shown. Entries is immutable.
+type RecoveryList struct {
+	Term    uint64
+	Entries []RecoveryEntry
+}
+
+// ProvesAncestry reports whether the log that ends with later has earlier. Both entries were committed, and MaySpanRecovery holds for their terms.
+// isRecorded says that no recovery since earlier was below cluster version 3. A false result proves nothing.
+func (l RecoveryList) ProvesAncestry(earlier, later LogEnd, isRecorded bool) bool {
+	if later.Term > l.Term || isExcludedByAny(earlier, l.Entries) || isExcludedByAny(later, l.Entries) {
+		return false
+	}
+	// The leader's own entry follows exactly the recoveries of its log. A full list may omit some.
+	if later.Term == l.Term && isRecorded && len(l.Entries) < maxEarlierRecoveries {
+		return true
+	}
+	// Otherwise no unlisted recovery may fit between either entry and a listed one.
+	isNextAfterEarlier := func(r RecoveryEntry) bool {
+		return earlier.Index < r.Index && !MaySpanRecovery(earlier.Term, r.PreviousTerm)
+	}
+	isLastBeforeLater := func(r RecoveryEntry) bool { return r.Index <= later.Index && !MaySpanRecovery(r.Term, later.Term) }
+	return slices.ContainsFunc(l.Entries, isNextAfterEarlier) && slices.ContainsFunc(l.Entries, isLastBeforeLater)
+}

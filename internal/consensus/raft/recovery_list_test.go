@@ -1,0 +1,52 @@
+package raft
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRecoveryListProvesAncestry(t *testing.T) {
+	const firstTerm, secondTerm = 10 * minSkippedTerms, 20 * minSkippedTerms
+	first, second := RecoveryEntry{11, firstTerm, 2}, RecoveryEntry{21, secondTerm, firstTerm}
+	var fullEntries []RecoveryEntry
+	for i := range uint64(maxEarlierRecoveries) {
+		fullEntries = append(fullEntries, RecoveryEntry{21 + i, secondTerm + i*minSkippedTerms, secondTerm + i*minSkippedTerms - minSkippedTerms})
+	}
+	full := RecoveryList{fullEntries[maxEarlierRecoveries-1].Term, fullEntries}
+	for _, test := range []struct {
+		name                 string
+		list                 RecoveryList
+		earlier, later       LogEnd
+		isRecorded, expected bool
+	}{
+		{"no list", RecoveryList{}, LogEnd{10, 2}, LogEnd{11, firstTerm}, true, false},
+		{"kept", RecoveryList{firstTerm, []RecoveryEntry{first}}, LogEnd{10, 2}, LogEnd{11, firstTerm}, false, true},
+		{"abandoned index", RecoveryList{firstTerm, []RecoveryEntry{first}}, LogEnd{11, 2}, LogEnd{12, firstTerm}, true, false},
+		{"abandoned term", RecoveryList{firstTerm, []RecoveryEntry{first}}, LogEnd{10, 3}, LogEnd{12, firstTerm}, true, false},
+		{"source after the leader", RecoveryList{firstTerm, []RecoveryEntry{first}}, LogEnd{10, 2}, LogEnd{12, firstTerm + 1}, true, false},
+		{"source before the leader", RecoveryList{firstTerm + 1, []RecoveryEntry{first}}, LogEnd{10, 2}, LogEnd{12, firstTerm}, false, true},
+		{"two recoveries", RecoveryList{secondTerm, []RecoveryEntry{first, second}}, LogEnd{10, 2}, LogEnd{21, secondTerm}, false, true},
+		{"abandoned source", RecoveryList{secondTerm, []RecoveryEntry{first, second}}, LogEnd{10, 2}, LogEnd{21, firstTerm}, true, false},
+		{"terms skipped by a failed campaign", RecoveryList{Term: firstTerm}, LogEnd{10, 2}, LogEnd{11, firstTerm}, true, true},
+		{"unrecorded recovery", RecoveryList{secondTerm, []RecoveryEntry{second}}, LogEnd{15, 2}, LogEnd{21, secondTerm}, false, false},
+		{"source of an unlisted recovery", RecoveryList{secondTerm + 1, []RecoveryEntry{first}}, LogEnd{10, 2}, LogEnd{21, secondTerm}, true, false},
+		{"omitted from a full list", full, LogEnd{15, 2}, LogEnd{100, full.Term}, true, false},
+		{"kept in a full list", full, LogEnd{21, secondTerm}, LogEnd{100, full.Term}, true, true},
+	} {
+		if actual := test.list.ProvesAncestry(test.earlier, test.later, test.isRecorded); actual != test.expected {
+			t.Errorf("%s: ProvesAncestry(%+v, %+v) = %t, expected %t", test.name, test.earlier, test.later, actual, test.expected)
+		}
+	}
+}
+
+func TestLaggingMemberLearnsWhichEntriesRecoveryKept(t *testing.T) {
+	c, importer, kept, abandoned := recoverWithoutImporter(t)
+	c.start(importer)
+	later := c.getLeader().core.log.getEnd()
+	c.runUntil("the member has the leader's recovery entries", time.Second, func() bool {
+		return importer.core.Status().ComparedRecoveries.ProvesAncestry(kept, later, false)
+	})
+	if importer.core.Status().ComparedRecoveries.ProvesAncestry(abandoned, later, true) {
+		t.Errorf("ProvesAncestry(%+v, %+v) = true, expected false", abandoned, later)
+	}
+}
