@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // An unfinished import holds the effects of one entry that was committed. The checks in this file
 // cover every such entry in every state, so unfinished imports need no steps of their own.
 
@@ -42,7 +44,55 @@ func (m *model) checkImports(s *state) finding {
 			}
 		}
 	}
+	return m.checkAncestries(s)
+}
+
+// listCommittedEntries returns each entry that was ever committed.
+func (s *state) listCommittedEntries() (entries []uint8) {
+	for c := range s.campaignCount {
+		length := max(s.campaigns[c].commitLength, s.campaigns[c].forgottenLength)
+		for entry := s.getEntry(c, length); length > 0 && entry != 0 && !slices.Contains(entries, entry); entry = s.getPreviousEntry(entry) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// checkAncestries checks an import with chunks from both sides of a recovery. It keeps its keys on the word of any leader, also a deposed one.
+func (m *model) checkAncestries(s *state) finding {
+	entries := s.listCommittedEntries()
+	for _, earlier := range entries {
+		for _, later := range entries {
+			if s.containsEntry(later, earlier) || !s.maySpanRecovery(s.getTerm(earlier), s.getTerm(later)) {
+				continue
+			}
+			for c := range s.campaignCount {
+				if s.hasWon(c) && m.provesAncestry(s, c, earlier, later) {
+					return findingMixedImport
+				}
+			}
+		}
+	}
 	return findingNone
+}
+
+// provesAncestry is raft.RecoveryList.ProvesAncestry for the recovery entries of the leader of campaign c.
+func (m *model) provesAncestry(s *state, c, earlier, later uint8) bool {
+	lastEntry, leaderTerm, laterTerm := s.getLastEntry(c), s.campaigns[c].term, s.getTerm(later)
+	if m.hasAbandoned(s, lastEntry, earlier, true) || m.hasAbandoned(s, lastEntry, later, true) {
+		return false
+	}
+	if laterTerm >= leaderTerm {
+		return laterTerm == leaderTerm || m.weakened == ancestryIgnoresLaterRecoveries
+	}
+	hasNextAfterEarlier, hasLastBeforeLater := false, false
+	for entry := lastEntry; entry != 0; entry = s.getPreviousEntry(entry) {
+		if recovery := s.campaigns[entry/entryStride]; entry%entryStride == 1 && recovery.skipsTerms {
+			hasNextAfterEarlier = hasNextAfterEarlier || s.getIndex(earlier) < s.getIndex(entry) && !s.maySpanRecovery(s.getTerm(earlier), s.getTerm(recovery.baseEntry))
+			hasLastBeforeLater = hasLastBeforeLater || s.getIndex(entry) <= s.getIndex(later) && !s.maySpanRecovery(recovery.term, laterTerm)
+		}
+	}
+	return hasNextAfterEarlier && hasLastBeforeLater
 }
 
 // checkImport checks the decisions about imported, the entry of an importer or of its source, beside the leader of campaign c.

@@ -12,6 +12,7 @@ const (
 	findingBlocked          finding = "members that must recover can elect no leader"
 	findingUndetectedLoss   finding = "a member with writes that the operator gave up would import over them"
 	findingUndetectedImport finding = "an import of writes that the operator gave up would pass the comparison"
+	findingMixedImport      finding = "an import would keep versions that its later source lacks"
 	findingRejectedImport   finding = "an import of committed writes would fail the comparison"
 	findingUnusableVote     finding = "an importer would elect a log under which its import cannot end"
 	findingLostRead         finding = "a learner would answer a read from writes that the operator gave up"

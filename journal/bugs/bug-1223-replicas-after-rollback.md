@@ -8,7 +8,7 @@
   A campaign that has skipped no terms wins only with a verified majority, because a disk can be replaced between the poll and the vote.
 - **Cluster version 3** compacts at each new `RecoveryEntry`. A power loss must not, so there the entry goes into `EarlierRecoveries`. Its revisions still jump only after the command.
 - **Rejected.** A leader could reject responses from beyond its log, but that ends once its log is longer. A random ID for each leadership in every entry needs a format.
-- **Cost.** After a reboot of most voters, or of the only one, the term is about 1.8 × 10^15. An import that such a reboot interrupts starts again at its cutover, because its chunks may come from two histories.
+- **Cost.** After a reboot of most voters, or of the only one, the term is about 1.8 × 10^15. An import across such a reboot started again at its cutover, until the fix of [bug 1600](bug-1600-import-restarts-after-power-loss.md).
   The configuration grows by about 20 bytes for each of up to 65 such elections.
 - **Limit.** A skip is at least 2^20 terms and at most twice that, unless the clock is further. So elections of this kind less than 2 s apart take the term ahead of the clock, by up to 2 s each.
   A rollback within that lead gets a term that differs from the lost ones, but need not exceed them. Failed campaigns add nothing to the lead.

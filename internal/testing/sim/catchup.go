@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage/snapshot"
 )
 
@@ -44,7 +46,13 @@ type transfer struct {
 }
 
 func (p *process) initializeCatchUp() {
-	p.catchUp.receiver = p.steps.NewReceiver(snapshot.ReceiverConfig{ApplyTransfer: p.storage.ApplyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes})
+	applyTransfer := func(record []byte) error {
+		if bytes.Equal(record, state.NewDiscardRecord()) {
+			p.count("import discarded its keys")
+		}
+		return p.storage.ApplyTransfer(record)
+	}
+	p.catchUp.receiver = p.steps.NewReceiver(snapshot.ReceiverConfig{ApplyTransfer: applyTransfer, SmallRoundBytes: p.parameters.smallRoundBytes})
 }
 
 // stepReceiver imports state whenever the replica needs it, and backfills history in between.

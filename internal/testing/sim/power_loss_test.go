@@ -41,3 +41,39 @@ func TestRebootsBesideSlowVoterNeedNoOperator(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1600: the election after a power loss skips terms, and abandons no entry.
+func TestImportAcrossPowerLossDiscardsNoKeys(t *testing.T) {
+	for _, trigger := range []string{"before the import", "during the import", "leader and importer"} {
+		for seed := uint64(1); seed <= 3; seed++ {
+			t.Run(fmt.Sprintf("%s/%d", trigger, seed), func(t *testing.T) {
+				configure := func(p *parameters) {
+					p.initialCopyLimit, p.keyCount, p.linkLatency = new(raft.AnyCopies), 200, 15*time.Millisecond
+				}
+				counters := runSeeded(t, seed, 3, configure, func(s *simulation) {
+					importer := s.findFollower()
+					importer.injectCrash()
+					importer.downUntil = s.now + 5*time.Second
+					s.runFor(5*time.Second - time.Millisecond)
+					clear(s.counters)
+					if trigger != "before the import" {
+						s.waitUntil("the import has synced a chunk", func() bool {
+							p := importer.process
+							return p != nil && p.machine.IsImporting() && p.storage.IsTransferDurable()
+						})
+					}
+					leader := s.findLeader().host
+					for _, h := range s.hosts[:3] {
+						if trigger != "leader and importer" || h == leader || h == importer {
+							h.injectPowerLoss()
+						}
+					}
+					s.runFor(3 * time.Second)
+				})
+				if counters["import finished"] == 0 || counters["import discarded its keys"] > 0 {
+					t.Errorf("expected an import that discards no keys: %v", counters)
+				}
+			})
+		}
+	}
+}
