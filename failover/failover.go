@@ -11,8 +11,9 @@
 // It also works with etcd, so that programs can adopt it before their cluster migrates.
 // There it copies reads and moves streams, but sends each write only once.
 //
-// Status, HashKV, Defragment, MoveLeader, Downgrade and Snapshot concern one member. They and the Lock
-// and Election services use clientv3's own connections to the given endpoints, and are not masked.
+// Status, HashKV, Defragment, MoveLeader, Downgrade and Snapshot concern one member. They, Election.Leader
+// and Election.Observe use clientv3's own connections to the given endpoints, and are not masked. The other calls of the
+// Lock and Election services run in the client, whose Close waits up to 4 s until their waiters have deleted their keys.
 //
 // Of Config.DialOptions, interceptors, dialers, transport credentials, the authority and limits on message sizes apply
 // to all calls. Stats handlers, compression, keepalive parameters and HTTPS_PROXY apply only to clientv3's own

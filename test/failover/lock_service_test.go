@@ -103,3 +103,38 @@ func TestLockServiceWaitsCleansUpAndReportsErrorsAsAMemberDoes(t *testing.T) {
 		t.Errorf("a call with an unknown lease ended with %v, expected %v", err, expected)
 	}
 }
+
+func TestCloseDeletesTheKeysOfWaitingLockAndCampaignCalls(t *testing.T) {
+	cluster := startCluster(t, harness.Options{MemberCount: 1})
+	ctx, client, direct := harness.NewContext(t), newClient(t, cluster, clientv3.Config{}), cluster.NewClient()
+	request, results := &v3lockpb.LockRequest{Name: []byte("lock")}, make(chan error, 2)
+	require.Value(v3lockpb.NewLockClient(direct.ActiveConnection()).Lock(ctx, request))
+	go func() {
+		_, err := v3lockpb.NewLockClient(client.ActiveConnection()).Lock(ctx, request)
+		results <- err
+	}()
+	go func() {
+		_, err := v3electionpb.NewElectionClient(client.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: request.Name})
+		results <- err
+	}()
+	countKeys := func() int64 {
+		return require.Value(direct.Get(ctx, "lock/", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
+	}
+	harness.WaitUntil(t, "the contenders have their keys", func() bool { return countKeys() == 3 })
+	// A call that is canceled before it knows its key cannot delete it.
+	time.Sleep(time.Second)
+	// Closing only this part of the client ends no call.
+	harness.RequireNoError(t, client.Lease.Close())
+	if keyCount := countKeys(); keyCount != 3 {
+		t.Errorf("%d keys remain after Lease.Close, expected 3", keyCount)
+	}
+	client.Close()
+	if keyCount := countKeys(); keyCount != 1 {
+		t.Errorf("%d keys remain after Close, expected only the holder's", keyCount)
+	}
+	for range cap(results) {
+		if err := <-results; !clientv3.IsConnCanceled(err) {
+			t.Errorf("a waiting call ended with %v, expected the error of a closed connection", err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package embedded
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -115,7 +116,7 @@ func (c *call) convertError(ctx context.Context, err error) error {
 			return status.Errorf(converted.Code(), "%s: %v", converted.Message(), reason)
 		}
 		return converted.Err()
-	case c.transport.closed.Err() != nil:
+	case c.transport.closed.Err() != nil || errors.Is(err, errConnectionClosed):
 		return errConnectionClosed
 	case code == codes.Canceled || code == codes.DeadlineExceeded:
 		err = rpctypes.ErrGRPCTimeout
@@ -146,7 +147,7 @@ func (t *transport) invokeCall(ctx context.Context, method string, request, resp
 	}
 	defer body.Release()
 	if lockservice.IsWriteMethod(method) {
-		err = c.callLockService(ctx, conn, body.Data, response, options)
+		err = t.lockCalls.runCall(ctx, func(ctx context.Context) error { return c.callLockService(ctx, conn, body.Data, response, options) })
 	} else {
 		err = c.callCluster(ctx, body.Data, response)
 	}

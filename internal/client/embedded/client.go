@@ -35,6 +35,7 @@ type transport struct {
 	usesTLS bool
 	// getLockService has one result, which has no connection.
 	getLockService func() (*lockservice.Service, error)
+	lockCalls      *lockCalls
 	// closed ends after the client's grpc.ClientConn is closed, and before cluster is.
 	closed context.Context
 }
@@ -49,7 +50,7 @@ func NewClient(config clientv3.Config, zone string) (*clientv3.Client, *upstream
 		return nil, nil, err
 	}
 	closed, markClosed := context.WithCancel(context.Background())
-	t := &transport{closed: closed, usesTLS: usesTLS, getLockService: sync.OnceValues(newLockService)}
+	t := &transport{closed: closed, usesTLS: usesTLS, getLockService: sync.OnceValues(newLockService), lockCalls: newLockCalls()}
 	t.login.initialize(&config)
 	settings.Zone = zone
 	settings.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, nil))
@@ -68,6 +69,7 @@ func NewClient(config clientv3.Config, zone string) (*clientv3.Client, *upstream
 		closeTransport()
 		return nil, nil, err
 	}
+	client.Lease = &closingLease{client.Lease, client.Ctx(), t.lockCalls}
 	t.client.Store(client)
 	// Close ends the client's context first. So does Config.Context, after which clientv3 still makes calls.
 	context.AfterFunc(client.Ctx(), func() {
