@@ -10,9 +10,9 @@
 
 - Connections to members have `SO_LINGER` 0, so the kernel discards their data at any exit. That works with every cluster version.
 - From cluster version 5, a session names its proxy by a hash of the host name, the boot ID and the client URLs. The first session of a process closes the earlier ones with that ID,
-  and precedes its first write in the log. That is an eviction, so the old writes are rejected by the rule that the simulator already checks. The simulator does not restart a proxy under one ID.
+  and precedes its first write in the log. That is an eviction, so the old writes are rejected by the rule that the simulator already checks.
 
-Only the first session of a process closes others. So a process that still drains, or a second one with the same ID, opens a new session once and continues.
+Only the first session of a process closes others. So a second one with the same ID opens a new session once and continues. One that still drains does not (bug 1642).
 A member of 0.5.0 rejects the longer request, and the proxy repeats it without the ID.
 
 | Rejected | Reason |

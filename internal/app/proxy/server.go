@@ -167,6 +167,7 @@ func formatTCPAddress(address net.Addr) string {
 // the other calls have finished or ctx ends. Only Close may follow.
 func (s *Server) Drain(ctx context.Context) {
 	s.health.Shutdown()
+	s.cluster.BeginDrain()
 	s.frontend.DrainAll(ctx, drainRate)
 	waitForCalls := serving.StartGracefulStop(ctx, s.httpServers, s.clientServer, s.httpCallServer)
 	s.beginStop(upstream.ErrClosed)

@@ -79,6 +79,9 @@ func (s *Slots) AddSession(session requestid.Session, slotCount int) {
 // GetFenceSession returns requestid.Fence.Session for the ID that Acquire has just returned.
 func (s *Slots) GetFenceSession() requestid.Session { return s.sessions[0].Session }
 
+// IsEmpty reports whether there is no session.
+func (s *Slots) IsEmpty() bool { return len(s.sessions) == 0 }
+
 // HasSession reports whether session was added, and not removed.
 func (s *Slots) HasSession(session requestid.Session) bool {
 	return slices.ContainsFunc(s.sessions, func(known sessionSlots) bool { return known.Session == session })

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/pool"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/client/hedging"
@@ -33,7 +34,20 @@ type sessions struct {
 	// unsupportedTime is when the cluster last rejected to open a session, or zero.
 	unsupportedTime time.Time
 	openedCount     uint64
+	// isDraining is set by BeginDrain.
+	isDraining bool
 }
+
+// BeginDrain precedes the release of a proxy's client URLs. Its successor closes only the sessions that exist at its first write, and
+// a later one would let a write that this process abandons overtake the successor's. So writes that need a new fence get apierror.ErrRedirect.
+func (c *Cluster) BeginDrain() {
+	c.mutex.Lock()
+	defer c.unlock()
+	c.sessions.isDraining = true
+}
+
+// isFenceDenied reports whether the next session would have the fence, after BeginDrain.
+func (s *sessions) isFenceDenied() bool { return s.isDraining && s.slots.IsEmpty() }
 
 // write sends request behind the proxy's fence, and under a request ID if kind is KindWrite. If the cluster has no IDs, it is sent once.
 func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind) (*pool.Buffer, error) {
@@ -112,6 +126,9 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 			return id, s.slots.GetFenceSession(), nil
 		case !s.unsupportedTime.IsZero() && (opened != nil || time.Since(s.unsupportedTime) < supportCheckInterval):
 			return id, fenceSession, errors.ErrUnsupported
+		case s.isFenceDenied() && s.openedCount > 0 && s.unsupportedTime.IsZero():
+			// Otherwise openSession first finds out whether the cluster has sessions.
+			err = apierror.ErrRedirect
 		case opened == nil:
 			err = c.openSession(ctx, caller)
 		default:
@@ -191,7 +208,9 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	if reader.Finish() != nil || session.Secret != open.Secret {
 		return status.Error(codes.Internal, "steadykv: malformed response of "+requestid.OpenMethod)
 	}
-	s.slots.AddSession(session, open.SlotCount)
+	if !s.isFenceDenied() {
+		s.slots.AddSession(session, open.SlotCount)
+	}
 	s.unsupportedTime, s.openedCount = time.Time{}, s.openedCount+1
 	return nil
 }

@@ -31,15 +31,25 @@ type proxy struct {
 	// blockedUntil holds the packets between the proxy and each host.
 	blockedUntil [maxHosts]time.Duration
 
-	slots hedging.Slots
-	fence hedging.Fence
+	// id is requestid.Proxy.ID. It requires cluster version 5.
+	id uint64
+	*proxyProcess
 	// latestSubmission is the highest submittedAt of its applied writes that had a fence.
 	latestSubmission time.Duration
-	// waiting has the writes that need the session which is being opened.
-	waiting  []*write
-	renewals renewalRelay
+	renewals         renewalRelay
 	// lastResponseAt is the latest start time of a call that a member has answered, other than a probe.
 	lastResponseAt time.Duration
+}
+
+// proxyProcess is the state of a proxy's writes, which a restart replaces.
+type proxyProcess struct {
+	slots hedging.Slots
+	fence hedging.Fence
+	// waiting has the writes that need the session which is being opened.
+	waiting       []*write
+	hasHadSession bool
+	// exitedAt is 0 until the restart.
+	exitedAt time.Duration
 }
 
 // proxyConnection is a proxy's connection to one process.
@@ -61,7 +71,7 @@ func (s *simulation) configureProxies() {
 		urls = append(urls, strconv.Itoa(index))
 	}
 	for range proxyCount {
-		s.workload.proxies = append(s.workload.proxies, &proxy{simulation: s, policy: hedging.New(urls, s.random.Uint64(), s.getTime())})
+		s.workload.proxies = append(s.workload.proxies, &proxy{simulation: s, proxyProcess: new(proxyProcess), policy: hedging.New(urls, s.random.Uint64(), s.getTime())})
 	}
 }
 

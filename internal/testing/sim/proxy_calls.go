@@ -20,6 +20,8 @@ var errUnreadableResponse = status.Error(codes.Unavailable, "the write is commit
 // proxyCall is one call with all its copies.
 type proxyCall struct {
 	*proxy
+	// owner is set for a write or the opening of a session, which end with that process.
+	owner    *proxyProcess
 	kind     hedging.Kind
 	state    hedging.Call
 	deadline time.Duration
@@ -59,18 +61,17 @@ func (x *proxy) newClientCall(kind hedging.Kind, serve func(*process, func(error
 
 func (c *proxyCall) advance() {
 	c.stepCount++
+	if c.owner != nil && c.owner.exitedAt != 0 {
+		c.endWith(hedging.DecisionPending)
+		return
+	}
 	step, stepCount := c.policy.Advance(&c.state, c.getTime()), c.stepCount
 	c.sendPings(step.Pings)
 	if target := c.findConnection(step.Target); target != nil {
 		c.sendCopy(target, step.CopyIndex)
 	}
 	if decision := c.plantHealthStatusDefect(step.Decision); decision != hedging.DecisionPending || c.now >= c.deadline {
-		c.isFinished = true
-		c.schedule(c.policy.GetGracePeriod(&c.state), func() {
-			c.policy.FinishCall(&c.state, c.getTime())
-			c.serve = nil
-		})
-		c.finish(decision, c.lastErr)
+		c.endWith(decision)
 		return
 	}
 	c.scheduleAt(step.WakeTime, func() {
@@ -78,6 +79,15 @@ func (c *proxyCall) advance() {
 			c.advance()
 		}
 	})
+}
+
+func (c *proxyCall) endWith(decision hedging.Decision) {
+	c.isFinished = true
+	c.schedule(c.policy.GetGracePeriod(&c.state), func() {
+		c.policy.FinishCall(&c.state, c.getTime())
+		c.serve = nil
+	})
+	c.finish(decision, c.lastErr)
 }
 
 func (c *proxyCall) sendCopy(target *proxyConnection, index int) {
@@ -120,7 +130,13 @@ func (x *proxy) submitWrite(request *write) {
 	command := append(state.AppendIdentity(nil, id, x.plantDigestDefect(xxhash.Sum64(request.command))), request.command...)
 	identified, fenced, fenceSession := &identifiedWrite{write: request}, &hedging.FencedWrite{Fence: &x.fence}, x.slots.GetFenceSession()
 	request.sender = x
+	owner := x.proxyProcess
 	call := x.newClientCall(hedging.KindWrite, nil, func(decision hedging.Decision, err error) {
+		if owner.exitedAt != 0 {
+			x.count("proxied write ended by a restart")
+			request.abandonedAt = owner.exitedAt
+			return
+		}
 		x.slots.Release(x.plantSequenceDefect(id, decision))
 		isSessionLost := errors.Is(err, requestid.ErrUnknownSession)
 		if isSessionLost {
@@ -148,6 +164,7 @@ func (x *proxy) submitWrite(request *write) {
 			x.checkRejection(request)
 		}
 	})
+	call.owner = owner
 	call.prepareCopy = func() func(*process, func(error)) {
 		if errors.Is(call.lastErr, requestid.ErrFenced) {
 			fenced.RecordRejection()
@@ -175,23 +192,30 @@ func (p *process) addFence(request *identifiedWrite, command state.Command, fenc
 // openSession continues the waiting writes, or drops them if it fails.
 func (x *proxy) openSession() {
 	open := requestid.OpenRequest{Secret: x.random.Uint64(), SlotCount: requestid.MinSessionSlots}
+	if x.id != 0 {
+		open.Proxy = requestid.Proxy{ID: x.id, IsNewProcess: !x.hasHadSession}
+	}
+	owner := x.proxyProcess
 	// Each copy opens a session, and any of them serves.
 	session := requestid.Session{Secret: open.Secret}
-	x.startClientCall(hedging.KindOpen, func(p *process, reply func(error)) {
+	call := x.newClientCall(hedging.KindOpen, func(p *process, reply func(error)) {
 		p.replica.Propose(state.NewOpenSessionCommand(open), newCallback(p, func(result state.Result, err error) {
 			session.Index = max(session.Index, result.SessionIndex)
 			reply(err)
 		}))
 	}, func(decision hedging.Decision, err error) {
-		waiting := x.waiting
-		x.waiting = nil
+		waiting := owner.waiting
+		owner.waiting = nil
 		if decision == hedging.DecisionResponded && err == nil {
+			x.hasHadSession = true
 			x.slots.AddSession(session, open.SlotCount)
 			for _, request := range waiting[:min(len(waiting), open.SlotCount)] {
 				x.submitWrite(request)
 			}
 		}
 	})
+	call.owner = owner
+	x.startCall(call)
 }
 
 // serveCopy checks the response to every copy, even if its call has ended.
