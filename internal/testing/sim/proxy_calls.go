@@ -42,10 +42,6 @@ func (x *proxy) startCall(c *proxyCall) {
 	c.advance()
 }
 
-func (x *proxy) startClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Decision, error)) {
-	x.startCall(x.newClientCall(kind, serve, finish))
-}
-
 func (x *proxy) newClientCall(kind hedging.Kind, serve func(*process, func(error)), finish func(hedging.Decision, error)) *proxyCall {
 	startedAt := x.now
 	return &proxyCall{
