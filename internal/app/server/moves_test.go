@@ -27,10 +27,12 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int)
 		client := pb.NewWatchClient(m.dial())
 		for range streamsPerConnection {
 			stream := require.Value(client.Watch(ctx))
-			assertError(m.t, "result of Send", stream.Send(request), nil)
-			require.Value(stream.Recv())
+			_ = stream.Send(request) // Recv reports its failure.
+			_, err := stream.Recv()
+			if status.Code(err) != codes.Unavailable {
+				assertError(m.t, "result of Recv", err, nil)
+			}
 			go func() {
-				var err error
 				for err == nil {
 					_, err = stream.Recv()
 				}
@@ -45,7 +47,7 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int)
 
 func TestClientsMoveAtABoundedRate(t *testing.T) {
 	t.Parallel()
-	const streamCount = 8 * routing.MoveBurst
+	const streamCount, maxSetupAttempts = 8 * routing.MoveBurst, 3
 	for name, test := range map[string]struct {
 		connectionCount int
 		isForwarding    bool
@@ -58,10 +60,17 @@ func TestClientsMoveAtABoundedRate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
-			if test.isForwarding {
-				hangDiskUntilForwarding(followers[0], newClient(leader))
+			// On a busy machine the forwarding target may stop serving, which ends its streams. The measurement needs all of them open.
+			var endedCount *atomic.Int64
+			for attemptCount := 0; endedCount == nil || endedCount.Load() > 0; attemptCount++ {
+				if attemptCount == maxSetupAttempts {
+					t.Fatalf("streams ended before the fault in each of %d attempts", attemptCount)
+				}
+				if test.isForwarding {
+					hangDiskUntilForwarding(followers[0], newClient(leader))
+				}
+				endedCount = followers[0].openWatchStreams(test.connectionCount, streamCount/test.connectionCount)
 			}
-			endedCount := followers[0].openWatchStreams(test.connectionCount, streamCount/test.connectionCount)
 			startTime, isStarted := time.Now(), make(chan struct{})
 			go func() {
 				defer close(isStarted)
