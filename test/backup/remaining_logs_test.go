@@ -149,3 +149,20 @@ func TestForcedMemberAtNewURLWaitsForLaterLog(t *testing.T) {
 	cluster.WaitForMembers(forced)
 	requireKeys(t, cluster.NewClient(forced), "kept")
 }
+
+// Bug 1670: a listener on 0.0.0.0 also receives the query for the member's former peer URL.
+func TestForcedMemberDoesNotWaitForItselfAtItsFormerURL(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	forced := cluster.Members[0]
+	putOnAll(t, cluster, "kept")
+	cluster.Kill()
+	spare, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	forced.Arguments = append(forced.Arguments, "--listen-peer-urls="+forced.PeerURL+","+spare.PeerURL)
+	forced.PeerURL, forced.InitialCluster = spare.PeerURL, forced.Name+"="+spare.PeerURL
+	addForceFlag(forced)
+	startMembers(t, forced)
+	cluster.WaitForMembers(forced)
+	requireKeys(t, cluster.NewClient(forced), "kept")
+}

@@ -131,6 +131,8 @@ func (g *restoreGate) checkRemainingMembers(own formation.Identity, results []qu
 	var stopped []formation.Peer
 	for _, result := range slices.Concat(results, g.queryOtherFormerPeers(own, results)) {
 		switch {
+		case result.err == nil && result.response.Nonce == own.Nonce && !result.response.IsFormed:
+			// A former peer URL leads to this process.
 		case result.err == nil:
 			isFinal, err := forced.CheckRemainingMember(result.response)
 			if isFinal {
