@@ -87,9 +87,13 @@ func (l *leaseIndex) storeCoverage(cache *coverageCache, coverageID uint64, resu
 
 // AreLeaseKeysCovered reports whether coverage contains each key of leaseID. That takes constant time if it contains
 // their common prefix. Otherwise the first check visits all keys, and each later one those that were attached or moved since.
+// It is false if the store is closed before the check ends.
 func (s *Store) AreLeaseKeysCovered(leaseID int64, coverage Coverage) bool {
-	x, _ := s.beginSession(modeInspect) // a closed store has no keys
+	x, err := s.beginSession(modeInspect)
 	defer x.end()
+	if err != nil {
+		return false
+	}
 	list := x.leases.getList(leaseID)
 	isCached := len(list.keyIDs)*coverage.Cost > maxUncachedCoverageCost
 	var cache *coverageCache
@@ -101,7 +105,8 @@ func (s *Store) AreLeaseKeysCovered(leaseID int64, coverage Coverage) bool {
 		return true
 	}
 	if !isCached {
-		return x.findUncoveredKey(leaseID, x.leases.getKeyIDs(leaseID), coverage) == 0
+		uncoveredID, err := x.findUncoveredKey(leaseID, x.leases.getKeyIDs(leaseID), coverage)
+		return err == nil && uncoveredID == 0
 	}
 	if cache == nil {
 		cache = x.leases.openCoverageCache(leaseID)
@@ -122,7 +127,10 @@ func (s *Store) AreLeaseKeysCovered(leaseID int64, coverage Coverage) bool {
 	} else {
 		keyIDs = x.leases.getKeyIDs(leaseID)
 	}
-	uncoveredID := x.findUncoveredKey(leaseID, keyIDs, coverage)
+	uncoveredID, err := x.findUncoveredKey(leaseID, keyIDs, coverage)
+	if err != nil {
+		return false
+	}
 	if uncoveredID == 0 {
 		result = coverageResult{wasCovered: true, checkedCount: changeCount}
 	} else {
@@ -148,18 +156,18 @@ func (x *index) getLeasePrefix(list leaseList) keyrange.Range {
 
 // findUncoveredKey returns one of keyIDs that is attached to leaseID and not in coverage, or 0. If keyIDs is the
 // lease's own list and the applier runs meanwhile, it visits at least the keys that stay attached, possibly more than once.
-func (x *session) findUncoveredKey(leaseID int64, keyIDs []uint32, coverage Coverage) uint32 {
+func (x *session) findUncoveredKey(leaseID int64, keyIDs []uint32, coverage Coverage) (uint32, error) {
 	for _, keyID := range slices.Backward(keyIDs) {
 		version := x.getLatest(keyID)
 		if version.lease != leaseID {
 			version = x.findLiveVersion(keyID, x.baseRevision)
 		}
 		if version != nil && version.lease == leaseID && !coverage.Contains(keyrange.Range{Key: x.getVerifiedKey(keyID)}) {
-			return keyID
+			return keyID, nil
 		}
-		if x.yieldIfDue() != nil {
-			break
+		if err := x.yieldIfDue(); err != nil {
+			return 0, err
 		}
 	}
-	return 0
+	return 0, nil
 }

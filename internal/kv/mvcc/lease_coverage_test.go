@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 )
@@ -82,5 +83,29 @@ func TestLeaseCoverageVisitsOnlyChangedKeys(t *testing.T) {
 	}
 	if maxCount := int64(2 * changeCount * maxCallsPerCheck); callCount.Load() > maxCount {
 		t.Errorf("the checks visited %d keys, expected at most %d", callCount.Load(), maxCount)
+	}
+}
+
+func TestClosedStoreCoversNoLease(t *testing.T) {
+	// The first count gets no coverageCache.
+	for _, keyCount := range []int{maxUncachedCoverageCost - 1, 200} {
+		store := newTestStore(t, Config{BatchKeys: 1})
+		store.putWithLease(t, "x", 1)
+		for number := range keyCount {
+			store.putWithLease(t, fmt.Sprint(number), 1)
+		}
+		startClosing := sync.OnceFunc(func() { go store.Close() })
+		coverage := Coverage{Cost: 1, Contains: func(keys keyrange.Range) bool {
+			startClosing()
+			time.Sleep(time.Millisecond) // Close takes the lock at a yield before the key "x", which is visited last.
+			return keys.IsSingleKey() && keys.Key[0] != 'x'
+		}}
+		if store.AreLeaseKeysCovered(1, coverage) {
+			t.Errorf("%d keys: a check that Close interrupted reported the lease as covered", keyCount)
+		}
+		store.Close()
+		if store.AreLeaseKeysCovered(1, coverage) {
+			t.Errorf("%d keys: a check after Close reported the lease as covered", keyCount)
+		}
 	}
 }
