@@ -13,7 +13,7 @@ The entry then needed 9 billion key visits on every member, and again at each re
 |---|---|
 | Range compare of numbers | Each live key up to the first that fails, and its length |
 | Range compare of values | Every live key of the range, because the scan runs ahead of the result by a batch |
-| Any compare of values | The uncompressed bytes beyond the operand's, of each value that digests do not decide, in key order. The record of compare results keeps that sum for a replay. |
+| Any compare of values | The uncompressed bytes of each value that digests do not decide, in key order; for one key, only those beyond the operand's ([bug 1660](bug-1660-range-compare-undercharged.md)). The record of compare results keeps that sum for a replay. |
 | Range | The tree's count of live keys, in logarithmic time ([bug 1264](bug-1264-response-exceeds-memory.md)) |
 
 A Txn that exhausts at least half of the budget fails with `InvalidArgument`. One that finds it used by earlier commands gets `too many requests`, and each has 256 units in any case.

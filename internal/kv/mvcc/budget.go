@@ -78,6 +78,16 @@ func (t *transaction) chargeComparedKeys(compare *comparison) error {
 	return t.budget.getError()
 }
 
+// chargeComparedValue charges for one value that digests do not decide. A compare of one key
+// is charged only beyond its operand, whose length the command's own length bounds.
+func (t *transaction) chargeComparedValue(compare *comparison, valueBytes int) error {
+	if compare.keys.IsSingleKey() {
+		valueBytes = max(valueBytes-len(compare.value), 0)
+	}
+	t.budget.charge(int64(valueBytes / bytesPerWork))
+	return t.budget.getError()
+}
+
 // chargeRange charges for a range. Unless it has a filter and a limit, only the member that responds visits its keys.
 // The charge is at most what MeasureTxn counts in the same state. responseMeter bounds the rest.
 func (t *transaction) chargeRange(query *rangeQuery) error {

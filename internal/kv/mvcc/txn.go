@@ -267,8 +267,7 @@ func (t *transaction) evaluateValues(compare *comparison) (holds bool, keyCount 
 			keyCount++
 			if t.budget.isLimited() {
 				holds, isDecided = digests.evaluate(version)
-			}
-			if !isDecided && t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
+			} else if t.mode == modeApply && version.isMissing() && version.condition == conditionLost {
 				holds, isDecided = t.compareWithoutValue(version, compare, t.options.DigestPolicy)
 			}
 			if !isDecided {
@@ -309,16 +308,16 @@ func (t *transaction) compareValue(items []item, compare *comparison) (holds boo
 	}
 	if err == nil {
 		value, err := items[0].decodeValue(&byteBuffer{})
-		// The command's own length bounds the operand's.
-		if err == nil && !t.budget.charge(int64(max(len(value)-len(compare.value), 0)/bytesPerWork)) {
-			err = t.budget.getError()
+		if err == nil {
+			err = t.chargeComparedValue(compare, len(value))
 		}
 		return compare.accepts(bytes.Compare(value, compare.value)), err
 	}
 	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
 	if t.mode == modeApply && errors.Is(err, ErrCorrupted) {
 		if holds, isDecided := t.loader.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
-			return holds, nil
+			// With a budget, only DigestAssumesEquality decides here, so the value has the operand's length.
+			return holds, t.chargeComparedValue(compare, len(compare.value))
 		}
 	}
 	return false, err
