@@ -1,11 +1,14 @@
 package member
 
 import (
+	"context"
 	"hash/maphash"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
@@ -49,6 +52,18 @@ func (k keptKeys) release() {
 	for _, counter := range k {
 		counter.Add(-1)
 	}
+}
+
+// measureKeptValues first applies every acknowledged write, because a lagging member has outdated values and an outdated usage.
+func (n *node) measureKeptValues(ctx context.Context, addition *state.Addition) error {
+	if !slices.ContainsFunc(addition.Puts, func(put mvcc.Put) bool { return put.KeepsValue }) {
+		return nil
+	}
+	if err := n.member.WaitLinearizable(ctx); err != nil {
+		return err
+	}
+	addition.MeasureKeptValues(n.machine.Store())
+	return nil
 }
 
 // checkKeptValues returns ErrGRPCNoSpace if keptBytes exceed the growth window, and one such command of each voter would not fit.

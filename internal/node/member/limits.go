@@ -29,7 +29,9 @@ func (n *node) admitCommand(ctx context.Context, command state.Command) (admitte
 		admitted.growth, err = n.growth.reserve(ctx, command, nil)
 		return admitted, err
 	}
-	addition.MeasureKeptValues(n.machine.Store())
+	if err := n.measureKeptValues(ctx, &addition); err != nil {
+		return admitted, err
+	}
 	admitted.growth, err = n.growth.reserve(ctx, command, &addition)
 	if err != nil || n.machine.GetLimits() == nil && !n.machine.HasAlarm(pb.AlarmType_NOSPACE) && admitted.growth.keptKeys == nil {
 		return admitted, err
