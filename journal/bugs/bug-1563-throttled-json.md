@@ -13,6 +13,6 @@ In HTTP/1 it follows the previous handler, and if it is the only new segment, th
 
 **Cost.** One `getsockopt` for each accepted connection, and one for each JSON request over HTTP/1.
 
-**What remains.** The first request of a Unix socket, or on another system than Linux, has no such bound. A request of several segments on a long idle connection can be rejected once.
+**What remains.** The first request of a Unix socket, or on another system than Linux, has no such bound. A request of several segments on a long idle connection can be rejected once. A model tester found that common: with a Python put every 0.7 s, a throttled member accepted 1 of 12. `TestJSONRequestOfTwoSegmentsThatArrivesLateInAPauseSucceeds` is its expected failure.
 
 **Test.** `faults.TestJSONRequestThatArrivesLateInAPauseSucceeds` fails without the fix.

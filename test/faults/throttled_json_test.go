@@ -1,12 +1,16 @@
 package faults
 
 import (
+	"bufio"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -53,5 +57,40 @@ func TestJSONRequestThatArrivesLateInAPauseSucceeds(t *testing.T) {
 		if statusCode := <-result; statusCode != expected {
 			t.Errorf("%s: status %d, expected %d", name, statusCode, expected)
 		}
+	}
+}
+
+// Python's http.client sends the headers and the body in separate segments.
+func TestJSONRequestOfTwoSegmentsThatArrivesLateInAPauseSucceeds(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1563, "the late put has status 503")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	member := cluster.Members[0]
+	client, connection := cluster.NewClient(member), require.Value(net.Dial("tcp", strings.TrimPrefix(member.ClientURL, "http://")))
+	defer connection.Close()
+	reader := bufio.NewReader(connection)
+	sendPut := func() {
+		const body = `{"key":"YQ=="}`
+		require.Value(fmt.Fprintf(connection, "POST /v3/kv/put HTTP/1.1\r\nHost: localhost\r\nGrpc-Timeout: 6S\r\nContent-Length: %d\r\n\r\n", len(body)))
+		time.Sleep(10 * time.Millisecond)
+		require.Value(io.WriteString(connection, body))
+	}
+	readStatusCode := func() int {
+		harness.RequireNoError(t, connection.SetReadDeadline(time.Now().Add(harness.Timeout)))
+		response := require.Value(http.ReadResponse(reader, nil))
+		defer response.Body.Close()
+		require.Value(io.Copy(io.Discard, response.Body))
+		return response.StatusCode
+	}
+	harness.WaitUntil(t, "a put succeeds", func() bool {
+		sendPut()
+		return readStatusCode() == http.StatusOK
+	})
+	pauseServer(t, member, client)
+	time.Sleep(4 * time.Second)
+	sendPut()
+	harness.RequireNoError(t, member.Resume())
+	if statusCode := readStatusCode(); statusCode != http.StatusOK {
+		t.Errorf("the late put has status %d", statusCode)
 	}
 }
