@@ -44,9 +44,16 @@ func (c *Core) SetQueryAge(age time.Duration) { c.queryAge = age }
 func (c *Core) SetCPUCongested(isCongested bool) { c.subscriber.selector.isCPUCongested = isCongested }
 
 // IsCoveredByReadIndex reports whether this learner's committed entries are all in the log of the
-// leader that has confirmed a read index. No recovery may lie between that leader's term and sourceTerm.
+// leader that has confirmed a read index, which a source has relayed in sourceTerm.
 func (c *Core) IsCoveredByReadIndex(sourceTerm uint64) bool {
-	return !c.isImporting && !MaySpanRecovery(c.term, sourceTerm) && !c.follower.mayHaveAbandonedEntries()
+	if c.isImporting {
+		return false
+	}
+	if !MaySpanRecovery(0, max(c.term, sourceTerm)) {
+		return true
+	}
+	// An abandoned term can be ahead of the clock, and so close to the terms of a later recovery, or above them.
+	return sourceTerm == c.term && (c.follower.receivedIndex >= c.log.commitIndex || c.log.getTerm(c.log.commitIndex) == c.term)
 }
 
 // tickSelection selects the source, or none unless this member is a fed learner that takes entries.
@@ -168,8 +175,12 @@ func (c *Core) handleFeed(message *Message) {
 		return
 	}
 	c.subscriber.observeSource(message, isCurrent, sourceRound)
-	previousIndex := c.log.commitIndex
+	previousIndex, wasCovered := c.log.commitIndex, c.IsCoveredByReadIndex(c.term)
 	c.subscriber.acceptFeed(message, isCurrent)
+	if !wasCovered && c.IsCoveredByReadIndex(c.term) {
+		// The responses that this learner has dropped so far must be requested again.
+		c.subscriber.routeCount++
+	}
 	c.followCommit(message.CommitIndex)
 	c.subscriber.unreportedBytes += c.log.getOffset(c.log.commitIndex) - c.log.getOffset(previousIndex)
 }

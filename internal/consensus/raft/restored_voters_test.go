@@ -117,3 +117,40 @@ func TestCampaignWithoutSkippedTermsNeedsVerifiedMajority(t *testing.T) {
 		c.failf("term %d follows term %d, expected that it skips terms", newTerm, term)
 	}
 }
+
+// Bug 1601: after quick reboots, the terms of a rollback do not exceed the abandoned term by minSkippedTerms.
+func TestLearnerUsesNoReadIndexOfRollbackNearAbandonedTerm(t *testing.T) {
+	s := newRollbackScenario(t, 3, Config{})
+	s.cutPower(s.voters...)
+	abandoned, learner := s.commitAbandonedHistory(), s.learner.core
+	if !learner.IsCoveredByReadIndex(abandoned.Term) {
+		s.failf("the learner accepts no read index of its own term %d", abandoned.Term)
+	}
+	for _, sourceTerm := range []uint64{abandoned.Term - minSkippedTerms, abandoned.Term - 1, abandoned.Term + 1} {
+		if learner.IsCoveredByReadIndex(sourceTerm) {
+			t.Errorf("the learner of term %d would use a read index of term %d", abandoned.Term, sourceTerm)
+		}
+	}
+	learner.election.enterTerm(abandoned.Term + 1)
+	if learner.IsCoveredByReadIndex(learner.term) {
+		t.Errorf("the learner would use a read index of term %d before its log has matched that leader's", learner.term)
+	}
+}
+
+func TestLearnerUsesReadIndexOfNextLeaderAfterPowerLoss(t *testing.T) {
+	s := newRollbackScenario(t, 3, Config{})
+	s.cutPower(s.voters...)
+	previousTerm, learner := s.commitAbandonedHistory().Term, s.learner.core
+	s.crash(s.getLeader())
+	var uncoveredRoute uint64
+	s.runUntil("the learner accepts a read index of the next term", 2*time.Second, func() bool {
+		isCovered := learner.term > previousTerm && learner.IsCoveredByReadIndex(learner.term)
+		if !isCovered {
+			uncoveredRoute = learner.Status().FeedRoute
+		}
+		return isCovered
+	})
+	if learner.Status().FeedRoute == uncoveredRoute {
+		t.Errorf("FeedRoute = %d, expected a rise that repeats the learner's queries", uncoveredRoute)
+	}
+}
