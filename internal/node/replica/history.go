@@ -15,7 +15,8 @@ import (
 // the overlap counts as lost. It is far longer than the age of a report.
 const lostHistoryDelay = 2 * time.Second
 
-// A lag of maxBackfillLag pauses the backfill of history for backfillPauseDuration.
+// A lag of maxBackfillLag pauses the backfill of history for backfillPauseDuration. In the next backfillPauseDuration,
+// it pauses only for as long as a lag lasts. Otherwise large entries, of which each is a short lag, would renew the pause for ever.
 const (
 	maxBackfillLag        = 40 * time.Millisecond
 	backfillPauseDuration = 500 * time.Millisecond
@@ -45,13 +46,14 @@ func (r *Replica) IsLogBehind() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// In these modes the member does not follow the log, or cannot measure its lag.
-	return r.serving.mode >= routing.ModeForward || r.runningTime < r.importState.backfillResumesAt
+	return r.serving.mode >= routing.ModeForward || r.importState.isLagging || r.runningTime < r.importState.backfillResumesAt
 }
 
 // observeLag pauses the backfill if lag exceeds what the round trip to the source of the entries explains.
 func (s *importState) observeLag(runningTime, lag, roundTrip time.Duration) {
-	if lag-roundTrip >= maxBackfillLag {
-		s.backfillResumesAt = runningTime + backfillPauseDuration
+	s.isLagging = lag-roundTrip >= maxBackfillLag
+	if s.isLagging && runningTime >= s.nextPauseAt {
+		s.backfillResumesAt, s.nextPauseAt = runningTime+backfillPauseDuration, runningTime+2*backfillPauseDuration
 	}
 }
 

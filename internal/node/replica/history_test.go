@@ -38,3 +38,28 @@ func TestBackfillPausesOnlyWhileTheLogIsBehind(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1602: each large entry was a short lag, which renewed the pause.
+func TestBackfillRunsBetweenShortLags(t *testing.T) {
+	const tick, duration = 10 * time.Millisecond, 20 * time.Second
+	for _, period := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 500 * time.Millisecond} {
+		r, backfillTime := &Replica{}, time.Duration(0)
+		for ; r.runningTime < duration; r.runningTime += tick {
+			// An entry takes the link for the first half of each period.
+			lag := r.runningTime % period
+			if lag >= period/2 {
+				lag = 0
+			}
+			r.importState.observeLag(r.runningTime, lag, 0)
+			if !r.IsLogBehind() {
+				backfillTime += tick
+				if lag >= maxBackfillLag {
+					t.Fatalf("IsLogBehind() = false at a lag of %v", lag)
+				}
+			}
+		}
+		if backfillTime < duration/4 {
+			t.Errorf("the backfill ran for %v of %v with an entry every %v, expected at least a quarter", backfillTime, duration, period)
+		}
+	}
+}

@@ -30,6 +30,9 @@ type importState struct {
 	historyReachableAt time.Duration
 	// backfillResumesAt is the running time until which a lag pauses the backfill.
 	backfillResumesAt time.Duration
+	// nextPauseAt is the running time before which a lag pauses the backfill only for as long as it lasts.
+	nextPauseAt time.Duration
+	isLagging   bool
 }
 
 func (r *Replica) receiveConfiguration(from uint64, payload []byte) error {
