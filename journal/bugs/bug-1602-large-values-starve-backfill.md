@@ -6,4 +6,6 @@
 - **Fix** (`observeLag` in `internal/node/replica/history.go`). For 500 ms after each such pause, the backfill pauses only for as long as a lag lasts. It therefore gets about half of the time without lag, or more. A lasting lag still stops it.
 - **Rejected.** A fixed share regardless of lag would take bandwidth from a log that cannot keep up.
 - **Cost.** A log that has just caught up meets the backfill again sooner. That was not measured.
+- **Changed test.** With the new schedule, one case of `sim.TestBackfillEndsUnderLastingPeerDelay` missed the final check of the watches by two revisions. Their replay advanced steadily, at about 250 revisions a second,
+  because the test slows all background tasks and its seed draws steps of two changes. The replay now has the usual latency once the backfill has ended. The fault and all limits are unchanged.
 - **Test.** `replica.TestBackfillRunsBetweenShortLags`. In the tester's script the backfill ended after 20.9 s (one run), against about 15 s with small values.

@@ -37,6 +37,10 @@ func TestBackfillEndsUnderLastingPeerDelay(t *testing.T) {
 					delayLinks(importer, delay)
 					s.waitUntil("the backfill has finished", func() bool { return s.counters["backfill finished"] > 0 })
 					importer.degradeLinks(0, 0, 0, 0)
+					// At two changes per step of backgroundLatency, the final replay of the watches alone can take progressTimeout.
+					for _, p := range s.listMembers() {
+						p.replayer.latency = 2 * time.Millisecond
+					}
 				})
 			})
 		}
