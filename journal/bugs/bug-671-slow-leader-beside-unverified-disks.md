@@ -33,3 +33,5 @@ while its commits need unverified disks. Its successor promotes them with its fi
 **With [fences](bug-1261-lagging-voter-after-power-loss.md).** The saturated member now needs no entry, only to vote and to answer heartbeats. That did not close the bug: the test failed in 6 of 8 runs, and with 0.5.0 beside it in 4 of 8.
 No put succeeded in any of them; the passes are those in which status named the command at the end. In the log that was read, the saturated leader kept term 1, while its followers lost and found it several times a second.
 A quorum needs its vote, so the remaining fix is in the transport, which must leave room for datagrams on a saturated interface.
+
+A larger comparison showed no regression. The test failed in 17 of 30 runs at the commit before the fences, and in 16 of 30 at 6bca89d5, with six processes of both running at once.
