@@ -14,6 +14,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/node/member"
 )
 
@@ -148,8 +149,8 @@ func newCanStopCommand() *cobra.Command {
 		Use:   "can-stop {NAME... | --zone ZONE}",
 		Short: "Check that the other voters are a healthy majority",
 		Long: `The exit status is 0 if the cluster has a leader, and a majority of its voters is healthy,
-caught up and not among the named members. Otherwise it is 1. The answer reserves nothing,
-so run one maintenance at a time.`,
+caught up, connected and not among the named members. Otherwise it is 1. The answer
+reserves nothing, so run one maintenance at a time.`,
 		RunE: func(command *cobra.Command, names []string) error {
 			if err := wait.Sleep(command.Context(), inactivityDelay); err != nil {
 				return err
@@ -175,7 +176,8 @@ func checkStop(view *member.Status, stopped []member.MemberStatus) (summary stri
 	if view.Leader == 0 {
 		return "", errors.New("cannot stop: the cluster has no leader")
 	}
-	voterCount, healthyCount := 0, 0
+	voterCount := 0
+	var healthy []member.MemberStatus
 	var problems strings.Builder
 	for _, known := range view.Members {
 		if known.Role == "learner" || known.Health.IsLearner {
@@ -188,15 +190,42 @@ func checkStop(view *member.Status, stopped []member.MemberStatus) (summary stri
 		if problem := describeVoterProblem(known); problem != "" {
 			fmt.Fprintf(&problems, "\n%s: %s", formatMemberName(known), escapeText(problem))
 		} else {
-			healthyCount++
+			healthy = append(healthy, known)
 		}
 	}
 	quorum := voterCount/2 + 1
-	summary = fmt.Sprintf("%d healthy voters of %d would remain, and a quorum needs %d%s", healthyCount, voterCount, quorum, &problems)
-	if healthyCount < quorum {
+	summary = fmt.Sprintf("%d healthy voters of %d would remain, and a quorum needs %d%s", len(healthy), voterCount, quorum, &problems)
+	if len(healthy) < quorum {
 		return "", errors.New("cannot stop: " + summary)
 	}
+	if err := checkQuorumLinks(healthy, quorum); err != nil {
+		return "", fmt.Errorf("cannot stop: %s\n%w", summary, err)
+	}
 	return summary, nil
+}
+
+// checkQuorumLinks returns an error unless one of voters has links in both directions to enough of the others to form a quorum.
+// A voter with a cut link is healthy while another one relays for it. Probes carry the state of all links, so one status suffices.
+func checkQuorumLinks(voters []member.MemberStatus, quorum int) error {
+	var problems strings.Builder
+	for _, candidate := range voters {
+		connectedCount := 0 // It includes candidate.
+		for _, other := range voters {
+			if reportsUnresponsive(candidate, other.ID) {
+				fmt.Fprintf(&problems, "\n%s: receives no probes from %s", formatMemberName(candidate), formatMemberName(other))
+			} else if !reportsUnresponsive(other, candidate.ID) {
+				connectedCount++
+			}
+		}
+		if connectedCount >= quorum {
+			return nil
+		}
+	}
+	return fmt.Errorf("none of the healthy voters has links to a quorum%s", &problems)
+}
+
+func reportsUnresponsive(reporter member.MemberStatus, peerID uint64) bool {
+	return slices.ContainsFunc(reporter.Health.Links, func(link health.LinkStatus) bool { return link.PeerID == peerID && link.IsUnresponsive })
 }
 
 // describeVoterProblem returns "" for a voter that a quorum can rely on.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/url"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -37,7 +40,7 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 			}
 			checkStop := func(ctx context.Context, endpoints []string, isStopping func(string) bool) (statefulset.StopCheck, error) {
 				flags.endpoints = endpoints
-				return checkPodStop(ctx, &flags, isStopping)
+				return checkPodStop(ctx, &flags, settings, isStopping)
 			}
 			return runServer(command.Context(), settings, func(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(string)) error {
 				return statefulset.Run(ctx, statefulset.Options{Settings: settings, Logger: logger, Notify: notify, NewClient: newClient, CheckStop: checkStop})
@@ -50,25 +53,44 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 	return command
 }
 
-// checkPodStop is `member can-stop` for the pod whose member is the first endpoint of flags.
-// One of its links may be what makes a peer look faulty, so the status of any other member suffices too.
-func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name string) bool) (check statefulset.StopCheck, _ error) {
+// checkPodStop is `member can-stop` for the pod whose member has settings and is the first endpoint of flags.
+// One of its links may be what makes a peer look faulty, and its own status may be unavailable, so the status of any other member suffices too.
+func checkPodStop(ctx context.Context, flags *clientFlags, settings *config.Config, isStopping func(name string) bool) (check statefulset.StopCheck, statusErr error) {
 	client, err := flags.newHTTPClient()
 	if err != nil {
 		return check, err
 	}
 	defer client.CloseIdleConnections()
+	client.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, resolveOwnAddress(settings, address))
+	}
 	_ = wait.Sleep(ctx, inactivityDelay) // The request fails if ctx has ended.
 	otherEndpoints := flags.endpoints[1:]
 	flags.endpoints = flags.endpoints[:1]
 	response := flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)[0]
 	view := response.Status
 	if view == nil {
-		return check, fmt.Errorf("read the status of %s: %s", response.Endpoint, response.Error)
-	}
-	if view.IsLearner {
+		statusErr = fmt.Errorf("read the status of %s: %s", response.Endpoint, response.Error)
+	} else if view.IsLearner {
+		return check, nil
+	} else if check = evaluateStop(view, isStopping); check.Err == nil {
 		return check, nil
 	}
+	flags.endpoints = otherEndpoints
+	for _, other := range flags.requestAll(ctx, client, http.MethodGet, api.StatusPath) {
+		if other.Status == nil || view != nil && other.Status.ClusterID != view.ClusterID || isStopping(other.Status.Name) {
+			continue
+		}
+		if otherCheck := evaluateStop(other.Status, isStopping); otherCheck.Err == nil {
+			return otherCheck, nil
+		}
+	}
+	return check, statusErr
+}
+
+// evaluateStop is checkStop for the members of view whose names satisfy isStopping.
+func evaluateStop(view *member.Status, isStopping func(name string) bool) statefulset.StopCheck {
+	check := statefulset.StopCheck{HasLeader: view.Leader != 0}
 	var stopped []member.MemberStatus
 	for _, known := range view.Members {
 		if known.Role != "learner" {
@@ -78,18 +100,16 @@ func checkPodStop(ctx context.Context, flags *clientFlags, isStopping func(name 
 			stopped = append(stopped, known)
 		}
 	}
-	check.HasLeader = view.Leader != 0
-	if _, check.Err = checkStop(view, stopped); check.Err == nil {
-		return check, nil
+	_, check.Err = checkStop(view, stopped)
+	return check
+}
+
+// resolveOwnAddress replaces the advertised client address of settings with the listen address on its port, so that a pod reaches its own member without DNS.
+func resolveOwnAddress(settings *config.Config, address string) string {
+	own := settings.AdvertiseClientURLs[0]
+	index := slices.IndexFunc(settings.ListenClientURLs, func(listen url.URL) bool { return listen.Scheme == own.Scheme && listen.Port() == own.Port() })
+	if address != own.Host || index < 0 {
+		return address
 	}
-	flags.endpoints = otherEndpoints
-	for _, other := range flags.requestAll(ctx, client, http.MethodGet, api.StatusPath) {
-		if other.Status == nil || other.Status.ClusterID != view.ClusterID || isStopping(other.Status.Name) {
-			continue
-		}
-		if _, err := checkStop(other.Status, stopped); err == nil {
-			check.Err = nil
-		}
-	}
-	return check, nil
+	return settings.ListenClientURLs[index].Host
 }

@@ -24,7 +24,9 @@ func TestOnlyVoterThatConnectsTheOthersCannotBeStoppedOrRemoved(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.AllowFailure(t, 1281, "was approved")
+			if name == "remove" {
+				knownbug.AllowFailure(t, 1281, "was approved")
+			}
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 			leader := cluster.WaitForLeader()
 			followers := cluster.ListOthers(leader)

@@ -74,3 +74,30 @@ func TestChartStopsAPodThatCannotReachAnother(t *testing.T) {
 		r.requireCluster(3)
 	})
 }
+
+func TestChartKeepsThePodThatConnectsTheOthers(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=3")
+		r.requireCluster(3)
+		r.mutex.Lock()
+		first, second := r.addresses[releaseName+"-0."+memberDomain], r.addresses[releaseName+"-1."+memberDomain]
+		r.mutex.Unlock()
+		changeRoute := func(action string) {
+			runShell(t, fmt.Sprintf("ip -n pod%s route %s blackhole %s", strings.TrimPrefix(first, "10.213.0."), action, second))
+		}
+		changeRoute("add")
+		time.Sleep(2 * time.Second) // The probes then report the cut.
+		r.setPendingPrefix(releaseName)
+		r.runKubectl("deleted", "delete", "pod", releaseName+"-2", "--wait=false")
+		client := r.newClient(first+":2379", second+":2379")
+		defer client.Close()
+		for endTime := time.Now().Add(8 * time.Second); time.Now().Before(endTime); time.Sleep(100 * time.Millisecond) {
+			_, err := client.Put(harness.NewContext(t), "probe", "value")
+			harness.RequireNoError(t, err)
+		}
+		r.setPendingPrefix("")
+		changeRoute("delete")
+		r.waitForReadyCount(3)
+		r.requireCluster(3)
+	})
+}
