@@ -8,4 +8,5 @@
 - **Rejected.** Waiting only for paused members: a crash of production would still have opened the gate.
 - **Tests.** `backup.TestMistakenRestoreDoesNotReplaceProductionThatPausesAfterItsReport` and `formation.TestOnlyItsSenderWithdrawsProvisionalReport`.
 - **Cost.** As in 0.5.0, a remaining voter that has not yet noticed the loss of its quorum stops a restored member. So does a replica that is stopped before it has withdrawn its report.
+- **Incomplete.** This fix and its test covered one restored member. With several, the first exit let the others form during an outage, as in release 0.5.0 ([bug 1671](bug-1671-restored-members-miss-serving-report.md)).
 - **Limit.** If only replicas have reported, and the voters then refuse connections, the restore proceeds. That is the history of bug 1422.

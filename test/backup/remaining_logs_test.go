@@ -166,3 +166,19 @@ func TestForcedMemberDoesNotWaitForItselfAtItsFormerURL(t *testing.T) {
 	cluster.WaitForMembers(forced)
 	requireKeys(t, cluster.NewClient(forced), "kept")
 }
+
+// Bug 1673: the first forced member serves at its former peer URL, but not the cluster of the second one's log.
+func TestSecondForcedMemberAtNewURLExits(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	first, second := cluster.Members[0], cluster.Members[1]
+	putOnAll(t, cluster, "kept")
+	cluster.Kill()
+	addForceFlag(first, second)
+	cluster.StartMembers(first)
+	spare, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	second.PeerURL, second.InitialCluster = spare.PeerURL, second.Name+"="+spare.PeerURL
+	requireRejectedStart(t, cluster, "already runs the new cluster", second)
+	requireKeys(t, cluster.NewClient(first), "kept")
+}

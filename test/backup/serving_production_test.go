@@ -68,3 +68,33 @@ func TestMistakenRestoreDoesNotReplaceProductionThatPausesAfterItsReport(t *test
 	resume()
 	requireServing(t, cluster, production...)
 }
+
+// Bug 1671: the first member exits before the dial wait of the others ends, so they have not queried production.
+func TestAllMistakenlyRestoredMembersExitOnFirstServingReport(t *testing.T) {
+	t.Parallel()
+	options := harness.Options{MemberCount: 3}
+	cluster, restored := harness.StartCluster(t, options), harness.NewCluster(t, options)
+	path, stopped := saveSnapshot(t, cluster), cluster.ListOthers(cluster.WaitForLeader())[0]
+	production := cluster.ListOthers(stopped)
+	stopped.Kill()
+	first, others := restored.Members[0], restored.Members[1:]
+	others[0].PeerURL = stopped.PeerURL
+	restoreAsCluster(t, path, restored.Members...)
+	startMembers(t, first)
+	harness.WaitUntil(t, "the dial wait of the first member has ended", func() bool {
+		return restored.CountInLog(first, "waiting for a running cluster") > 0
+	})
+	// Otherwise a majority could exit before the last member has started.
+	resumeFirst := pauseMembers(t, first)
+	startMembers(t, others...)
+	for _, member := range others {
+		harness.WaitUntil(t, member.Name+" responds", func() bool { return restored.ReadStatus(member).Phase != "" })
+	}
+	resumeFirst()
+	waitForExit(t, restored, mistakeText, first)
+	resume := pauseMembers(t, production...)
+	waitForExit(t, restored, mistakeText, others...)
+	requireRejectedStart(t, restored, mistakeText, restored.Members...)
+	resume()
+	requireServing(t, cluster, production...)
+}

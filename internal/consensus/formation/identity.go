@@ -55,6 +55,8 @@ type Identity struct {
 	WriteEnd raft.LogEnd
 	// URLListings is nil up to release 0.5.0.
 	URLListings URLListings
+	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
+	ServingPredecessor ServingPredecessor
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -53,3 +53,19 @@ func (r *ServingReports) FindSender(now time.Time) (sender *Identity, isFinal bo
 	first := slices.MinFunc(r.pending, func(a, b servingReport) int { return a.deadline.Compare(b.deadline) })
 	return &first.sender, !now.Before(first.deadline)
 }
+
+// ServingPredecessor identifies the sender of a final report.
+type ServingPredecessor struct {
+	ClusterID  uint64
+	MemberName string
+}
+
+// FindServingPredecessor returns the final report for which another initial member of the restore of i is about to exit, if responses has one.
+func (i Identity) FindServingPredecessor(responses []Identity) (_ ServingPredecessor, isFound bool) {
+	for _, response := range responses {
+		if response.ServingPredecessor.ClusterID != 0 && response.StateDigest == i.StateDigest && i.Position.Configuration.FindMember(response.ID) != nil {
+			return response.ServingPredecessor, true
+		}
+	}
+	return ServingPredecessor{}, false
+}

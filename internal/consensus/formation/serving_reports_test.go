@@ -39,3 +39,25 @@ func TestOnlyItsSenderWithdrawsProvisionalReport(t *testing.T) {
 		}
 	}
 }
+
+func TestFinalReportAppliesOnlyToInitialMembersOfSameRestore(t *testing.T) {
+	const stateDigest = 5
+	own, report := createIdentity(t, listPeers(3), 0, 1, stateDigest), ServingPredecessor{ClusterID: 7, MemberName: "m9"}
+	for name, test := range map[string]struct {
+		sender         Identity
+		sent, expected ServingPredecessor
+	}{
+		"initial member":    {createIdentity(t, listPeers(3), 1, 2, stateDigest), report, report},
+		"no report":         {sender: createIdentity(t, listPeers(3), 1, 2, stateDigest)},
+		"different backup":  {sender: createIdentity(t, listPeers(3), 1, 2, stateDigest+1), sent: report},
+		"no initial member": {sender: createIdentity(t, listPeers(4), 3, 2, stateDigest), sent: report},
+	} {
+		sender := test.sender
+		sender.StopsIfReplaced, sender.FirstConfiguration, sender.ServingPredecessor = true, sender.Position.Configuration, test.sent
+		response, err := DecodeDescription(AppendDescription(nil, sender))
+		actual, isFound := own.FindServingPredecessor([]Identity{response})
+		if err != nil || actual != test.expected || isFound != (test.expected == report) {
+			t.Errorf("%s: report=%+v, isFound=%t, err=%v; expected %+v", name, actual, isFound, err, test.expected)
+		}
+	}
+}

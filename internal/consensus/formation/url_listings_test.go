@@ -43,6 +43,10 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		checkStop("starting beside a peer that has served since", own, renewedPeer, true, false)
 		checkStop("running without a leader", own, peer, false, false)
 		checkStop("running beside a serving peer", own, servingPeer, false, false)
+		servingOwn := own
+		servingOwn.IsServing = true
+		checkStop("running and serving", servingOwn, peer, false, false)
+		checkStop("running and serving beside a serving peer", servingOwn, servingPeer, false, false)
 		if own.Replaces(later) || own.isRestoredAtListedURL(later) {
 			t.Errorf("%s: the earlier cluster replaces the later one", name)
 		}

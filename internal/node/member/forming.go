@@ -185,6 +185,9 @@ func (f *forming) pollPeers() (current round, err error) {
 	isRestored := f.identity.StateDigest != 0
 	if !f.joinsOnly {
 		if isRestored {
+			if serving, isFound := f.identity.FindServingPredecessor(current.responses); isFound && !hasFormedResponse {
+				return current, f.gate.stopForServingPredecessor(f.identity, serving)
+			}
 			f.allowMajority(&current)
 			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedResponse && len(current.responses)+1 >= current.minInitialMemberCount)
 			if conflict != nil {

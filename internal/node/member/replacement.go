@@ -81,7 +81,7 @@ func (n *node) checkRestoreMistake(other formation.Identity) error {
 		return nil
 	}
 	n.guard.hasYielded.Store(true)
-	return n.member.recordConflict(n.storage, describeServingPredecessor(other), own.PlanReinstatement(other))
+	return n.member.recordConflict(n.storage, describeServingPredecessor(formation.ServingPredecessor{ClusterID: other.ClusterID, MemberName: other.Name}), own.PlanReinstatement(other))
 }
 
 // checkDialOfPredecessor is checkRestoreMistake for a dialer, which can be any holder of a certificate.

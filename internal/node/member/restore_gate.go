@@ -1,12 +1,14 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/peer/transport"
@@ -21,6 +23,8 @@ const (
 	// formation.ServingReports.Timeout is the longer of minServingReportDuration and servingReportTimeouts election timeouts.
 	minServingReportDuration = 5 * time.Second
 	servingReportTimeouts    = 5
+	// reportPropagationTimeout bounds how long a member delays its exit for the other initial members. It exceeds one of their rounds with unreachable peers.
+	reportPropagationTimeout = 3 * discoveryTimeout
 )
 
 var errAwaitingDials = errors.New("listening for the members of an earlier cluster")
@@ -112,7 +116,7 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 			return fmt.Errorf("member %q of the earlier cluster serves, or has not yet noticed the loss of its leader", sender.Name), nil
 		}
 		// Otherwise the next outage of that cluster would let this member replace it.
-		return nil, m.recordConflict(g.store, describeServingPredecessor(*sender), formation.Succession{})
+		return nil, g.stopForServingPredecessor(own, formation.ServingPredecessor{ClusterID: sender.ClusterID, MemberName: sender.Name})
 	}
 	if majority != nil {
 		return fmt.Errorf("this restore replaces a cluster of which a majority still runs; stop %s", formatPeers(majority)), nil
@@ -120,6 +124,30 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 	waitReason, conflict = g.checkRemainingMembers(own, results)
 	g.isOpen = waitReason == nil && conflict == nil
 	return waitReason, conflict
+}
+
+// stopForServingPredecessor returns the conflict once every running initial member has adopted serving, or after reportPropagationTimeout.
+// After an immediate exit they would lack enough initial members to query the earlier cluster, and could later form during its outage.
+func (g *restoreGate) stopForServingPredecessor(own formation.Identity, serving formation.ServingPredecessor) error {
+	m, reason := g.member, describeServingPredecessor(serving)
+	// The conflict must outlast a crash during the wait. recordConflict repeats the write, and logs its error.
+	_ = g.store.MarkConflict(reason)
+	own.ServingPredecessor = serving
+	m.identity.Store(&own)
+	ctx, cancel := context.WithTimeout(m.ctx, reportPropagationTimeout)
+	defer cancel()
+	lacksReport := func(result queryResult) bool {
+		if result.err != nil {
+			return errors.Is(result.err, transport.RejectionUnavailable) || errors.Is(result.err, transport.ErrNoResponse)
+		}
+		return !result.response.IsFormed && result.response.ServingPredecessor.ClusterID == 0
+	}
+	for slices.ContainsFunc(m.querier.queryEach(ctx, m.config.listOthers(own.ListPeers()), nil), lacksReport) {
+		if wait.Sleep(ctx, discoveryInterval) != nil {
+			break
+		}
+	}
+	return m.recordConflict(g.store, reason, formation.Succession{})
 }
 
 // checkRemainingMembers is the part of checkPredecessors for --force-new-cluster.
@@ -154,12 +182,15 @@ func (g *restoreGate) checkRemainingMembers(own formation.Identity, results []qu
 }
 
 // queryOtherFormerPeers asks the members of the earlier cluster that results lacks, which are all if the forced member has a new peer URL.
-// It returns nil if one of them serves, because the forced member is then a copy for a drill.
+// It returns nil if one of them still serves that cluster, because the forced member is then a copy for a drill.
 func (g *restoreGate) queryOtherFormerPeers(own formation.Identity, results []queryResult) []queryResult {
 	peers := slices.DeleteFunc(formation.ListPredecessorPeers(own, nil, g.member.describeBackup().ListPeers()), func(peer formation.Peer) bool {
 		return slices.ContainsFunc(results, func(result queryResult) bool { return slices.Equal(result.peer.PeerURLs, peer.PeerURLs) })
 	})
-	isServing := func(response formation.Identity) bool { return response.IsServing }
+	earlierClusterID := g.member.lineage.current.Load().Forced.ClusterID
+	isServing := func(response formation.Identity) bool {
+		return response.IsServing && response.ClusterID == earlierClusterID
+	}
 	otherResults := g.member.querier.queryEach(g.member.ctx, peers, isServing)
 	if responses, _ := splitResults(otherResults); slices.ContainsFunc(responses, isServing) {
 		return nil
@@ -167,7 +198,7 @@ func (g *restoreGate) queryOtherFormerPeers(own formation.Identity, results []qu
 	return otherResults
 }
 
-func describeServingPredecessor(serving formation.Identity) string {
+func describeServingPredecessor(serving formation.ServingPredecessor) string {
 	return fmt.Sprintf("it was restored in place of a member of cluster %x, which still serves on member %q; "+
-		"to rejoin that cluster, empty the directory, and list its members in --initial-cluster", serving.ClusterID, serving.Name)
+		"to rejoin that cluster, empty the directory, and list its members in --initial-cluster", serving.ClusterID, serving.MemberName)
 }
