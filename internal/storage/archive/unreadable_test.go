@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"slices"
@@ -114,4 +115,17 @@ func TestCheckTimeoutAppliesToEachListing(t *testing.T) {
 			t.Errorf("the listing has %d objects and the error %v, expected 7", len(objects), err)
 		}
 	})
+}
+
+// Otherwise two writers replace each other's full backups without end (bug 1682).
+func TestWriterWithUnreadableUploadReplacesNoUnreadableFullOfAnother(t *testing.T) {
+	own, others := newObject(testTimeline, 0, 2), newObject(testTimeline, 0, 5)
+	store := newStoreWithUnreadable(newTestDirectory(t, 0, 2, 2, 4, 4, 6, 0, 5), own, others)
+	loop := &fullLoop{Writer: NewWriter(WriterConfig{Store: store}), fulls: verifier{store: store}, unverifiedName: own.getName()}
+	loop.fulls.retainResults([]object{own, others})
+	for _, full := range []object{own, others} {
+		if err := loop.verifyFull(t.Context(), full); !errors.Is(err, ErrUnreadable) || loop.fulls.isDamaged(full) != (full == own) {
+			t.Errorf("%s has the error %v and isDamaged=%t, expected that only the first is replaced", full.getName(), err, loop.fulls.isDamaged(full))
+		}
+	}
 }

@@ -105,12 +105,12 @@ func (l *fullLoop) verifyFull(ctx context.Context, full object) error {
 	if base := l.lastFull.Load(); base != nil && *base == full {
 		l.setLastFull(nil)
 	}
-	if isUnverified && errors.Is(err, ErrUnreadable) {
-		// It may be intact, so it stays. If its replacement is unreadable too, that is read again until the next full backup is due.
+	if errors.Is(err, ErrUnreadable) {
+		// It may be intact, so it stays. If a replacement by any Writer is unreadable too, that is read again until the next full backup is due.
 		if l.hasUnreadableUpload {
 			delete(l.fulls.results, full)
 		}
-		l.hasUnreadableUpload = true
+		l.hasUnreadableUpload = l.hasUnreadableUpload || isUnverified
 	} else if isUnverified {
 		// It never was intact, and retries must not fill the Store.
 		ctx, cancel := context.WithTimeout(ctx, maxIncrementTimeout)
