@@ -8,5 +8,5 @@
   A follower also reports when the leader has received no part of its messages for ten election timeouts. If such voters and the unheard ones are a majority, an empty backlog no longer counts as progress.
 - **Rejected.** A leader that steps down after every long stall would also do so beside a dead voter, where no successor can commit and reads still work.
   A report by the age of a message alone would depose the leader during each large write on slow links.
-- **Cost.** The first write succeeds 3.2 s after the fault (three runs). The leader cannot know whether an unheard voter has a usable disk, so it may step down in vain while nothing commits. Members of 0.5.0 report neither fact.
+- **Cost.** The first write succeeds 3.2 s after the fault (three runs). The leader [may step down in vain](bug-1603-resignation-for-voter-with-hung-disk.md) for an unheard voter whose disk hangs. Members of 0.5.0 report neither fact.
 - **Tests.** `internal/consensus/raft/stalled_link_test.go`.

@@ -164,19 +164,24 @@ func (c *Core) sendHeartbeatResponse() {
 	if c.leaderID != 0 {
 		c.subscriber.markReported()
 		response := c.follower.newResponse(MessageHeartbeatResponse, c.leaderID)
-		response.Index, response.Epoch = c.follower.getConfirmedFence(), c.countLinkedVoters()
+		response.Index = c.follower.getConfirmedFence()
+		response.Epoch, response.LogTerm = c.countLinkedVoters()
 		c.outbox.send(response)
 	}
 }
 
 // countLinkedVoters returns the number of peers, except the leader, that are voters and exchange probes with this member.
-func (c *Core) countLinkedVoters() (voterCount uint64) {
+// stalledDiskCount of them have a stalled disk, and so grant no pre-vote.
+func (c *Core) countLinkedVoters() (voterCount, stalledDiskCount uint64) {
 	for _, peer := range c.peers {
 		if peer.id != c.leaderID && c.hasRecentProbe(peer) && !peer.link.isOneWay {
 			voterCount++
+			if peer.link.isDiskStalled {
+				stalledDiskCount++
+			}
 		}
 	}
-	return voterCount
+	return voterCount, stalledDiskCount
 }
 
 func (c *Core) handleAppend(message *Message) {

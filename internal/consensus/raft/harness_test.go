@@ -442,6 +442,9 @@ func (c *testCluster) sendProbes(node *testNode) {
 		probe := Probe{
 			From: node.id, Incarnation: node.core.config.Incarnation, Term: node.core.term, AppliedIndex: node.appliedIndex, IsServing: node.core.trust.isPromoted,
 		}
+		if writes := node.core.log.disk.pendingWrites; len(writes) > 0 {
+			probe.PendingSyncAge = node.core.clock - writes[0].startTime
+		}
 		if delay := c.route(&Message{Type: MessageHeartbeat, From: node.id, To: peer.id, Incarnation: probe.Incarnation}); delay >= 0 {
 			probe.RoundTrip = 2 * delay
 			c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[peer.id], c.getNode(peer.id)), nil, probe, c.now + delay})

@@ -86,18 +86,24 @@ func (m *leaderMonitor) findDemotionReason() LeaderChangeReason {
 }
 
 // countUnheardVoters returns how many voters at least do not answer this leader, but have a link to one that could replace it.
-// Such voters cannot depose the leader, because that one still hears it.
+// Such voters cannot depose the leader, because that one still hears it. Those with a stalled disk do not count.
 func (m *leaderMonitor) countUnheardVoters() int {
-	activeCount, maxConnectedCount := 0, 0
+	activeCount, unhealthyCount, unheardCount := 0, 0, 0
 	for _, peer := range m.peers {
 		if peer.isVoter && m.isPeerActive(peer) {
 			activeCount++
-		}
-		if m.canReplaceLeader(peer) {
-			maxConnectedCount = max(maxConnectedCount, 1+peer.linkedVoterCount)
+			if peer.flags.has(FlagUnhealthy) {
+				unhealthyCount++
+			}
 		}
 	}
-	return max(0, maxConnectedCount-activeCount)
+	for _, peer := range m.peers {
+		if m.canReplaceLeader(peer) {
+			// Up to unhealthyCount of the stalled disks belong to voters that activeCount already includes.
+			unheardCount = max(unheardCount, 1+peer.linkedVoterCount-activeCount-max(0, peer.stalledDiskCount-unhealthyCount))
+		}
+	}
+	return unheardCount
 }
 
 // hasFreeBuffer reports whether three quarters of peer's buffer of unsynced entries are free. Its limit may be below this member's.

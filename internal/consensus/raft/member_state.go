@@ -160,7 +160,7 @@ func (m *memberState) getOwnVoteStatus() DiskStatus {
 // isDiskStalled reports whether a write has been pending for half an election timeout.
 func (m *memberState) isDiskStalled() bool {
 	writes := m.log.disk.pendingWrites
-	return len(writes) > 0 && m.clock-writes[0].startTime > m.config.ElectionTimeout/2
+	return len(writes) > 0 && m.isSyncStalled(m.clock-writes[0].startTime)
 }
 
 // isDiskBehindQuorum reports whether the disk is stalled while a quorum has synced more.

@@ -22,7 +22,7 @@ const (
 	// MessageHeartbeat is the first datagram type. It has no log position. Index, unless 0, requests a fence at that entry.
 	MessageHeartbeat
 	// MessageHeartbeatResponse repeats a follower's progress. Index, unless 0, confirms a fence. Epoch counts
-	// the other voters with a working link to the sender, except the leader. Release 0.5.0 sets neither.
+	// the other voters with a working link to the sender, except the leader, and LogTerm those of them whose disk is stalled. Release 0.5.0 sets none of the three.
 	MessageHeartbeatResponse
 	// MessagePreVoteRequest asks whether the receiver would vote in the sender's
 	// next term. (Index, LogTerm) is the sender's last entry, and Round numbers the poll.

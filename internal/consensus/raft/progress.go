@@ -37,8 +37,8 @@ type progress struct {
 	sentIndex     uint64
 	// fenceIndex is the highest fence that the peer has confirmed.
 	fenceIndex uint64
-	// linkedVoterCount is the peer's latest result of countLinkedVoters.
-	linkedVoterCount int
+	// linkedVoterCount and stalledDiskCount are the peer's latest results of countLinkedVoters.
+	linkedVoterCount, stalledDiskCount int
 	// receivedOffset is the log offset from which sent bytes are in flight.
 	receivedOffset int
 	windowBytes    int

@@ -99,6 +99,7 @@ func (r *replicator) recordResponse(response *Message) *peer {
 	peer.durableIndex = max(peer.durableIndex, min(response.DurableIndex, response.ReceivedIndex))
 	if response.Type == MessageHeartbeatResponse {
 		peer.fenceIndex, peer.linkedVoterCount = max(peer.fenceIndex, response.Index), int(min(response.Epoch, maxMembers))
+		peer.stalledDiskCount = int(min(response.LogTerm, maxMembers))
 	}
 	return peer
 }

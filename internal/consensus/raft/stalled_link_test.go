@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // stallLeader lets only datagrams pass between leader and linked, and nothing between leader and the other members.
@@ -53,4 +55,49 @@ func TestLeaderWithStalledLinkBesideDeadVoterStays(t *testing.T) {
 	c.crash(followers[1])
 	c.runWithLoad(5*time.Second, 0)
 	c.expectLeader(leader, term)
+}
+
+// Bug 1603: the leader resigned for a voter that could not vote.
+func TestLeaderWithStalledLinkStaysUntilUnheardVoterSyncs(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for seed := range uint64(10) {
+			c, leader := newRunningCluster(t, voterCount, seed, Config{})
+			term, followers := leader.core.term, c.getOtherNodes(leader)
+			linked, unheard := followers[:voterCount/2], followers[voterCount/2:]
+			for _, node := range unheard {
+				node.isDiskHung = true
+			}
+			c.commitCommand()
+			c.runFor(50 * time.Millisecond)
+			c.stallLeader(leader, linked)
+			c.runWithLoad(5*time.Second, 0)
+			c.expectLeader(leader, term)
+			unheard[0].isDiskHung = false
+			c.expectServiceWithin(3 * time.Second)
+		}
+	}
+}
+
+// The stalled disk of a voter that the leader hears must not reduce the count of those that it does not hear.
+func TestLeaderWithStalledLinksIsReplacedBesideHeardVoterWithHungDisk(t *testing.T) {
+	c, leader := newRunningCluster(t, 5, 1, Config{})
+	linked := c.getOtherNodes(leader)[:2]
+	linked[0].isDiskHung = true
+	c.commitCommand()
+	c.runFor(50 * time.Millisecond)
+	c.stallLeader(leader, linked)
+	c.expectServiceWithin(3 * time.Second)
+}
+
+func TestLeaderWithStalledLinkBesideIdleHungDiskStays(t *testing.T) {
+	knownbug.ExpectFailure(t, 1603, "the leader has resigned")
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	term, followers := leader.core.term, c.getOtherNodes(leader)
+	c.runFor(time.Second)
+	c.stallLeader(leader, followers[:1])
+	followers[1].isDiskHung = true
+	c.runWithLoad(5*time.Second, 0)
+	if leader.core.role != RoleLeader || leader.core.term != term {
+		t.Error("the leader has resigned, expected that it stays because no other voter can be elected")
+	}
 }

@@ -50,6 +50,11 @@ func (t *timing) getDiskTimeout(count float64) time.Duration {
 	return t.config.getMargin(count) + t.getTimeout(0)
 }
 
+// isSyncStalled reports whether a sync that has run for pendingAge marks its disk as stalled.
+func (t *timing) isSyncStalled(pendingAge time.Duration) bool {
+	return pendingAge > t.config.ElectionTimeout/2
+}
+
 // getPeerTimeout is getTimeout for an exchange with peer alone.
 func (t *timing) getPeerTimeout(peer *peer, count time.Duration) time.Duration {
 	if peer.isFed() {
@@ -71,6 +76,8 @@ type Probe struct {
 	// IsOneWay says that the sender does not hear this member. RoundTrip then repeats
 	// the delay of the last probe that it read, which may include a pause.
 	IsOneWay bool
+	// PendingSyncAge is how long the sender's sync in flight has run, or 0.
+	PendingSyncAge time.Duration
 	// The remaining fields describe the sender as a source. IsServing says that it is current, and IsSlow that it redirects calls.
 	Term, AppliedIndex uint64
 	IsServing, IsSlow  bool
@@ -80,17 +87,22 @@ type Probe struct {
 type peerLink struct {
 	roundTrip, minRoundTrip time.Duration
 	isOneWay, isServing     bool
+	isDiskStalled           bool
 	// probeTime is on the connectedClock.
 	probeTime time.Duration
 }
 
-// ObserveProbe records that probe has arrived. Probes affect only timeouts and the selection of a source.
+// ObserveProbe records that probe has arrived. Probes affect only timeouts, a leader's resignation and the selection of a source.
 func (c *Core) ObserveProbe(now time.Duration, probe Probe) {
 	c.advanceClock(now)
 	c.detector.observeContact(c.clock)
 	c.subscriber.selector.observeProbe(&c.timing, c.term, probe)
 	if peer := c.findPeer(probe.From); peer != nil {
-		peer.link = peerLink{min(probe.RoundTrip, maxRoundTrip), min(probe.MinRoundTrip, maxRoundTrip), probe.IsOneWay, probe.IsServing, c.detector.connected.now}
+		peer.link = peerLink{
+			roundTrip: min(probe.RoundTrip, maxRoundTrip), minRoundTrip: min(probe.MinRoundTrip, maxRoundTrip),
+			isOneWay: probe.IsOneWay, isServing: probe.IsServing, probeTime: c.detector.connected.now,
+			isDiskStalled: c.isSyncStalled(probe.PendingSyncAge),
+		}
 	}
 	// A probe replaces lost heartbeats only briefly, because its sender may no longer lead.
 	c.detector.observeProcess(c.clock, probe.Incarnation, c.clock-c.leaderContactTime < c.config.ElectionTimeout/2)

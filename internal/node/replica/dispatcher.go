@@ -120,7 +120,8 @@ func (d *dispatcher) receiveProbe(from uint64, payload []byte) error {
 		d.core.ObserveProbe(d.now, raft.Probe{
 			From: from, Incarnation: d.monitor.GetIncarnation(from), IsOneWay: d.monitor.IsUnresponsiveFor(from),
 			RoundTrip: d.monitor.GetRoundTrip(from), MinRoundTrip: d.monitor.GetRecentMinRoundTrip(from),
-			Term: peer.Report.Term, AppliedIndex: peer.Report.AppliedIndex, IsServing: peer.Report.IsServing, IsSlow: routing.Mode(peer.Report.Mode) != routing.ModeServe,
+			PendingSyncAge: peer.Disk.PendingAge,
+			Term:           peer.Report.Term, AppliedIndex: peer.Report.AppliedIndex, IsServing: peer.Report.IsServing, IsSlow: routing.Mode(peer.Report.Mode) != routing.ModeServe,
 		})
 	}
 	return err
