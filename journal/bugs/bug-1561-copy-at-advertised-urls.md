@@ -19,6 +19,6 @@ That proof concerns the client's network, so it holds until the cluster ID chang
 **Cost.** Each reconnection has one more small call, in the same round trip. A client that has never reached an advertised URL uses none after a restart of all members, until a given endpoint answers.
 In a mixed cluster, an upgraded given member cannot prove a member of 0.5.0.
 
-**What remains.** A given member of 0.5.0 gives no proof, so its advertised URLs are trusted as before. So is a copy that takes over URLs that had led to the real cluster, or one with the processes' memory.
+**What remains.** A given member of 0.5.0 gives no proof, so its advertised URLs are trusted as before. So is a copy that takes over URLs that had led to the real cluster, or one with the processes' memory. Bug 1680 narrows the trust in URLs without their own proof, and bug 1681 is a further cost.
 
 **Tests.** `failover_test.TestClientDoesNotMoveToACopyOfTheVolumes` fails without the fix. `TestClientWithOneGivenNameMovesToTheAdvertisedURLs` and `hedging.TestAdvertisedURLNeedsProofOfTheSameRunningCluster` cover what must continue.

@@ -361,8 +361,12 @@ func (c *Call) isOvertaken(sent sentCopy) bool {
 // FinishCall ends c, in any state. The caller cancels its unanswered copies.
 func (p *Policy) FinishCall(c *Call, now time.Time) {
 	if c.subject != nil {
+		hasQuorum := c.hasResponse && c.lastMember == c.subject
+		if hasQuorum {
+			p.confirmUnrelatedEndpoints(c.subject)
+		}
 		// Moving away from an overloaded member would add handshakes and watches to the load.
-		p.finishProbe(c.subject, c.hasResponse && c.lastMember == c.subject || c.shedCount > 0, now)
+		p.finishProbe(c.subject, hasQuorum || c.shedCount > 0, now)
 		return
 	}
 	if estimator := p.getEstimator(c.kind); c.isSample {

@@ -37,8 +37,12 @@ type Endpoint struct {
 	clusterID uint64
 	// succession is that of the latest connection.
 	succession Succession
-	// incarnations is that of the latest connection of a given endpoint to the current cluster.
+	// incarnations is that of the latest connection to the current cluster, if the endpoint is given or has had a proof.
 	incarnations []uint64
+	// verifier shared no incarnation with the endpoint's process. Its next response to a probe sets needsProof.
+	verifier *Member
+	// needsProof excludes the endpoint from Policy.trustsAdvertisedURLs.
+	needsProof bool
 	// memberID is that of the member that advertises the URL, or 0.
 	memberID uint64
 

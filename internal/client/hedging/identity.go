@@ -141,6 +141,9 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	if p.clusterID != formerID {
 		p.history.replaceCluster(formerID, p.findSuccession(p.clusterID))
 		p.hasUniqueID, p.hasRequestIDs, p.trustsAdvertisedURLs = false, false, false
+		for _, e := range p.endpoints {
+			e.incarnations, e.verifier, e.needsProof = nil, nil, false
+		}
 	}
 	p.adoptRequestIDs(now, plan)
 	p.hasUniqueID = p.hasUniqueID || p.hasRequestIDs && slices.ContainsFunc(p.arrivals, func(m *Member) bool { return m.identity.ClusterID == p.clusterID && !m.identity.IsForeign })
@@ -171,16 +174,6 @@ func (p *Policy) adoptRequestIDs(now time.Time, plan *Plan) {
 	}
 }
 
-// checkAdvertisedURLs reports whether the learned URL of m may be used. A copy of the volumes has the same IDs and URLs,
-// but knows no process of the given cluster. One proof holds for all URLs and later processes, because it concerns this client's network.
-func (p *Policy) checkAdvertisedURLs(m *Member) bool {
-	isKnown := func(incarnation uint64) bool { return slices.Contains(m.identity.Incarnations, incarnation) }
-	p.trustsAdvertisedURLs = p.trustsAdvertisedURLs || slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool {
-		return e.isGiven && slices.ContainsFunc(e.incarnations, isKnown)
-	})
-	return p.trustsAdvertisedURLs
-}
-
 func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	if e := m.Endpoint; e.isGiven && m.identity.ClusterID == p.clusterID && !m.identity.LacksRequestIDs {
 		// Release 0.5.0 can give no proof.
@@ -197,7 +190,7 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	case m.identity.LacksRequestIDs == p.hasRequestIDs:
 		p.RemoveMember(m, errMixedServers, now)
 		return false
-	case !e.isGiven && !p.checkAdvertisedURLs(m):
+	case !e.isGiven && !p.checkAdvertisedURLs(m, now):
 		e.clusterID = 0 // It must not keep selectCluster from following a restore.
 		p.RemoveMember(m, errUnrelatedProcess, now)
 		return false

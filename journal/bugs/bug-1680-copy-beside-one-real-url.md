@@ -1,0 +1,27 @@
+# Bug 1680: if one member advertises the given URL, clients move to a copy at the other URLs (partly fixed)
+
+**Found by** a model tester, with the two sites of bug 1561. Only the first member advertised an external URL, and the client was given that one.
+
+**Symptom.** Without a fault, 1,218 of the package's 1,401 acknowledged puts were only in the copy. The proxy and 0.5.0 did the same.
+
+**Cause.** One given or proven advertised URL made the client trust all others, without a comparison of incarnations.
+
+**Fix.** That trust is now only a default. A voter's URL that has never had a proof is refused if its process knows no incarnation of a given or proven
+endpoint, while such a voter is connected, usable and has peers. All voters probe each other, so two of one cluster share an incarnation.
+If the refused process has peers too, the client probes the connected voter. A response shows a quorum, and the URL then needs a proof even after that voter has failed.
+
+| Rejected | Reason |
+|---|---|
+| A proof for each URL | A client that is given an isolated member's advertised URL could not reach the majority (bug 1681). Nor could it use an undialed URL after a restart of all members. |
+| A permanent refusal without the probe | A member that is isolated while all its peers restart also has no incarnation in common with them. |
+| Comparing replicas | They do not hear all members, and a connection's list is from its start, so real replicas would be refused. |
+
+**Cost.** At most one probe for each refused connection. If the given member is isolated and all its peers have restarted since, a new client reaches them only once that member has failed its probes.
+A restarted voter at a URL without a proof is refused until it has heard a peer, while another voter is usable.
+
+**What remains.** The copy is still used if the client first dials it while no given or proven voter is usable, or if that voter had no peers when the client connected.
+A client that sees only an isolated member gets the same responses from a copy as from the real majority, so no rule on these responses can refuse one and use the other.
+Replicas, members of 0.5.0 and processes with a full history of 64 incarnations are not compared either.
+
+**Tests.** `hedging.TestOneRealAdvertisedURLDoesNotAdmitACopyAtTheOthers` fails without the fix. `TestGivenAdvertisedURLLeadsToMembersWithoutACommonIncarnation` and
+`TestRestartedMemberIsUsedAfterTheGivenOneHasStopped` cover what must continue. `TestCopyIsNotUsedWhileTheGivenMemberIsIsolated` is expected to fail.
