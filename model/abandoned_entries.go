@@ -76,7 +76,7 @@ func (m *model) checkAncestries(s *state) finding {
 	return findingNone
 }
 
-// provesAncestry is raft.RecoveryList.ProvesAncestry for the recovery entries of the leader of campaign c.
+// provesAncestry holds whenever raft.RecoveryList.ProvesAncestry does, for the recovery entries of the leader of campaign c.
 func (m *model) provesAncestry(s *state, c, earlier, later uint8) bool {
 	lastEntry, leaderTerm, laterTerm := s.getLastEntry(c), s.campaigns[c].term, s.getTerm(later)
 	if m.hasAbandoned(s, lastEntry, earlier, true) || m.hasAbandoned(s, lastEntry, later, true) {

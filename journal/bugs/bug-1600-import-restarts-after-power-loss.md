@@ -7,7 +7,7 @@
 - **Fix.** Before the first later chunk, the receiver asks the leader's recovery entries whether the source's log has the imported entry (`raft.RecoveryList.ProvesAncestry`).
   If so, it logs an *ancestry* record, which advances the imported entry without marking the import. A restart replays that record, and needs no leader for it. Without a proof, the import discards its keys as before.
 - **The proof** needs more than "not abandoned". A list says nothing about a later term, a full one omits entries, and one from before cluster version 3 may be incomplete.
-  So either the source's entry is that leader's own and the list is complete, or listed recoveries border on both entries.
+  So either the source's entry is that leader's own and the list is complete, or listed recoveries border on both entries. [Bug 1700](bug-1700-import-across-reused-term.md) narrowed this.
 - **Format.** The record is local to the importer's log. The replay of 0.5.0 skips it with a warning, and then restarts the import at its cutover, so it needs no cluster version. That was read in the code, not run.
 - **Rejected.** Deciding at the cutover needs the earlier entry in the checkpoint, which is a format of the cluster version. Dropping the discard would leave only the stop on a conflict, which needs a complete list.
 - **Remains.** An import still starts again if it had applied entries below cluster version 3, or if the first later chunk is from a term whose leader the importer has not heard.

@@ -14,14 +14,15 @@ func (l RecoveryList) ProvesAncestry(earlier, later LogEnd, isRecorded bool) boo
 	if later.Term > l.Term || isExcludedByAny(earlier, l.Entries) || isExcludedByAny(later, l.Entries) {
 		return false
 	}
+	// Only an equal term shows that the leader's log has earlier. A rollback can have a lower term than the entries that it abandons.
+	followsEarlier := func(r RecoveryEntry) bool { return earlier.Index < r.Index && r.PreviousTerm == earlier.Term }
+	if len(l.Entries) > 0 && !slices.ContainsFunc(l.Entries, followsEarlier) {
+		return false
+	}
 	// The leader's own entry follows exactly the recoveries of its log. A full list may omit some.
 	if later.Term == l.Term && isRecorded && len(l.Entries) < maxEarlierRecoveries {
 		return true
 	}
-	// Otherwise no unlisted recovery may fit between either entry and a listed one.
-	isNextAfterEarlier := func(r RecoveryEntry) bool {
-		return earlier.Index < r.Index && !MaySpanRecovery(earlier.Term, r.PreviousTerm)
-	}
-	isLastBeforeLater := func(r RecoveryEntry) bool { return r.Index <= later.Index && !MaySpanRecovery(r.Term, later.Term) }
-	return slices.ContainsFunc(l.Entries, isNextAfterEarlier) && slices.ContainsFunc(l.Entries, isLastBeforeLater)
+	// Otherwise no unlisted recovery may fit between a listed one and later.
+	return slices.ContainsFunc(l.Entries, func(r RecoveryEntry) bool { return r.Index <= later.Index && !MaySpanRecovery(r.Term, later.Term) })
 }

@@ -27,6 +27,7 @@ func TestRecoveryListProvesAncestry(t *testing.T) {
 		{"source before the leader", RecoveryList{firstTerm + 1, []RecoveryEntry{first}}, LogEnd{10, 2}, LogEnd{12, firstTerm}, false, true},
 		{"two recoveries", RecoveryList{secondTerm, []RecoveryEntry{first, second}}, LogEnd{10, 2}, LogEnd{21, secondTerm}, false, true},
 		{"abandoned source", RecoveryList{secondTerm, []RecoveryEntry{first, second}}, LogEnd{10, 2}, LogEnd{21, firstTerm}, true, false},
+		{"rollback below the abandoned term", RecoveryList{secondTerm, []RecoveryEntry{first, {21, secondTerm, firstTerm + 6}}}, LogEnd{15, firstTerm + 5}, LogEnd{21, secondTerm}, true, false},
 		{"terms skipped by a failed campaign", RecoveryList{Term: firstTerm}, LogEnd{10, 2}, LogEnd{11, firstTerm}, true, true},
 		{"unrecorded recovery", RecoveryList{secondTerm, []RecoveryEntry{second}}, LogEnd{15, 2}, LogEnd{21, secondTerm}, false, false},
 		{"source of an unlisted recovery", RecoveryList{secondTerm + 1, []RecoveryEntry{first}}, LogEnd{10, 2}, LogEnd{21, secondTerm}, true, false},

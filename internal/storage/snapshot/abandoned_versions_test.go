@@ -7,6 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -15,7 +16,10 @@ const recoveryTerm = 1 << 50
 // newDivergentLogs returns two logs with a common prefix. recovered overwrites the first overwrittenCount of the 10 keys that abandoned has changed.
 // It also repeats the last two abandoned writes at the same revisions, so lastWriteCheck finds no conflict.
 func newDivergentLogs(t *testing.T, clusterVersion version.Cluster, overwrittenCount int) (abandoned, recovered *testLog) {
-	abandoned, recovered = newTestLog(t, 1), newTestLog(t, 1)
+	return fillDivergentLogs(newTestLog(t, 1), newTestLog(t, 1), clusterVersion, overwrittenCount)
+}
+
+func fillDivergentLogs(abandoned, recovered *testLog, clusterVersion version.Cluster, overwrittenCount int) (_, _ *testLog) {
 	for _, log := range []*testLog{abandoned, recovered} {
 		if clusterVersion > version.Cluster1 {
 			log.raiseClusterVersion(clusterVersion)
@@ -278,4 +282,16 @@ func TestRecoveryListKeepsNoImportedVersionThatRecoveryAbandoned(t *testing.T) {
 		member.transfer(&Source{Machine: abandoned.machine, ChunkBytes: 100}, 2, func() {})
 		member.importWithRestart(recovered, restartCount)
 	}
+}
+
+// After quick reboots, a rollback can reuse an abandoned term, so that no skip separates the chunks.
+func TestImportKeepsNoAbandonedVersionOfReusedTerm(t *testing.T) {
+	knownbug.ExpectFailure(t, 1700, "HashKV = ")
+	abandoned := newTestLog(t, 1)
+	abandoned.recoveryIndex = 10
+	_, recovered := fillDivergentLogs(abandoned, newTestLog(t, 1), version.Cluster3, 10)
+	member := newTestMember(t)
+	member.receiver.BeginImport(abandoned.getLastIndex())
+	member.transfer(&Source{Machine: abandoned.machine, ChunkBytes: 100}, 2, func() {})
+	member.importWithRestart(recovered, -1)
 }
