@@ -1,9 +1,12 @@
 package backup_test
 
 import (
+	"io/fs"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -97,4 +100,37 @@ func TestAllMistakenlyRestoredMembersExitOnFirstServingReport(t *testing.T) {
 	requireRejectedStart(t, restored, mistakeText, restored.Members...)
 	resume()
 	requireServing(t, cluster, production...)
+}
+
+// The first member waits for the paused one to adopt its report, while production ends and the second is restored again.
+func TestRepeatedRestoreAdoptsNoEarlierServingReport(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 1710, "adopted a report from before its restore")
+	options := harness.Options{MemberCount: 3}
+	cluster, restored := harness.StartCluster(t, options), harness.NewCluster(t, options)
+	path, stopped := saveSnapshot(t, cluster), cluster.ListOthers(cluster.WaitForLeader())[0]
+	stopped.Kill()
+	first, second, paused := restored.Members[0], restored.Members[1], restored.Members[2]
+	second.PeerURL = stopped.PeerURL
+	restoreAsCluster(t, path, restored.Members...)
+	hasConflict := func(member *harness.Member) (isFound bool) {
+		_ = filepath.WalkDir(member.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+			isFound = isFound || filepath.Base(path) == "conflict"
+			return nil
+		})
+		return isFound
+	}
+	startMembers(t, paused)
+	harness.WaitUntil(t, paused.Name+" responds", func() bool { return restored.ReadStatus(paused).Phase != "" })
+	defer pauseMembers(t, paused)()
+	startMembers(t, first, second)
+	harness.WaitUntil(t, "the first member has found production", func() bool { return hasConflict(first) })
+	cluster.Kill()
+	second.Kill()
+	restoreMembers(t, path, []*harness.Member{second})
+	startMembers(t, second)
+	waitForExit(t, restored, mistakeText, first)
+	if hasConflict(second) {
+		t.Errorf("%s adopted a report from before its restore", second.Name)
+	}
 }
