@@ -3,6 +3,8 @@ package raft
 import (
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestRecoveryListProvesAncestry(t *testing.T) {
@@ -49,5 +51,15 @@ func TestLaggingMemberLearnsWhichEntriesRecoveryKept(t *testing.T) {
 	})
 	if importer.core.Status().ComparedRecoveries.ProvesAncestry(abandoned, later, true) {
 		t.Errorf("ProvesAncestry(%+v, %+v) = true, expected false", abandoned, later)
+	}
+}
+
+// The leader of term 2 hands off before a planned reboot, so the recovery follows an entry of term 3.
+func TestRecoveryListProvesAncestryAcrossHandoff(t *testing.T) {
+	knownbug.ExpectFailure(t, 1720, "has no proof")
+	const term = 10 * minSkippedTerms
+	list, earlier := RecoveryList{term, []RecoveryEntry{{12, term, 3}}}, LogEnd{10, 2}
+	if !list.ProvesAncestry(earlier, LogEnd{12, term}, true) {
+		t.Errorf("the kept entry %+v has no proof", earlier)
 	}
 }
