@@ -172,7 +172,7 @@ func (c *coordinator) runFleet(ctx context.Context, addResult func(Result) error
 			return fmt.Errorf("window %q: %w", current.name, err)
 		}
 		c.logf("%s: recovery %s ms; p99 by second: %s\n%s\n%s", current.name, result.Recovery, scenario.FormatEach(result.WriteSeconds, getP99),
-			scenario.RowHeading, scenario.RowPrefix+scenario.FormatRow(result.buildRun(c.target.Label)))
+			scenario.RowHeading, scenario.RowPrefix+result.formatRow(c.target.Label))
 		if err := addResult(Result{Server: c.target.Label, Window: result}); err != nil {
 			return err
 		}
@@ -304,6 +304,8 @@ func (c *coordinator) observeWindow(ctx context.Context, index int, result *Wind
 }
 
 func (c *coordinator) waitForWindowEnd(ctx context.Context, result *WindowResult, waitForTrigger func() error) error {
+	getUsage := c.session.Generator.GetConfig().GetUsage
+	initialUsages := getUsage()
 	if _, err := c.workers.waitForWorkers(ctx); err != nil {
 		return err
 	}
@@ -319,6 +321,9 @@ func (c *coordinator) waitForWindowEnd(ctx context.Context, result *WindowResult
 	c.session.Generator.SetPhaseDuration(duration)
 	if err := c.workers.releaseWorkers(release{Duration: duration}); err != nil {
 		return err
+	}
+	for i, usage := range getUsage() {
+		result.TriggerCPU.MemberSeconds += max(usage.CPU-initialUsages[i].CPU, 0).Seconds()
 	}
 	return wait.Sleep(ctx, time.Until(result.StartTime.Add(duration)))
 }

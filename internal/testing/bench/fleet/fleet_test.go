@@ -67,23 +67,41 @@ func TestReportsAreMergedBySecond(t *testing.T) {
 	if result.Writes.Count != 7 || result.Writes.FailedCount != 1 || seconds[0].P99 != latency.Failed || seconds[1].P99 > 2 || seconds[2].P99 < 1000 || seconds[3].Count != 1 {
 		t.Errorf("writes=%+v, seconds=%+v, expected 7 writes, a failure in second 0 and a slow write in second 2", result.Writes, seconds)
 	}
-	if result.Recovery != 2500 || result.LostLeases != 2 || result.WrongAnswers != 4 || result.Errors["timeout"] != 6 || len(result.Taints) > 0 {
-		t.Errorf("result=%+v, expected a recovery of 2500 ms, the sums of both workers and no taint", result)
+	if result.Recovery != 1500 || result.LostLeases != 2 || result.WrongAnswers != 4 || result.Errors["timeout"] != 6 || len(result.Taints) > 0 {
+		t.Errorf("result=%+v, expected a recovery of 1500 ms, the sums of both workers and no taint", result)
 	}
 }
 
 func TestRecoveryNeedsAllLaterSecondsBelowTheLimit(t *testing.T) {
-	for _, c := range []struct {
-		seconds  []latency.Summary
-		expected latency.Milliseconds
-	}{
-		{[]latency.Summary{{P99: 500}, {P99: 99}, {P99: 99}}, 0},
-		{[]latency.Summary{{P99: 5}, {P99: 5}, {P99: 100}, {P99: 5}}, 1500},
-		{[]latency.Summary{{P99: 5}, {P99: 5}, {P99: 100}}, latency.Failed},
-	} {
-		if recovery := computeRecovery(c.seconds, 1500); recovery != c.expected {
-			t.Errorf("seconds=%v: recovery=%s, expected %s", c.seconds, recovery, c.expected)
+	// Each second has one request, at 700 ms.
+	record := func(milliseconds ...time.Duration) []latency.Counts {
+		var series latency.Series
+		for second, duration := range milliseconds {
+			series.Record(time.Duration(second)*time.Second+700*time.Millisecond, duration*time.Millisecond, nil)
 		}
+		return series.GetCounts()
+	}
+	for i, c := range []struct {
+		histograms load.Histograms
+		expected   latency.Milliseconds
+	}{
+		{load.Histograms{Writes: record(500, 99, 99)}, 0},
+		{load.Histograms{Writes: record(5, 5, 100, 5)}, 1200},
+		{load.Histograms{Writes: record(5, 100, 5, 5, 5), WatchDelivery: record(5, 5, 5, 100, 5)}, 2200},
+		{load.Histograms{Writes: record(5, 5, 100)}, latency.Failed},
+	} {
+		result, report := WindowResult{TriggerDuration: 1500}, buildReport(hostUsage{})
+		report.Histograms = c.histograms
+		if result.addReports([]*workerReport{report}); result.Recovery != c.expected {
+			t.Errorf("case %d: recovery=%s, expected %s", i, result.Recovery, c.expected)
+		}
+	}
+}
+
+func TestTCPCountersAreParsedByName(t *testing.T) {
+	counters := parseTCPCounters("Ip: InSegs\nIp: 1\nTcp: MaxConn ActiveOpens InSegs OutSegs RetransSegs\nTcp: -1 68 100 20 3\n")
+	if expected := (TCPCounters{Dials: 68, Packets: 120, Retransmissions: 3}); counters != expected {
+		t.Errorf("counters=%+v, expected %+v", counters, expected)
 	}
 }
 

@@ -15,6 +15,7 @@ type hostCounters struct {
 	collectionCount, allocatedBytes uint64
 	process                         localcluster.Usage
 	cpuTimes                        load.CPUTimes
+	tcp                             TCPCounters
 }
 
 func readHostCounters() hostCounters {
@@ -22,7 +23,7 @@ func readHostCounters() hostCounters {
 	metrics.Read(samples)
 	return hostCounters{
 		collectionCount: samples[0].Value.Uint64(), allocatedBytes: samples[1].Value.Uint64(), process: localcluster.ReadProcessUsage(os.Getpid()),
-		cpuTimes: load.ReadCPUTimes(),
+		cpuTimes: load.ReadCPUTimes(), tcp: readTCPCounters(),
 	}
 }
 
@@ -32,11 +33,14 @@ type hostUsage struct {
 	CPUSeconds                      float64
 	ResidentBytes                   int64
 	BusyShare, StealShare           float64
+	TCP                             TCPCounters
 }
 
 func (c hostCounters) getUsageSince(start hostCounters) hostUsage {
 	busyShare, stealShare := c.cpuTimes.GetSharesSince(start.cpuTimes)
+	c.tcp.add(start.tcp, -1)
 	return hostUsage{
+		TCP:             c.tcp,
 		CollectionCount: c.collectionCount - start.collectionCount,
 		AllocatedBytes:  c.allocatedBytes - start.allocatedBytes,
 		CPUSeconds:      (c.process.CPU - start.process.CPU).Seconds(),

@@ -29,20 +29,38 @@ func (p *Plan) FormatResults(results []Result) string {
 			r.WatchDelivery.P99, r.CommonKey.Max, r.WatchStreamRestarts+r.KeepAliveStreamRestarts, r.TriggerDuration, r.Recovery, r.Echo.P99,
 			r.WrongAnswers, cmp.Or(strings.Join(r.Taints, "; "), "no"))
 	}
-	fmt.Fprintf(&text, "%s\nTimes are in ms. Recovery lasts from the trigger's end, or a fault's onset, until each second's write p99 stays below %s.\n"+
+	fmt.Fprintf(&text, "%s\nTimes are in ms. Recovery lasts from the trigger's end, or a fault's onset, until each second's p99 of writes and of watches stays below %s.\n"+
 		"\"fail\" is a failed request, or no recovery within the window.\n", table, recoveredP99)
 	return text.String()
 }
 
 // FormatRows returns one short line per window.
 func FormatRows(results []Result) string {
-	var runs []scenario.Run
+	lines, server := []string{scenario.RowHeading}, ""
 	for _, result := range results {
+		if result.Server != server {
+			server = result.Server
+			lines = append(lines, server+":")
+		}
 		if result.Window != nil {
-			runs = append(runs, result.Window.buildRun(result.Server))
+			lines = append(lines, result.Window.formatRow(server))
 		}
 	}
-	return scenario.FormatRows(runs)
+	return strings.Join(lines, "\n") + "\n"
+}
+
+// formatRow extends scenario.FormatRow. recovery has that of writes and of watches, cpu the seconds of the
+// members and of the generators, and agents the times at which half, 90% and all of them had reconnected.
+func (r *WindowResult) formatRow(server string) string {
+	row := scenario.FormatRow(r.buildRun(server))
+	if cpu := r.TriggerCPU; r.TriggerDuration > 0 {
+		row += fmt.Sprintf(" trigger=%s cpu=%.1f+%.1f busy=%.0f%%", r.TriggerDuration, cpu.MemberSeconds, cpu.GeneratorSeconds, 100*cpu.BusyShare)
+	}
+	if agents := r.Reconnections; agents.Count > 0 {
+		row += fmt.Sprintf(" agents=%s/%s/%s", agents.P50, agents.P90, agents.Max)
+	}
+	return row + fmt.Sprintf(" recovery=%s/%s handshakes=%d dials=%d retries=%d redirects=%d packets=%dk lag=%s", r.WriteRecovery, r.WatchRecovery,
+		r.Handshakes, r.TCP.Dials, r.Retries, r.Reaction.RedirectedCalls, r.TCP.Packets/1000, r.Generator.ScheduleLag.P99)
 }
 
 // buildRun returns the figures that scenario.FormatRow prints.
@@ -51,7 +69,7 @@ func (r *WindowResult) buildRun(server string) scenario.Run {
 		Writes: r.Writes, Reads: r.Reads, Lists: r.Lists, WorstSecondP99: r.WorstSecondP99, LostLeases: r.LostLeases, WrongAnswers: r.WrongAnswers,
 		HungWatchStreams: r.HungWatchStreams, WatchStreamRestarts: r.WatchStreamRestarts, KeepAliveStreamRestarts: r.KeepAliveStreamRestarts,
 		LeaderChanges: r.LeaderChanges, RecoveryLeaderChanges: r.RecoveryLeaderChanges, StealShare: r.Generator.StealShare,
-		LongestCommitGap: r.LongestCommitGap, Proxies: r.Proxies, WatchDelivery: r.WatchDelivery,
+		LongestCommitGap: r.LongestCommitGap, Proxies: r.Proxies, WatchDelivery: r.WatchDelivery, WorstSecondWatchP99: scenario.GetWorst(r.WatchSeconds, getP99),
 	}}
 }
 
@@ -66,6 +84,7 @@ func (r *WindowResult) printFigures(output io.Writer) {
 	p.PrintLatency("reads", r.Reads)
 	p.PrintLatency("lists", r.Lists)
 	p.PrintLatency("narrow watches", r.WatchDelivery)
+	p.PrintLine("p99 by second", "%s", scenario.FormatEach(r.WatchSeconds, getP99))
 	p.PrintLatency("common key", r.CommonKey)
 	if r.SharedPrefix.Count > 0 {
 		p.PrintLatency("shared prefix", r.SharedPrefix)
@@ -74,6 +93,15 @@ func (r *WindowResult) printFigures(output io.Writer) {
 	p.PrintLatency("TCP echo", r.Echo)
 	p.PrintLine("p99 by second", "%s", scenario.FormatEach(r.EchoSeconds, getP99))
 	p.PrintLine("streams", "%d watch and %d keepalive stream restarts; %d watches resynchronized", r.WatchStreamRestarts, r.KeepAliveStreamRestarts, r.WatchResyncs)
+	p.PrintLine("clients", "%d TLS handshakes; %d dials; %d retries; %d packets; %d retransmissions", r.Handshakes, r.TCP.Dials, r.Retries, r.TCP.Packets, r.TCP.Retransmissions)
+	if cpu := r.TriggerCPU; r.TriggerDuration > 0 {
+		p.PrintLine("trigger", "%s ms; %.1f s of the members' CPU time and %.1f s of the generators', whose CPUs were %.0f%% busy",
+			r.TriggerDuration, cpu.MemberSeconds, cpu.GeneratorSeconds, 100*cpu.BusyShare)
+	}
+	if agents := r.Reconnections; agents.Count > 0 {
+		p.PrintLine("reconnection", "half of the agents after %s ms, 90%% after %s ms, all after %s ms", agents.P50, agents.P90, agents.Max)
+	}
+	p.PrintLine("recovery", "writes %s ms; watches %s ms", r.WriteRecovery, r.WatchRecovery)
 	p.PrintLine("reaction", "%s", r.Reaction)
 	if r.Proxies.Calls > 0 {
 		p.PrintLine("failover", "%s", r.Proxies)

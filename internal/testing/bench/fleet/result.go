@@ -9,7 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/testing/bench/scenario"
 )
 
-// recoveredP99 is the one-second write p99 below which the cluster has recovered.
+// recoveredP99 is the one-second p99 below which the cluster has recovered.
 const recoveredP99 latency.Milliseconds = 100
 
 // A window beyond one of these limits is tainted: its latencies are partly the generator's.
@@ -46,9 +46,14 @@ type WindowResult struct {
 	Seconds      float64   `json:"seconds"`
 	// TriggerDuration is 0 for a fault that lasts for the whole window.
 	TriggerDuration latency.Milliseconds `json:"trigger_ms"`
-	// Recovery lasts from the trigger's end until the write p99 of every remaining
-	// second is below recoveredP99. It is latency.Failed if that of the last is not.
-	Recovery latency.Milliseconds `json:"recovery_ms"`
+	// WriteRecovery and WatchRecovery last from the trigger's end until the last slow request of the last second
+	// whose p99 is not below recoveredP99, or are latency.Failed if no second follows. Recovery is the longer one.
+	Recovery      latency.Milliseconds `json:"recovery_ms"`
+	WriteRecovery latency.Milliseconds `json:"write_recovery_ms"`
+	WatchRecovery latency.Milliseconds `json:"watch_recovery_ms"`
+	TriggerCPU    TriggerCPU           `json:"trigger_cpu"`
+	// Reconnections has the time until each agent's watches existed again in the window connect.
+	Reconnections latency.Summary `json:"reconnections,omitzero"`
 
 	Writes         latency.Summary      `json:"writes"`
 	WorstSecondP99 latency.Milliseconds `json:"worst_second_p99_ms"`
@@ -72,6 +77,9 @@ type WindowResult struct {
 	WatchStreamRestarts     int64                `json:"watch_stream_restarts"`
 	KeepAliveStreamRestarts int64                `json:"keepalive_stream_restarts"`
 	WatchResyncs            int64                `json:"watch_resyncs"`
+	Handshakes              int64                `json:"agent_handshakes"`
+	Retries                 int64                `json:"retries"`
+	TCP                     TCPCounters          `json:"tcp"`
 	WrongAnswers            int64                `json:"wrong_answers"`
 	Errors                  map[string]int64     `json:"errors,omitempty"`
 
@@ -86,7 +94,16 @@ type WindowResult struct {
 	// Taints names the reasons why the latencies may not be the server's.
 	Taints       []string          `json:"taints,omitempty"`
 	WriteSeconds []latency.Summary `json:"write_seconds"`
+	WatchSeconds []latency.Summary `json:"watch_seconds"`
 	EchoSeconds  []latency.Summary `json:"tcp_echo_seconds"`
+}
+
+// TriggerCPU is the CPU time from the start of a window until the end of its trigger.
+type TriggerCPU struct {
+	MemberSeconds    float64 `json:"member_seconds"`
+	GeneratorSeconds float64 `json:"generator_seconds"`
+	// BusyShare is that of the busiest generator machine.
+	BusyShare float64 `json:"machine_busy_share"`
 }
 
 // WorkerResult holds one worker's part of a WindowResult, and the CPU shares of its machine.
@@ -120,8 +137,8 @@ type GeneratorUsage struct {
 }
 
 func (r *WindowResult) addReports(reports []*workerReport) {
-	var writes, reads, lists, scheduleLags [][]latency.Counts
-	var deliveries, renewals, common, shared []latency.Counts
+	var writes, reads, lists, scheduleLags, deliveries [][]latency.Counts
+	var reconnections, renewals, common, shared []latency.Counts
 	g := &r.Generator
 	r.Errors, r.LongestCommitGap = map[string]int64{}, reports[0].Result.LongestCommitGap
 	for _, report := range reports {
@@ -137,6 +154,12 @@ func (r *WindowResult) addReports(reports []*workerReport) {
 		r.WatchStreamRestarts += counts.WatchStreamRestarts
 		r.KeepAliveStreamRestarts += counts.KeepAliveStreamRestarts
 		r.WatchResyncs += counts.WatchResyncs
+		r.Handshakes += counts.Handshakes
+		r.Retries += counts.Retries
+		r.TCP.add(usage.TCP, 1)
+		r.TriggerCPU.GeneratorSeconds += report.TriggerUsage.CPUSeconds
+		r.TriggerCPU.BusyShare = max(r.TriggerCPU.BusyShare, report.TriggerUsage.BusyShare)
+		reconnections = append(reconnections, report.Reconnections)
 		r.WrongAnswers += counts.WrongAnswers
 		for message, count := range counts.Errors {
 			r.Errors[message] += count
@@ -148,26 +171,17 @@ func (r *WindowResult) addReports(reports []*workerReport) {
 		g.BusyShare, g.StealShare = max(g.BusyShare, usage.BusyShare), max(g.StealShare, usage.StealShare)
 	}
 	summarizeUnion := func(parts []latency.Counts) latency.Summary { return latency.Summarize(latency.MergeCounts(parts...)) }
-	r.WatchDelivery, r.Renewals, r.CommonKey, r.SharedPrefix = summarizeUnion(deliveries), summarizeUnion(renewals), summarizeUnion(common), summarizeUnion(shared)
+	r.Reconnections, r.Renewals, r.CommonKey, r.SharedPrefix = summarizeUnion(reconnections), summarizeUnion(renewals), summarizeUnion(common), summarizeUnion(shared)
 	r.Writes, r.WriteSeconds = latency.SummarizeSeconds(writes...)
+	r.WatchDelivery, r.WatchSeconds = latency.SummarizeSeconds(deliveries...)
 	r.Reads, _ = latency.SummarizeSeconds(reads...)
 	r.Lists, _ = latency.SummarizeSeconds(lists...)
 	g.ScheduleLag, g.ScheduleLagSeconds = latency.SummarizeSeconds(scheduleLags...)
-	r.WorstSecondP99, r.Recovery, r.Taints = scenario.GetWorst(r.WriteSeconds, getP99), computeRecovery(r.WriteSeconds, r.TriggerDuration), g.listTaints()
+	r.WriteRecovery, r.WatchRecovery = max(latency.FindRecovery(writes...)-r.TriggerDuration, 0), max(latency.FindRecovery(deliveries...)-r.TriggerDuration, 0)
+	r.WorstSecondP99, r.Recovery, r.Taints = scenario.GetWorst(r.WriteSeconds, getP99), max(r.WriteRecovery, r.WatchRecovery), g.listTaints()
 }
 
 func getP99(summary latency.Summary) latency.Milliseconds { return summary.P99 }
-
-func computeRecovery(seconds []latency.Summary, triggerDuration latency.Milliseconds) latency.Milliseconds {
-	firstRecovered := len(seconds)
-	for firstRecovered > 0 && seconds[firstRecovered-1].P99 < recoveredP99 {
-		firstRecovered--
-	}
-	if firstRecovered == len(seconds) {
-		return latency.Failed
-	}
-	return max(latency.FromDuration(time.Duration(firstRecovered)*time.Second)-triggerDuration, 0)
-}
 
 func (g *GeneratorUsage) listTaints() (taints []string) {
 	addTaint := func(isTainted bool, format string, values ...any) {

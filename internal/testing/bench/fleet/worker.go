@@ -36,7 +36,10 @@ type workerReport struct {
 	Histograms load.Histograms
 	// Broadcasts holds the delivery latencies, in the order of Plan.newBroadcasts.
 	Broadcasts []latency.Counts
-	Usage      hostUsage
+	// Usage has TCP counters only in the first worker of each machine. TriggerUsage ends with the trigger.
+	Usage, TriggerUsage hostUsage
+	// Reconnections has the time that each agent took in connectWindow.
+	Reconnections latency.Counts
 	// ConnectDuration is the time that the first connection of all its agents took.
 	ConnectDuration time.Duration
 }
@@ -63,7 +66,7 @@ func RunWorker(ctx context.Context, input io.Reader, progress io.Writer) (err er
 	if err := json.NewDecoder(input).Decode(&w.WorkerConfig); err != nil {
 		return err
 	}
-	if w.WorkerIndex%(w.Plan.getWorkerCount()/w.Plan.MachineCount) != 0 {
+	if !w.isFirstOnMachine() {
 		progress = io.Discard
 	}
 	if w.authority, err = ReadAuthority(w.AuthorityDirectory); err != nil {
@@ -80,6 +83,10 @@ func RunWorker(ctx context.Context, input io.Reader, progress io.Writer) (err er
 		_ = w.coordinator.Encode(arrival{Error: err.Error()}) // The caller reports err too.
 	}
 	return err
+}
+
+func (w *worker) isFirstOnMachine() bool {
+	return w.WorkerIndex%(w.Plan.getWorkerCount()/w.Plan.MachineCount) == 0
 }
 
 func (w *worker) runSteps(ctx context.Context, progress io.Writer) error {
@@ -193,7 +200,7 @@ func (w *worker) runWindow(ctx context.Context, index int, current window, start
 		defer stopProfile()
 		before := readHostCounters()
 		if current.scenario.Name == connectWindow {
-			if err := w.generator.ReconnectAgents(ctx); err != nil {
+			if report.Reconnections, err = w.generator.ReconnectAgents(ctx); err != nil {
 				return err
 			}
 		}
@@ -202,8 +209,12 @@ func (w *worker) runWindow(ctx context.Context, index int, current window, start
 			return err
 		}
 		w.generator.SetPhaseDuration(response.Duration)
+		report.TriggerUsage = readHostCounters().getUsageSince(before)
 		err = wait.Sleep(ctx, time.Until(startTime.Add(response.Duration)))
 		report.Usage = readHostCounters().getUsageSince(before)
+		if !w.isFirstOnMachine() {
+			report.Usage.TCP = TCPCounters{}
+		}
 		return err
 	}
 	// The load and the fault continue until every worker's measured requests have completed.

@@ -1,10 +1,14 @@
 package latency
 
+import "time"
+
 // Counts is a sparse copy of a Histogram, which processes exchange and merge.
 // The zero value is empty.
 type Counts struct {
 	Buckets     map[int]int64
 	FailedCount int64
+	// LastSlowOffset, in one second of a Series, is the latest offset of a request that failed or took slowDuration.
+	LastSlowOffset time.Duration
 }
 
 // GetCounts returns a copy of the distribution.
@@ -24,6 +28,7 @@ func (s *Series) GetCounts() (seconds []Counts) {
 		if histogram := s.seconds[i].Load(); histogram != nil {
 			seconds = append(seconds, make([]Counts, i-len(seconds))...)
 			seconds = append(seconds, histogram.GetCounts())
+			seconds[i].LastSlowOffset = time.Duration(histogram.lastSlowOffset.Load())
 		}
 	}
 	return seconds
@@ -57,4 +62,27 @@ func SummarizeSeconds(series ...[]Counts) (total Summary, seconds []Summary) {
 		}
 		seconds = append(seconds, Summarize(MergeCounts(all[firstIndex:]...)))
 	}
+}
+
+// FindRecovery returns the offset of the last slow request in the last second whose p99 is slow,
+// for the union of several results of Series.GetCounts. It is Failed if no second follows that one.
+func FindRecovery(series ...[]Counts) Milliseconds {
+	_, seconds := SummarizeSeconds(series...)
+	index := len(seconds) - 1
+	for index >= 0 && seconds[index].P99 < FromDuration(slowDuration) {
+		index--
+	}
+	if index < 0 {
+		return 0
+	}
+	if index == len(seconds)-1 {
+		return Failed
+	}
+	offset := time.Duration(index) * time.Second
+	for _, part := range series {
+		if index < len(part) {
+			offset = max(offset, part[index].LastSlowOffset)
+		}
+	}
+	return FromDuration(offset)
 }

@@ -145,16 +145,27 @@ func Summarize(histograms ...*Histogram) Summary {
 // Series keeps one Histogram per second. The zero value is empty, and all
 // methods are safe for concurrent use.
 type Series struct {
-	seconds [maxSeriesSeconds]atomic.Pointer[Histogram]
+	seconds [maxSeriesSeconds]atomic.Pointer[seriesSecond]
+}
+
+type seriesSecond struct {
+	Histogram
+	lastSlowOffset atomic.Int64
 }
 
 // Record adds a request that was scheduled at offset from the start of the series.
 func (s *Series) Record(offset, duration time.Duration, err error) {
 	slot := &s.seconds[min(int(offset/time.Second), maxSeriesSeconds-1)]
 	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, new(Histogram))
+		slot.CompareAndSwap(nil, new(seriesSecond))
 	}
-	slot.Load().Record(duration, err)
+	second := slot.Load()
+	second.Record(duration, err)
+	for err != nil || duration >= slowDuration {
+		if last := second.lastSlowOffset.Load(); last >= int64(offset) || second.lastSlowOffset.CompareAndSwap(last, int64(offset)) {
+			return
+		}
+	}
 }
 
 // Summarize returns the quantiles of the whole series and of each second up to

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/testing/bench/latency"
 )
 
 // connectWorkerCount paces the first connection of the agents, which is not measured.
@@ -71,15 +72,26 @@ func (g *Generator) StartAgents(ctx context.Context, config AgentConfig) error {
 		if err := config.ConfigureClient(i, &a.config); err != nil {
 			return err
 		}
+		if a.config.TLS != nil {
+			a.config.TLS.VerifyConnection = g.countHandshake
+		}
 		a.usesSidecar = config.UseSidecars
 		return a.connect(ctx)
 	})
 }
 
 // ReconnectAgents makes all agents replace their clients at once, as after a
-// restart of their processes. It returns when all their watches exist again.
-func (g *Generator) ReconnectAgents(ctx context.Context) error {
-	return RunParallel(ctx, len(g.fleet), len(g.fleet), func(ctx context.Context, i int) error { return g.fleet[i].connect(ctx) })
+// restart of their processes. It returns when all their watches exist again, with
+// the time that each agent took.
+func (g *Generator) ReconnectAgents(ctx context.Context) (latency.Counts, error) {
+	var durations latency.Histogram
+	startTime := time.Now()
+	err := RunParallel(ctx, len(g.fleet), len(g.fleet), func(ctx context.Context, i int) error {
+		err := g.fleet[i].connect(ctx)
+		durations.Record(time.Since(startTime), err)
+		return err
+	})
+	return durations.GetCounts(), err
 }
 
 // DisconnectAgents closes the agents' clients. It leaves their leases.

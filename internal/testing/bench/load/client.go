@@ -37,7 +37,7 @@ func NewClient(endpoints []string, tlsConfig *tls.Config, options ...grpc.DialOp
 // newConnectedClient connects at once, so that later streams spread over all endpoints
 // instead of taking the first connection that is ready.
 func newConnectedClient(config clientv3.Config) (*clientv3.Client, error) {
-	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(markBrokenConnection))
+	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(countRetry, markBrokenConnection))
 	client, err := clientv3.New(config)
 	if err == nil {
 		client.ActiveConnection().Connect()

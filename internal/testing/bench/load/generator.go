@@ -62,6 +62,7 @@ type Generator struct {
 	overdueRevision atomic.Int64
 	counters        struct {
 		createdWatches, watchEvents, watchStreamRestarts, keepAliveStreamRestarts, watchResyncs, lostLeases atomic.Int64
+		handshakes, retries                                                                                 atomic.Int64
 	}
 	wrongResponses errorLog
 	requestErrors  errorLog

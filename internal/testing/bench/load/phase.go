@@ -97,7 +97,7 @@ type checkpoint struct {
 	term                                                       uint64
 	leaderChanges                                              []LeaderChange
 	watchEvents, watchStreamRestarts, watchResyncs, lostLeases int64
-	keepAliveStreamRestarts                                    int64
+	keepAliveStreamRestarts, handshakes, retries               int64
 }
 
 func (g *Generator) takeCheckpoint() checkpoint {
@@ -110,6 +110,8 @@ func (g *Generator) takeCheckpoint() checkpoint {
 		watchResyncs:            g.counters.watchResyncs.Load(),
 		lostLeases:              g.counters.lostLeases.Load(),
 		keepAliveStreamRestarts: g.counters.keepAliveStreamRestarts.Load(),
+		handshakes:              g.counters.handshakes.Load(),
+		retries:                 g.counters.retries.Load(),
 		usages:                  g.config.GetUsage(),
 		proxies:                 g.proxies.readCounters(g.config.ProxyEndpoints),
 	}

@@ -113,7 +113,8 @@ func (p *streamPlacement) getCancelIfMoved() context.CancelFunc {
 func (g *Generator) RestoreStreams(ctx context.Context) error {
 	if len(g.fleet) > 0 && (g.config.UsesPackage || g.fleet[0].usesSidecar) {
 		// That is much faster than the end of the clients' hold-down.
-		return g.ReconnectAgents(ctx)
+		_, err := g.ReconnectAgents(ctx)
+		return err
 	}
 	if g.config.UsesPackage {
 		return g.proxies.waitUntilReturned(ctx)

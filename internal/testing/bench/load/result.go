@@ -41,6 +41,9 @@ type Result struct {
 	// WatchResyncs counts watches that were canceled as compacted.
 	WatchResyncs int64 `json:"watch_resyncs"`
 	LostLeases   int64 `json:"lost_leases"`
+	// Handshakes counts the TLS handshakes of a fleet's agents, and Retries the attempts that clientv3 repeated.
+	Handshakes int64 `json:"agent_handshakes,omitzero"`
+	Retries    int64 `json:"retries,omitzero"`
 
 	LeaderChanges         []LeaderChange `json:"leader_changes"`
 	TermChanges           uint64         `json:"term_changes"`
@@ -135,8 +138,8 @@ func findWorstP99(seconds []latency.Summary) (worst latency.Milliseconds) {
 // Histograms holds the distributions behind a Result, so that those of several
 // generators can be merged. The slices have one element per second.
 type Histograms struct {
-	Writes, Reads, Lists, ScheduleLag []latency.Counts
-	WatchDelivery, Renewals           latency.Counts
+	Writes, Reads, Lists, ScheduleLag, WatchDelivery []latency.Counts
+	Renewals                                         latency.Counts
 }
 
 // GetHistograms returns the distributions of the latest phase.
@@ -144,7 +147,7 @@ func (g *Generator) GetHistograms() Histograms {
 	m := g.measurement.Load()
 	return Histograms{
 		Writes: m.requests[requestWrite].GetCounts(), Reads: m.requests[requestRead].GetCounts(), Lists: m.requests[requestList].GetCounts(),
-		ScheduleLag: m.scheduleLag.GetCounts(), WatchDelivery: latency.MergeCounts(m.watchDelivery.GetCounts()...).GetCounts(), Renewals: m.renewals.GetCounts(),
+		ScheduleLag: m.scheduleLag.GetCounts(), WatchDelivery: m.watchDelivery.GetCounts(), Renewals: m.renewals.GetCounts(),
 	}
 }
 
@@ -154,6 +157,7 @@ func (r *Result) addCounters(start, end, verified checkpoint, meanValueBytes int
 	r.KeepAliveStreamRestarts = verified.keepAliveStreamRestarts - start.keepAliveStreamRestarts
 	r.WatchResyncs = verified.watchResyncs - start.watchResyncs
 	r.LostLeases = verified.lostLeases - start.lostLeases
+	r.Handshakes, r.Retries = end.handshakes-start.handshakes, end.retries-start.retries
 	r.LeaderChanges, r.TermChanges = end.leaderChanges[len(start.leaderChanges):], end.term-start.term
 	r.RecoveryLeaderChanges = len(verified.leaderChanges) - len(end.leaderChanges)
 

@@ -222,7 +222,7 @@ func (w *worker) send(next request) error {
 	g := w.generator
 	next.recordScheduleLag(time.Now())
 	// A cancelable parent would make all workers contend for its mutex.
-	ctx, cancel := context.WithDeadline(context.Background(), next.scheduledAt.Add(g.config.RequestTimeout))
+	ctx, cancel := context.WithDeadline(withRetryCount(context.Background(), &g.counters.retries), next.scheduledAt.Add(g.config.RequestTimeout))
 	defer cancel()
 	client := g.getClient(w.random.Int())
 	if len(g.fleet) > 0 {
