@@ -93,7 +93,7 @@ exit status is 1 if any answer was wrong.`,
 	var profilePath string
 	root.PersistentFlags().StringVar(&profilePath, "cpu-profile", "", "file for a CPU profile of the generator")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error { return startCPUProfile(profilePath) }
-	root.AddCommand(newRunCommand(), newLoadCommand(), newFaultsCommand(), newClientsCommand(), newCatchUpCommand(), newReplicasCommand(), newReplicaCapacityCommand(), newMaxRateCommand(), newFloodCommand(), newOperationsCommand(), newAbuseCommand(), newAgentsCommand(),
+	root.AddCommand(newRunCommand(), newLoadCommand(), newFaultsCommand(), newClientsCommand(), newCatchUpCommand(), newReplicasCommand(), newReplicaCapacityCommand(), newMaxRateCommand(), newOverloadCommand(), newFloodCommand(), newOperationsCommand(), newAbuseCommand(), newAgentsCommand(),
 		newFleetCommand(), newFleetAuthorityCommand(), newFleetMemberCommand(), newFleetWorkerCommand(),
 		&cobra.Command{
 			Use:                testbed.SyncFilterCommand + " SOCKET EXECUTABLE [ARGUMENT ...]",
