@@ -52,7 +52,6 @@ func requireNoFailedPut(t *testing.T, results []putResult) {
 
 func TestBareMajorityWithADistantVoterRejectsNoWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1284, "puts failed")
 	const oneWayDelay = 175 * time.Millisecond
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	leader := cluster.WaitForLeader()

@@ -62,6 +62,8 @@ type Call struct {
 	// startTime is the admission, and occupiedCost what the call then took of the window.
 	startTime    time.Time
 	occupiedCost int64
+	// deadline is zero for a call without one.
+	deadline time.Time
 }
 
 // Gate admits calls at the rate that the cluster can serve without a long queue behind it. It is safe for concurrent use.
@@ -132,6 +134,7 @@ func NewGate(cluster Cluster) *Gate {
 // of getUser, but only for the calls that it must tell apart, which are few without an overload.
 // It calls beginWait only if call joins the queue.
 func (g *Gate) Enter(ctx context.Context, call *Call, getUser func() string, beginWait func()) error {
+	call.deadline, _ = ctx.Deadline()
 	var waiting *waiter
 	if g.waitingCount.Load() > 0 {
 		waiting = g.enterBehindQueue(call, getUser)
@@ -281,11 +284,25 @@ func (g *Gate) finishWait(finished *waiter, err error) {
 }
 
 func (g *Gate) admitWaiting(now time.Time) {
-	for next := g.queue.getNext(); next != nil && g.tryAdmit(next.call, now); next = g.queue.getNext() {
+	for next := g.queue.getNext(); next != nil; next = g.queue.getNext() {
+		if g.expectsTimeout(next, now) {
+			g.reject(next, now)
+			continue
+		}
+		if !g.tryAdmit(next.call, now) {
+			return
+		}
 		g.queue.serveNext()
 		g.servedCount++
 		g.finishWait(next, nil)
 	}
+}
+
+// expectsTimeout reports whether the queue has left waiting too little time. Such calls would fill the window,
+// and without a successful call it would never grow. The bound by the wait excludes the latency of a stall.
+func (g *Gate) expectsTimeout(waiting *waiter, now time.Time) bool {
+	deadline := waiting.call.deadline
+	return !deadline.IsZero() && deadline.Sub(now) < min(g.window.latency*3/2, g.activeTime-waiting.activeTime)
 }
 
 // Leave ends a call that Enter has admitted. Only the latency of a successful call says something about the load.
@@ -381,11 +398,12 @@ func (g *Gate) finishAll(now time.Time, err error) {
 	}
 }
 
-func (g *Gate) rejectOldest(now time.Time) {
-	oldest := g.arrivals.Front().Value.(*waiter)
-	g.queue.remove(oldest)
-	g.recordRejection(oldest.call.Source, now)
-	g.finishWait(oldest, rpctypes.ErrGRPCRequestTooManyRequests)
+func (g *Gate) rejectOldest(now time.Time) { g.reject(g.arrivals.Front().Value.(*waiter), now) }
+
+func (g *Gate) reject(rejected *waiter, now time.Time) {
+	g.queue.remove(rejected)
+	g.recordRejection(rejected.call.Source, now)
+	g.finishWait(rejected, rpctypes.ErrGRPCRequestTooManyRequests)
 }
 
 // GetFlow returns the Flow of class with its history.

@@ -29,10 +29,14 @@ type testCluster struct {
 	baseLatency time.Duration
 	// jitter bounds a delay that is drawn every 100 ms, as that of lost packets.
 	jitter time.Duration
+	// unexplainedLatency is in no field of Delays.
+	unexplainedLatency time.Duration
 	// syncWait is the wait for the sync that is in progress.
 	syncWait   time.Duration
 	busyUntil  time.Time
 	stallError error
+	// failsLateCalls ends a call at its deadline, as a member does.
+	failsLateCalls bool
 	// Each call passes the stages of arrivalPauses before its gate, and those of resultPauses after the bottleneck.
 	arrivalPauses, resultPauses []pauseSchedule
 	stealDelay                  time.Duration
@@ -101,16 +105,20 @@ func (c *testCluster) call(ctx context.Context, gate *Gate, class Class) error {
 		return err
 	}
 	var endTime time.Time
+	var err error
 	c.update(func() {
 		c.busyUntil = time.Now().Add(max(time.Until(c.busyUntil), 0) + time.Duration(float64(class.Cost)/c.capacity*float64(time.Second)))
-		endTime = c.busyUntil.Add(c.baseLatency + c.syncWait)
+		endTime = c.busyUntil.Add(c.baseLatency + c.syncWait + c.unexplainedLatency)
 		random := rand.New(rand.NewPCG(1, uint64(time.Now().UnixMilli()/100)))
 		endTime = endTime.Add(time.Duration(random.Float64() * float64(c.jitter)))
 		endTime = skipPauses(c.resultPauses, endTime)
+		if deadline, _ := ctx.Deadline(); c.failsLateCalls && deadline.Before(endTime) {
+			endTime, err = deadline, context.DeadlineExceeded
+		}
 	})
 	time.Sleep(time.Until(endTime))
-	gate.Leave(call, true)
-	return nil
+	gate.Leave(call, err == nil)
+	return err
 }
 
 // testLoad offers calls at a constant rate. Each count is that of the distinct values, or 0 for one.

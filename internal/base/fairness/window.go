@@ -125,7 +125,12 @@ func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Du
 	w.lagSum.count++
 	w.sums[latencyClass].total += latency
 	w.sums[latencyClass].count++
-	return now.Sub(w.roundStart) >= max(minRoundDuration, w.latency, w.pacingInterval)
+	roundDuration := w.latency
+	if latencyClass != readClass {
+		// A write that began in this round ends it. Otherwise the round after a stall would last as long as the stall.
+		roundDuration = min(roundDuration, latency)
+	}
+	return now.Sub(w.roundStart) >= max(minRoundDuration, roundDuration, w.pacingInterval)
 }
 
 // endRound reports whether the delay keeps rising although the window is at its minimum.

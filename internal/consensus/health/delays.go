@@ -19,6 +19,9 @@ type Delays struct {
 	// LeaderRoundTrip is the round trip to the leader that a quorum of followers measure, and
 	// LeaderDistance what their other links or the leader's distance explain of it.
 	LeaderRoundTrip, LeaderDistance time.Duration
+	// CommitDistance is what the member's own writes need without any queue: the lowest round trips
+	// to the leader and to the nearest quorum of reachable voters. It blames no member, so one link suffices.
+	CommitDistance time.Duration
 }
 
 // getQuorumDelay returns the lower median of delays, which it sorts.
@@ -57,8 +60,30 @@ func (m *Monitor) MeasureDelays(now time.Duration) (delays Delays) {
 		}
 	}
 	delays.RoundTrip, delays.BaseRoundTrip, delays.UnacknowledgedAge = getQuorumDelay(roundTrips), getQuorumDelay(bases), getQuorumDelay(ages)
+	delays.CommitDistance = m.measureCommitDistance(now)
 	m.measureLeaderDelays(now, &delays)
 	return delays
+}
+
+func (m *Monitor) measureCommitDistance(now time.Duration) (distance time.Duration) {
+	var buffer [maxProbeLinks]time.Duration
+	distances := buffer[:0]
+	if !m.isLearner {
+		distances = append(distances, 0)
+	}
+	for _, p := range m.peers {
+		if m.isWitness(now, p) {
+			distances = append(distances, p.roundTrip.distance.lowest)
+			if p.ID == m.row.report.LeaderID {
+				distance = p.roundTrip.distance.lowest
+			}
+		}
+	}
+	if len(distances) <= m.voterCount/2 {
+		return distance
+	}
+	slices.Sort(distances)
+	return distance + distances[m.voterCount/2]
 }
 
 // measureLeaderDelays sets nothing on the leader, or without the probes of a quorum of followers.

@@ -16,6 +16,8 @@ type MemberStatus struct {
 	SlowShare float64 `json:"slow_share"`
 	// QuorumRoundTrip is a peer's round trip to its nearest quorum.
 	QuorumRoundTrip time.Duration `json:"-"`
+	// RecentRoundTrip is the lowest recent round trip between the local member and a peer.
+	RecentRoundTrip time.Duration `json:"-"`
 	// Links is filled only by ListMembers.
 	Links []LinkStatus `json:"links"`
 }
@@ -36,7 +38,7 @@ func (r *row) getStatus(member Member) MemberStatus {
 
 func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
 	status := p.row.getStatus(p.Member)
-	status.Inactivity, status.QuorumRoundTrip = p.getInactivity(now), p.quorumRoundTrip
+	status.Inactivity, status.QuorumRoundTrip, status.RecentRoundTrip = p.getInactivity(now), p.quorumRoundTrip, p.roundTrip.getRecentMinimum()
 	if !m.isReachable(now, p) {
 		inactivity, timeout := status.Inactivity, m.getInactivityTimeout()
 		status.IsReachable = false

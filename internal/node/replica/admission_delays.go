@@ -43,14 +43,14 @@ func (m *trailingMeter) update(runningTime, quorumSyncDuration, quorumPendingAge
 		}
 		lowestIndex = min(lowestIndex, report.AppliedIndex)
 		if first := slices.IndexFunc(m.samples, func(sample lagSample) bool { return sample.index > report.AppliedIndex }); first >= 0 {
-			// An entry and the report of it each cross the peer's distance.
-			lag = max(lag, runningTime-m.samples[first].time-peer.Inactivity-peer.QuorumRoundTrip)
+			// An entry and the report of it each cross the peer's distance. QuorumRoundTrip omits the links outside the peer's nearest quorum, and a single one.
+			lag = max(lag, runningTime-m.samples[first].time-peer.Inactivity-max(peer.QuorumRoundTrip, peer.RecentRoundTrip))
 		}
 	}
 	m.samples = slices.DeleteFunc(m.samples, func(sample lagSample) bool { return sample.index <= lowestIndex })
 	m.lag.Store(int64(lag))
 	// A load fills the leader's links, but not those of the best peer.
-	m.commitLatency.Store(int64(2*s.Delays.BestRoundTrip + quorumSyncDuration))
+	m.commitLatency.Store(int64(max(2*s.Delays.BestRoundTrip, s.Delays.CommitDistance) + quorumSyncDuration))
 	m.syncDuration.Store(int64(max(quorumSyncDuration, quorumPendingAge)))
 }
 

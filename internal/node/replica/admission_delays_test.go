@@ -14,11 +14,12 @@ func TestOnlyAHealthyVoterTrails(t *testing.T) {
 		change   func(*health.MemberStatus)
 		expected time.Duration
 	}{
-		"healthy": {func(*health.MemberStatus) {}, (lagTicks - 1) * TickInterval},
-		"distant": {func(peer *health.MemberStatus) { peer.QuorumRoundTrip = lagTicks * TickInterval }, 0},
-		"lossy":   {func(peer *health.MemberStatus) { peer.HealthStatus.Code = health.CodeSendLoss }, 0},
-		"learner": {func(peer *health.MemberStatus) { peer.IsLearner = true }, 0},
-		"drained": {func(peer *health.MemberStatus) { peer.Report.RequestsDrain = true }, 0},
+		"healthy":   {func(*health.MemberStatus) {}, (lagTicks - 1) * TickInterval},
+		"distant":   {func(peer *health.MemberStatus) { peer.QuorumRoundTrip = lagTicks * TickInterval }, 0},
+		"only link": {func(peer *health.MemberStatus) { peer.RecentRoundTrip = lagTicks * TickInterval }, 0},
+		"lossy":     {func(peer *health.MemberStatus) { peer.HealthStatus.Code = health.CodeSendLoss }, 0},
+		"learner":   {func(peer *health.MemberStatus) { peer.IsLearner = true }, 0},
+		"drained":   {func(peer *health.MemberStatus) { peer.Report.RequestsDrain = true }, 0},
 	} {
 		var meter trailingMeter
 		signals := &routing.Signals{Peers: []health.MemberStatus{{IsReachable: true, Report: health.Report{IsServing: true}}}}
