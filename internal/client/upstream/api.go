@@ -122,6 +122,8 @@ type Statistics struct {
 	Dials, Switches uint64
 	// StreamMoves counts the streams that left a member.
 	StreamMoves uint64
+	// Pings and Probes count the requests that only measure a member.
+	Pings, Probes uint64
 	// HasRequestIDs is false while the cluster is known to lack request IDs.
 	HasRequestIDs bool
 	// IsDisplaced is hedging.Policy.IsDisplaced.

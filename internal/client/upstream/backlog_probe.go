@@ -54,7 +54,7 @@ func (l *link) recordStreamMessage(byteCount int) {
 func (l *link) probeBacklog() {
 	l.backlog.messageBytes.Store(0)
 	timer := time.AfterFunc(backlogTimeout, l.checkBacklog)
-	pingConnection(l.Connection)
+	l.cluster.pingConnection(l.Connection)
 	timer.Stop()
 	time.AfterFunc(backlogTimeout, func() { l.backlog.isActive.Store(false) })
 }

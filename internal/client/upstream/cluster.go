@@ -36,6 +36,7 @@ type Cluster struct {
 	fence           hedging.Fence
 	seenRevision    atomic.Int64
 	streamMoveCount atomic.Uint64
+	pingCount       atomic.Uint64
 
 	// mutex guards the fields below. It is released by unlock.
 	mutex  sync.Mutex
@@ -53,11 +54,11 @@ type Cluster struct {
 	needsToken bool
 	sessions   sessions
 	// lastErr is the latest failure of an endpoint.
-	lastErr                       error
-	warningTime, routeFailureTime time.Time
-	unknownOutcomeCount           uint64
-	leaderSearch                  leaderSearch
-	backlogBackoff                backlogBackoff
+	lastErr                         error
+	warningTime, routeFailureTime   time.Time
+	unknownOutcomeCount, probeCount uint64
+	leaderSearch                    leaderSearch
+	backlogBackoff                  backlogBackoff
 }
 
 // New returns a Cluster that connects in the background.
@@ -129,6 +130,7 @@ func (c *Cluster) maintain() {
 		c.dials[e]()
 	}
 	for _, m := range plan.Probes {
+		c.probeCount++
 		go c.runProbe(m)
 	}
 	for _, m := range plan.Retired {
@@ -181,6 +183,7 @@ func (c *Cluster) GetStatistics() Statistics {
 	statistics := Statistics{
 		Calls: counts.Calls, HedgedCopies: counts.HedgedCopies, FailoverCopies: counts.FailoverCopies, Dials: counts.Dials, Switches: counts.Switches,
 		UnknownOutcomes: c.unknownOutcomeCount, SessionsOpened: c.sessions.openedCount, HasRequestIDs: c.sessions.unsupportedTime.IsZero(),
+		Pings: c.pingCount.Load(), Probes: c.probeCount,
 		StreamMoves: c.streamMoveCount.Load(), IsDisplaced: c.policy.IsDisplaced() && c.ctx.Err() == nil,
 	}
 	for _, m := range c.policy.ListMembers() {

@@ -187,7 +187,7 @@ func (c *Cluster) startPings(members []*hedging.Member) {
 }
 
 func (l *link) ping() {
-	hasResponse, isRedirected := pingConnection(l.Connection)
+	hasResponse, isRedirected := l.cluster.pingConnection(l.Connection)
 	if !hasResponse {
 		return
 	}
@@ -200,7 +200,8 @@ func (l *link) ping() {
 }
 
 // pingConnection closes connection if a ping is unanswered after deadTimeout. It is a call, because servers limit HTTP/2's own pings.
-func pingConnection(connection *grpcclient.Connection) (hasResponse, isRedirected bool) {
+func (c *Cluster) pingConnection(connection *grpcclient.Connection) (hasResponse, isRedirected bool) {
+	c.pingCount.Add(1)
 	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
 	defer cancel()
 	response, err := fetchResponse(ctx, connection, requestid.PingMethod, nil)

@@ -90,7 +90,7 @@ func (l *link) superviseOverflow(connection *grpcclient.Connection) {
 		if err := wait.Sleep(l.cluster.ctx, overflowCheckInterval); err != nil {
 			connection.Close(ErrClosed)
 		} else if count, limit := connection.CountStreams(); count < limit && connection.CountReads() == readCount {
-			pingConnection(connection)
+			l.cluster.pingConnection(connection)
 		}
 	}
 }

@@ -15,7 +15,7 @@ func TestPingOnALostConnectionHasNoResponse(t *testing.T) {
 			synctest.Wait()
 			connection.Close(io.EOF)
 		}()
-		if hasResponse, _ := pingConnection(connection); hasResponse {
+		if hasResponse, _ := new(Cluster).pingConnection(connection); hasResponse {
 			t.Error("the loss of the connection counts as a response")
 		}
 	})

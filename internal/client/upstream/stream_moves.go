@@ -85,5 +85,5 @@ func (l *link) checkIdle() {
 func (l *link) probe() {
 	defer l.isProbing.Store(false)
 	defer time.AfterFunc(streamResponseTimeout, l.cluster.compareMembers).Stop()
-	pingConnection(l.Connection)
+	l.cluster.pingConnection(l.Connection)
 }

@@ -27,6 +27,10 @@ type ProxyCounters struct {
 	Dials           int64   `json:"dials"`
 	Switches        int64   `json:"switches"`
 	CPUSeconds      float64 `json:"cpu_seconds"`
+	// These are counted only in the generator's process.
+	Pings       int64 `json:"pings"`
+	Probes      int64 `json:"probes"`
+	StreamMoves int64 `json:"stream_moves"`
 }
 
 // ParseProxyCounters reads the response of a proxy to GET /metrics.
@@ -34,7 +38,7 @@ func ParseProxyCounters(metrics string) ProxyCounters {
 	parseCounter := func(name string) int64 { return int64(ParseMetric(metrics, "steadykv_proxy_"+name+"_total")) }
 	return ProxyCounters{
 		parseCounter("calls"), parseCounter("hedged_copies"), parseCounter("failover_copies"), parseCounter("unknown_outcomes"),
-		parseCounter("dials"), parseCounter("switches"), ParseMetric(metrics, "process_cpu_seconds_total"),
+		parseCounter("dials"), parseCounter("switches"), ParseMetric(metrics, "process_cpu_seconds_total"), 0, 0, 0,
 	}
 }
 
@@ -46,6 +50,9 @@ func (c *ProxyCounters) Add(other ProxyCounters, factor int64) {
 	c.UnknownOutcomes += factor * other.UnknownOutcomes
 	c.Dials += factor * other.Dials
 	c.Switches += factor * other.Switches
+	c.Pings += factor * other.Pings
+	c.Probes += factor * other.Probes
+	c.StreamMoves += factor * other.StreamMoves
 	c.CPUSeconds += float64(factor) * other.CPUSeconds
 }
 
@@ -55,8 +62,8 @@ func (c ProxyCounters) GetCopyPercentage() float64 {
 }
 
 func (c ProxyCounters) String() string {
-	return fmt.Sprintf("%d calls; %d hedged and %d failover copies (%.2f%%); %d unknown outcomes; %d dials; %d switches",
-		c.Calls, c.HedgedCopies, c.FailoverCopies, c.GetCopyPercentage(), c.UnknownOutcomes, c.Dials, c.Switches)
+	return fmt.Sprintf("%d calls; %d hedged and %d failover copies (%.2f%%); %d unknown outcomes; %d dials; %d switches; %d pings; %d probes; %d stream moves",
+		c.Calls, c.HedgedCopies, c.FailoverCopies, c.GetCopyPercentage(), c.UnknownOutcomes, c.Dials, c.Switches, c.Pings, c.Probes, c.StreamMoves)
 }
 
 // proxySet is the proxies that carry a Generator's load.
@@ -83,7 +90,10 @@ func (p *proxySet) readCounters(endpoints []string) (total ProxyCounters) {
 	}
 	for _, cluster := range p.clusters {
 		s := cluster.GetStatistics()
-		total.Add(ProxyCounters{int64(s.Calls), int64(s.HedgedCopies), int64(s.FailoverCopies), int64(s.UnknownOutcomes), int64(s.Dials), int64(s.Switches), 0}, 1)
+		total.Add(ProxyCounters{
+			int64(s.Calls), int64(s.HedgedCopies), int64(s.FailoverCopies), int64(s.UnknownOutcomes), int64(s.Dials), int64(s.Switches), 0,
+			int64(s.Pings), int64(s.Probes), int64(s.StreamMoves),
+		}, 1)
 	}
 	return total
 }
