@@ -138,9 +138,9 @@ func New(config Config) *Frontend {
 		metricsEvictor:   newMetricsEvictor(),
 		httpQueue:        newConnectionQueue(),
 		metricsQueue:     newConnectionQueue(),
-		handshakeSlots:   newHandshakeSlots(config.IsCongested, max(1, processors.GetSizingCount()/2)),
+		handshakeSlots:   newHandshakeSlots(config.IsCongested),
 		warningLimiter:   rate.NewLimiter(warningsPerSecond, 10),
-		disconnections:   disconnectionQueue{pacer: newConnectionPacer(config.IsCongested)},
+		disconnections:   disconnectionQueue{pacer: connectionPacer{yield: processors.YieldToNetwork}},
 		connections:      make(map[*Connection]struct{}),
 	}
 	f.ctx, f.cancel = context.WithCancel(context.Background())
@@ -237,11 +237,11 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 	if owner.kind == PortMetrics {
 		budget, evictor = f.config.Descriptors.Monitoring, f.metricsEvictor
 	}
-	for pacer := newConnectionPacer(f.config.IsCongested); ; {
+	for pacer := (connectionPacer{yield: processors.YieldToNetwork}); ; {
 		// handshakeSlots paces TLS clients. Accepting them at once keeps the kernel's backlog
 		// from overflowing, which would leave them to exponential retransmission timeouts.
 		if owner.tls == nil {
-			pacer.waitForTurn(f.ctx)
+			pacer.waitForTurn()
 		}
 		if owner.kind != PortMetrics {
 			f.waitForPriorityGate()

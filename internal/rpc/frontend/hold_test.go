@@ -53,7 +53,7 @@ func TestProxyIsNotHeldInsteadOfTheExpectedClient(t *testing.T) {
 }
 
 func TestClientHelloOfOpenSSLIsNotHeld(t *testing.T) {
-	s := socket{handshake: &handshake{hold: func() error { return errHoldExpired }}}
+	s := socket{handshake: &handshake{slots: newTestSlots(1, 0), hold: func() error { return errHoldExpired }}}
 	if err := s.handleClientHello(&tls.ClientHelloInfo{SupportedProtos: []string{protocolHTTP2}, Extensions: []uint16{extensionEncryptThenMAC}}); err != nil {
 		t.Error(err)
 	}

@@ -33,7 +33,8 @@ func TestHandshakeThatWaitsForTheServerIsNotEvicted(t *testing.T) {
 			owner := &listener{frontend: f, kind: kind, tls: certificateSource.TLS}
 			socket := require.Value(net.Listen("tcp", "127.0.0.1:0"))
 			defer socket.Close()
-			f.handshakeSlots.firstWaiter <- struct{}{}
+			slotsOpened := make(chan struct{})
+			f.handshakeSlots.yield = func() { <-slotsOpened }
 			go f.acceptConnections(socket, owner)
 			first := &notifyingConn{Conn: require.Value(net.Dial("tcp", socket.Addr().String())), written: make(chan struct{}, 8)}
 			defer first.Close()
@@ -42,7 +43,7 @@ func TestHandshakeThatWaitsForTheServerIsNotEvicted(t *testing.T) {
 			<-first.written
 			defer require.Value(net.Dial("tcp", socket.Addr().String())).Close()
 			time.Sleep(clientIdleTimeout + metricsIdleTimeout)
-			<-f.handshakeSlots.firstWaiter
+			close(slotsOpened)
 			if err := <-result; err != nil {
 				t.Errorf("the handshake failed: %v", err)
 			}

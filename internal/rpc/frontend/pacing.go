@@ -1,111 +1,169 @@
 package frontend
 
 import (
-	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"steadykv.example/steadykv/internal/base/processors"
 )
 
-// The Go runtime polls only 128 sockets every 10 ms while no processor is idle. The
-// work for a fleet that connects or disconnects at once is therefore spread out, so
-// that established clients and peers are still read. See journal/overload.md.
+// The Go runtime polls only 128 sockets every 10 ms while no processor is idle. The work for a fleet that
+// connects or disconnects at once therefore runs in time slices, between which it yields to established
+// clients and peers. It gets all the CPU time that they leave. See journal/fleet-reconnection.md.
 const (
-	connectionsPerSecond          = 4000
-	congestedConnectionsPerSecond = 1000
-	connectionBurst               = 32
+	// connectionBurst is the number of accepts or closes in a time slice.
+	connectionBurst = 32
+	// A time slice of handshakes is the duration of the preceding yield divided by yieldsPerSlice, within
+	// these bounds. They so keep a quarter of the time of a process that is never idle.
+	minHandshakeSlice, maxHandshakeSlice = 200 * time.Microsecond, 5 * time.Millisecond
+	yieldsPerSlice                       = 3
 	// maxHandshakeDelay is below gRPC's connect timeout of 20 s, after which a handshake is wasted.
 	maxHandshakeDelay = 15 * time.Second
 )
 
 var errHandshakeDelay = fmt.Errorf("other handshakes occupied the CPU for %v", maxHandshakeDelay)
 
-// connectionPacer limits the loop of one goroutine to a rate that depends on the CPU's headroom.
+// connectionPacer divides the loop of one goroutine into time slices.
 type connectionPacer struct {
-	isCongested func() bool
-	limiter     *rate.Limiter
+	// yield is processors.YieldToNetwork.
+	yield     func()
+	turnCount int
 }
 
-func newConnectionPacer(isCongested func() bool) *connectionPacer {
-	return &connectionPacer{isCongested: isCongested, limiter: rate.NewLimiter(connectionsPerSecond, connectionBurst)}
-}
-
-// waitForTurn returns at once after ctx has ended.
-func (p *connectionPacer) waitForTurn(ctx context.Context) {
-	if p.isCongested() {
-		p.limiter.SetLimit(congestedConnectionsPerSecond)
-	} else {
-		p.limiter.SetLimit(connectionsPerSecond)
+func (p *connectionPacer) waitForTurn() {
+	if p.turnCount++; p.turnCount%connectionBurst == 0 {
+		p.yield()
 	}
-	_ = p.limiter.Wait(ctx)
 }
 
-// handshakeSlots keeps TLS handshakes to half of the processors.
+// handshakeSlots admits the computations of TLS handshakes.
+//
+// New handshakes begin in random order. A client dials its endpoints at once, so in the order of arrival all its
+// connections would wait equally long, and a server that is slightly ahead would get the streams of every client.
+//
+// Invariant: while a handshake waits, a slot is held or isYielding is set. The end of either calls update.
 type handshakeSlots struct {
-	isCongested func() bool
-	held        chan struct{}
-	// firstWaiter is held by the only new handshake that waits for held, so those
-	// that have begun overtake the others.
-	firstWaiter chan struct{}
+	// countSlots returns at least 1, and yield is processors.YieldToNetwork.
+	countSlots func() int
+	yield      func()
+
+	mutex      sync.Mutex
+	heldCount  int
+	sliceEnd   time.Time
+	isYielding bool
+	// begun precedes unbegun. Both are bounded by the descriptor budget.
+	begun, unbegun []*handshake
 }
 
-func newHandshakeSlots(isCongested func() bool, slotCount int) *handshakeSlots {
-	return &handshakeSlots{isCongested: isCongested, held: make(chan struct{}, slotCount), firstWaiter: make(chan struct{}, 1)}
+// newHandshakeSlots leaves one processor to other work, or half of them during congestion.
+func newHandshakeSlots(isCongested func() bool) *handshakeSlots {
+	return &handshakeSlots{yield: processors.YieldToNetwork, countSlots: func() int {
+		if isCongested() {
+			return max(runtime.GOMAXPROCS(0)/2, 1)
+		}
+		return max(runtime.GOMAXPROCS(0)-1, 1)
+	}}
+}
+
+// update calls change under the mutex, and then grants the free slots.
+func (s *handshakeSlots) update(change func()) {
+	slotCount := s.countSlots()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	for now := time.Now(); s.heldCount < slotCount && len(s.begun)+len(s.unbegun) > 0 && !s.isYielding; s.heldCount++ {
+		if now.After(s.sliceEnd) {
+			s.isYielding = true
+			go s.startSlice(len(s.unbegun) >= connectionBurst)
+			return
+		}
+		s.removeNext().granted <- struct{}{}
+	}
+}
+
+func (s *handshakeSlots) startSlice(hasBacklog bool) {
+	// Waiting handshakes are not runnable, so nothing else shows that they could use more processors.
+	if hasBacklog {
+		processors.PrepareBurst()
+	}
+	startTime := time.Now()
+	s.yield()
+	slice := min(max(time.Since(startTime)/yieldsPerSlice, minHandshakeSlice), maxHandshakeSlice)
+	s.update(func() { s.isYielding, s.sliceEnd = false, time.Now().Add(slice) })
+}
+
+// removeNext requires the mutex and a waiting handshake.
+func (s *handshakeSlots) removeNext() (next *handshake) {
+	if len(s.begun) > 0 {
+		next, s.begun[0], s.begun = s.begun[0], nil, s.begun[1:]
+		return next
+	}
+	next = s.unbegun[rand.IntN(len(s.unbegun))]
+	s.removeUnbegun(next)
+	next.hasBegun = true
+	return next
+}
+
+// removeUnbegun requires the mutex.
+func (s *handshakeSlots) removeUnbegun(h *handshake) {
+	lastIndex := len(s.unbegun) - 1
+	last := s.unbegun[lastIndex]
+	s.unbegun[h.index], last.index = last, h.index
+	s.unbegun[lastIndex], s.unbegun = nil, s.unbegun[:lastIndex]
 }
 
 // handshake is one connection's use of handshakeSlots.
 type handshake struct {
 	slots *handshakeSlots
 	// hold runs before the handshake of a gRPC client costs CPU time or bandwidth.
-	hold func() error
-	// acquiredAt is zero unless a slot is held.
-	acquiredAt time.Time
-	hasBegun   bool
+	hold    func() error
+	granted chan struct{}
+	hasSlot bool
+	// During acquireSlot, the mutex of slots guards hasBegun, which the first grant sets, and the index in slots.unbegun.
+	hasBegun bool
+	index    int
 }
 
 func (h *handshake) acquireSlot() error {
+	s := h.slots
 	var timeout <-chan time.Time
-	if !h.hasBegun {
-		timeout = time.After(maxHandshakeDelay)
-		select {
-		case h.slots.firstWaiter <- struct{}{}:
-			defer func() { <-h.slots.firstWaiter }()
-		case <-timeout:
-			return errHandshakeDelay
-		}
+	if h.hasBegun {
+		s.update(func() { s.begun = append(s.begun, h) })
+	} else {
+		timeout, h.granted = time.After(maxHandshakeDelay), make(chan struct{}, 1)
+		s.update(func() { h.index, s.unbegun = len(s.unbegun), append(s.unbegun, h) })
 	}
 	select {
-	case h.slots.held <- struct{}{}:
-		h.acquiredAt, h.hasBegun = time.Now(), true
-		return nil
+	case <-h.granted:
 	case <-timeout:
-		return errHandshakeDelay
+		s.update(func() {
+			if !h.hasBegun {
+				s.removeUnbegun(h)
+			}
+		})
+		if !h.hasBegun {
+			return errHandshakeDelay
+		}
+		<-h.granted
 	}
+	h.hasSlot = true
+	return nil
 }
 
-// releaseSlot frees the slot, if one is held. Without CPU headroom, the slot first
-// stays unused for as long as it was held.
+// releaseSlot frees the slot, if one is held.
 func (h *handshake) releaseSlot() {
-	if h.acquiredAt.IsZero() {
-		return
-	}
-	held, heldDuration := h.slots.held, time.Since(h.acquiredAt)
-	h.acquiredAt = time.Time{}
-	if 2*cap(held) > runtime.GOMAXPROCS(0) || h.slots.isCongested() {
-		time.AfterFunc(min(heldDuration, processors.MonitorPeriod), func() { <-held })
-	} else {
-		<-held
+	if h.hasSlot {
+		h.hasSlot = false
+		h.slots.update(func() { h.slots.heldCount-- })
 	}
 }
 
 // disconnectionQueue paces the cleanup after clients that have closed their connections.
 type disconnectionQueue struct {
-	pacer *connectionPacer
+	pacer connectionPacer
 
 	mutex sync.Mutex
 	// connections is bounded by the descriptor budget. A goroutine runs while it is not empty.
@@ -126,7 +184,7 @@ func (f *Frontend) handleDisconnection(conn *Connection) {
 	if len(q.connections) == 1 {
 		go func() {
 			for next := conn; next != nil; next = q.removeFirst() {
-				q.pacer.waitForTurn(f.ctx)
+				q.pacer.waitForTurn()
 				next.CloseSocket()
 			}
 		}()

@@ -3,6 +3,7 @@ package frontend
 import (
 	"net"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,64 +17,131 @@ import (
 
 func newFixedCongestion(isCongested bool) func() bool { return func() bool { return isCongested } }
 
-// The next two tests run on synctest's clock.
-func TestConnectionPacerSlowsDownDuringCongestion(t *testing.T) {
-	for isCongested, eventsPerSecond := range map[bool]int{false: connectionsPerSecond, true: congestedConnectionsPerSecond} {
-		synctest.Test(t, func(t *testing.T) {
-			pacer, startTime := newConnectionPacer(newFixedCongestion(isCongested)), time.Now()
-			for range connectionBurst + eventsPerSecond {
-				pacer.waitForTurn(t.Context())
+// newTestSlots returns slots for synctest's clock, each of whose yields takes yieldDuration.
+func newTestSlots(slotCount int, yieldDuration time.Duration) *handshakeSlots {
+	return &handshakeSlots{countSlots: func() int { return slotCount }, yield: func() { time.Sleep(yieldDuration) }}
+}
+
+// runHandshakes queues count handshakes of 1 ms in the order of their indexes, and returns the indexes in the order of their starts.
+func runHandshakes(t *testing.T, slots *handshakeSlots, count int) (order []int) {
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for i := range count {
+		group.Go(func() {
+			h := handshake{slots: slots}
+			if err := h.acquireSlot(); err != nil {
+				t.Error(err)
 			}
-			if elapsed := time.Since(startTime).Round(time.Millisecond); elapsed != time.Second {
-				t.Errorf("isCongested=%t: %d events after the burst took %v, expected 1s", isCongested, eventsPerSecond, elapsed)
+			defer h.releaseSlot()
+			mutex.Lock()
+			order = append(order, i)
+			mutex.Unlock()
+			time.Sleep(time.Millisecond)
+		})
+		synctest.Wait()
+	}
+	group.Wait()
+	return order
+}
+
+func TestConnectionPacerYieldsAfterEachBurst(t *testing.T) {
+	yieldCount := 0
+	pacer := connectionPacer{yield: func() { yieldCount++ }}
+	for range 3 * connectionBurst {
+		pacer.waitForTurn()
+	}
+	if yieldCount != 3 {
+		t.Errorf("yields=%d, expected 3", yieldCount)
+	}
+}
+
+func TestHandshakesTakeIdleTimeAndAQuarterOfBusyTime(t *testing.T) {
+	// 300 handshakes occupy 3 slots for 100 ms. With yields of 12 ms, each slice has 4 or 5 of them for each slot.
+	for yieldDuration, expected := range map[time.Duration][2]time.Duration{
+		0:                     {100 * time.Millisecond, 100 * time.Millisecond},
+		12 * time.Millisecond: {300 * time.Millisecond, 400 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime := time.Now()
+			runHandshakes(t, newTestSlots(3, yieldDuration), 300)
+			if elapsed := time.Since(startTime); elapsed < expected[0] || elapsed > expected[1] {
+				t.Errorf("yieldDuration=%v: the handshakes took %v, expected a time within %v", yieldDuration, elapsed, expected)
 			}
 		})
 	}
 }
 
-func TestHandshakeSlotStaysUnusedWithoutHeadroom(t *testing.T) {
-	const handshakeDuration = 3 * time.Millisecond
-	for _, isCongested := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			slots := newHandshakeSlots(newFixedCongestion(isCongested), 1)
-			first, second, third := handshake{slots: slots}, handshake{slots: slots}, handshake{slots: slots}
-			_ = first.acquireSlot()
-			time.Sleep(handshakeDuration)
-			first.releaseSlot()
-			releaseTime, expected := time.Now(), time.Duration(0)
-			if isCongested || runtime.GOMAXPROCS(0) == 1 {
-				expected = handshakeDuration
-			}
-			if err := second.acquireSlot(); err != nil || time.Since(releaseTime) != expected {
-				t.Errorf("isCongested=%t: acquireSlot returned %v after %v, expected nil after %v", isCongested, err, time.Since(releaseTime), expected)
-			}
-			if third.acquireSlot() == nil {
-				t.Error("acquireSlot succeeded while the only slot was held")
-			}
-		})
+func TestHandshakesLeaveProcessorsToOtherWork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, c := range []struct{ processorCount, expected, expectedInCongestion int }{{1, 1, 1}, {3, 2, 1}, {8, 7, 4}} {
+		runtime.GOMAXPROCS(c.processorCount)
+		count, countInCongestion := newHandshakeSlots(newFixedCongestion(false)).countSlots(), newHandshakeSlots(newFixedCongestion(true)).countSlots()
+		if count != c.expected || countInCongestion != c.expectedInCongestion {
+			t.Errorf("%d slots, and %d during congestion, expected %+v", count, countInCongestion, c)
+		}
 	}
+}
+
+func TestClientsReachEitherOfTwoServersFirst(t *testing.T) {
+	const clientCount = 1000
+	synctest.Test(t, func(t *testing.T) {
+		// The first server is 10% of the queue ahead. In the order of arrival it would be the first for all clients.
+		leads := make([]int, clientCount)
+		for position, client := range runHandshakes(t, newTestSlots(1, 0), clientCount) {
+			leads[client] = clientCount/10 - position
+		}
+		firstCount := 0
+		for position, client := range runHandshakes(t, newTestSlots(1, 0), clientCount) {
+			if leads[client]+position > 0 {
+				firstCount++
+			}
+		}
+		// The mean is 595, and the standard deviation below 16.
+		if firstCount < 450 || firstCount > 750 {
+			t.Errorf("%d of %d clients reached the first server first, expected about 600", firstCount, clientCount)
+		}
+	})
+}
+
+func TestHandshakeThatGetsNoSlotIsRejected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slots := newTestSlots(1, 0)
+		first, second := handshake{slots: slots}, handshake{slots: slots}
+		_ = first.acquireSlot()
+		startTime := time.Now()
+		if err := second.acquireSlot(); err == nil || time.Since(startTime) != maxHandshakeDelay {
+			t.Errorf("acquireSlot returned %v after %v, expected an error after %v", err, time.Since(startTime), maxHandshakeDelay)
+		}
+		second.releaseSlot()
+		first.releaseSlot()
+		if synctest.Wait(); slots.heldCount != 0 || len(slots.unbegun) != 0 {
+			t.Errorf("%d slots are held and %d handshakes wait, expected none", slots.heldCount, len(slots.unbegun))
+		}
+	})
 }
 
 func TestCleanupAfterDisconnectionIsPaced(t *testing.T) {
 	f, address := startFrontend(t)
 	client := testhttp2.Dial(t, address)
 	testhttp2.ReadFrame[*http2.SettingsFrame](t, client)
-	limiter := f.disconnections.pacer.limiter
-	limiter.SetLimit(0)
+	var hasYielded atomic.Bool
+	f.disconnections.mutex.Lock()
+	f.disconnections.pacer = connectionPacer{yield: func() { hasYielded.Store(true) }, turnCount: connectionBurst - 1}
+	f.disconnections.mutex.Unlock()
 	if err := client.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 		t.Fatal(err)
 	}
 	if err := wait.Until(t.Context(), 10*time.Second, "the connection is removed", func() bool { return f.CountConnections() == 0 }); err != nil {
 		t.Fatal(err)
 	}
-	if limiter.Limit() != connectionsPerSecond {
+	if !hasYielded.Load() {
 		t.Error("the connection was removed without a turn of the pacer")
 	}
 }
 
 func TestBegunHandshakeOvertakesNewOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		slots := newHandshakeSlots(newFixedCongestion(false), 1)
+		slots := newTestSlots(1, 0)
 		begun := handshake{slots: slots}
 		_ = begun.acquireSlot()
 		var startedCount atomic.Int64
@@ -88,6 +156,7 @@ func TestBegunHandshakeOvertakesNewOnes(t *testing.T) {
 		}
 		synctest.Wait()
 		begun.releaseSlot()
+		synctest.Wait()
 		if err := begun.acquireSlot(); err != nil || startedCount.Load() > 2 {
 			t.Errorf("acquireSlot returned %v after %d new handshakes, expected nil after at most 2", err, startedCount.Load())
 		}

@@ -60,13 +60,13 @@ func newSocket(conn net.Conn, budget *admission.Budget, evictor *idleEvictor) (*
 // extensionEncryptThenMAC is offered by OpenSSL, which HAProxy and nginx use, and never by Go.
 const extensionEncryptThenMAC = 22
 
-// handleClientHello holds a client that offers only HTTP/2, as gRPC libraries do and probes do not.
+// handleClientHello waits for the handshake's first slot. Before that, it holds a client that offers
+// only HTTP/2, as gRPC libraries do and probes do not.
 func (s *socket) handleClientHello(hello *tls.ClientHelloInfo) error {
 	s.offersHTTP1 = slices.Contains(hello.SupportedProtos, protocolHTTP1)
 	if s.offersHTTP1 || !slices.Contains(hello.SupportedProtos, protocolHTTP2) || slices.Contains(hello.Extensions, extensionEncryptThenMAC) {
-		return nil
+		return s.handshake.acquireSlot()
 	}
-	s.handshake.releaseSlot()
 	if err := s.handshake.hold(); err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 	if s.readAhead != nil {
 		return takeBytes(destination, &s.readAhead), nil
 	}
-	if s.handshake == nil {
+	if s.handshake == nil || !s.handshake.hasBegun {
 		return s.readFromClient(destination)
 	}
 	s.handshake.releaseSlot()
