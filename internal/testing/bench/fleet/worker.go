@@ -30,6 +30,9 @@ const allocatedBytesPerRequest = 21_000
 // allocatedBytesPerDelivery is the same for one agent's event of a broadcast.
 const allocatedBytesPerDelivery = 1200
 
+// allocatedBytesPerConnection is the same for an agent's new connection, with its share of the client and the watches.
+const allocatedBytesPerConnection = 150_000
+
 // workerReport holds one worker's measurements of a window.
 type workerReport struct {
 	Result     *load.Result
@@ -175,7 +178,11 @@ func (w *worker) prepareWindow(ctx context.Context, current window) error {
 	_, agentCount := w.Plan.getShare(w.Plan.Workload.AgentCount, w.WorkerIndex)
 	deliveryRate := float64(agentCount*len(w.broadcasts)) / w.Plan.UpdateInterval.Seconds()
 	allocationRate := (config.WriteRate+config.ReadRate)*allocatedBytesPerRequest + deliveryRate*allocatedBytesPerDelivery
-	defer prepareHeap(int64(allocationRate * (w.Plan.Warmup + w.Plan.Duration).Seconds()))
+	expectedBytes := int64(allocationRate * (w.Plan.Warmup + w.Plan.Duration).Seconds())
+	if current.scenario.Name == connectWindow {
+		expectedBytes += int64(agentCount * w.Plan.EndpointsPerAgent * allocatedBytesPerConnection)
+	}
+	defer prepareHeap(expectedBytes)
 	if current.needsReset {
 		if err := w.generator.RestoreStreams(ctx); err != nil {
 			return err

@@ -91,10 +91,19 @@ func (g *Generator) startTraffic(ctx context.Context, rates [requestKindCount]fl
 func (t *traffic) startSchedulers(ctx context.Context, schedule schedule, seeds *rand.Rand) {
 	schedulerCount := math.Ceil(schedule.rate / maxSchedulerRate)
 	for range int(schedulerCount) {
-		s := &scheduler{traffic: t, random: splitRandom(seeds), idleWorkers: make(chan request), startingWorkers: make(chan struct{}, maxStartingWorkers)}
+		s := &scheduler{traffic: t, random: splitRandom(seeds), idleWorkers: make(chan request), startingWorkers: make(chan struct{}, t.generator.getMaxStartingWorkers())}
 		arrivals := t.addArrivals(schedule, 1/schedulerCount, s.random)
 		t.goroutines.Go(func() { s.run(ctx, arrivals) })
 	}
+}
+
+// getMaxStartingWorkers sets no further bound for a fleet. Its agents stand for separate machines, each of
+// which sends on time, and their goroutines can make one pass through the run queue last a second.
+func (g *Generator) getMaxStartingWorkers() int {
+	if len(g.fleet) > 0 {
+		return g.config.MaxInFlight
+	}
+	return maxStartingWorkers
 }
 
 func splitRandom(parent *rand.Rand) *rand.Rand {
@@ -176,7 +185,9 @@ func (s *scheduler) dispatch(next request) error {
 func (s *scheduler) runWorker(w *worker, next request) {
 	// Passing through the global run queue limits the creation of workers while all
 	// CPUs are busy. More goroutines would then only make each request costlier.
-	runtime.Gosched()
+	if len(s.generator.fleet) == 0 {
+		runtime.Gosched()
+	}
 	<-s.startingWorkers
 	for isOpen := true; isOpen; s.idleCount.Add(-1) {
 		err := w.send(next)
