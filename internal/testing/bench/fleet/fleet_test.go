@@ -161,3 +161,15 @@ func FuzzParseWindows(f *testing.F) {
 		}
 	})
 }
+
+func TestWorkersLeaveHalfOfTheAvailableMemory(t *testing.T) {
+	// Five workers of 6 GB may each grow to 11 GB.
+	for availableGigabytes, expected := range map[int64]int64{70: 11, 20: 8} {
+		if limit := computeMemoryLimit(11, 6, availableGigabytes, 5); limit != expected {
+			t.Errorf("available=%d GB: limit=%d GB, expected %d", availableGigabytes, limit, expected)
+		}
+	}
+	if available, total := readMachineMemory("MemAvailable"), readMachineMemory("MemTotal"); available <= 0 || available > total {
+		t.Errorf("available=%d, expected a positive part of total=%d", available, total)
+	}
+}

@@ -22,6 +22,12 @@ func getHeapHeadroom() int64 {
 	return max(limit/10*9-int64(statistics.Sys-statistics.HeapIdle), 0)
 }
 
+// computeMemoryLimit lets a machine's workers grow by half of its available memory at most. The members'
+// files on tmpfs can take what Machine.MemoryBytes has counted on, and the kernel would then kill a worker.
+func computeMemoryLimit(configuredBytes, residentBytes, availableBytes int64, workerCount int) int64 {
+	return min(configuredBytes, residentBytes+availableBytes/2/int64(workerCount))
+}
+
 // useHugePages backs the future heap with transparent huge pages. The runtime does
 // not touch fresh memory, and reuses its addresses after the collection.
 func useHugePages() {

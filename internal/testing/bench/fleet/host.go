@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/metrics"
+	"strings"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/testing/bench/load"
@@ -50,13 +51,20 @@ func (c hostCounters) getUsageSince(start hostCounters) hostUsage {
 	}
 }
 
+// readMachineMemory returns the bytes of one line of /proc/meminfo.
+func readMachineMemory(name string) int64 {
+	kilobytes := int64(16 << 20) // Assumed without Linux.
+	content, _ := os.ReadFile("/proc/meminfo")
+	_, line, _ := strings.Cut(string(content), name+":")
+	_, _ = fmt.Sscan(line, &kilobytes)
+	return kilobytes << 10
+}
+
 // GetDefaultMemoryBytes returns a Machine.MemoryBytes that leaves room for local members.
 func GetDefaultMemoryBytes(hasLocalMembers bool) int64 {
-	totalKilobytes := int64(16 << 20) // Assumed without Linux.
-	content, _ := os.ReadFile("/proc/meminfo")
-	_, _ = fmt.Sscanf(string(content), "MemTotal: %d", &totalKilobytes)
+	totalBytes := readMachineMemory("MemTotal")
 	if hasLocalMembers {
-		return totalKilobytes << 10 * 2 / 5
+		return totalBytes * 2 / 5
 	}
-	return totalKilobytes << 10 * 3 / 4
+	return totalBytes * 3 / 4
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -57,6 +58,8 @@ type worker struct {
 	broadcasts  []*load.Broadcast
 	// connectDuration is that of connectAgents.
 	connectDuration time.Duration
+	// configuredMemoryBytes is the initial GOMEMLIMIT.
+	configuredMemoryBytes int64
 }
 
 // RunWorker runs the worker whose WorkerConfig is on input. The first worker of each
@@ -65,7 +68,7 @@ func RunWorker(ctx context.Context, input io.Reader, progress io.Writer) (err er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	useHugePages()
-	var w worker
+	w := worker{configuredMemoryBytes: debug.SetMemoryLimit(-1)}
 	if err := json.NewDecoder(input).Decode(&w.WorkerConfig); err != nil {
 		return err
 	}
@@ -182,6 +185,7 @@ func (w *worker) prepareWindow(ctx context.Context, current window) error {
 	if current.scenario.Name == connectWindow {
 		expectedBytes += int64(agentCount * w.Plan.EndpointsPerAgent * allocatedBytesPerConnection)
 	}
+	debug.SetMemoryLimit(computeMemoryLimit(w.configuredMemoryBytes, readHostCounters().process.ResidentBytes, readMachineMemory("MemAvailable"), w.Plan.getWorkerCount()/w.Plan.MachineCount))
 	defer prepareHeap(expectedBytes)
 	if current.needsReset {
 		if err := w.generator.RestoreStreams(ctx); err != nil {
