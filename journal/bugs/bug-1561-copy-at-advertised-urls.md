@@ -6,7 +6,7 @@
 
 **Cause.** A steadykv cluster's ID counted as unique, but a copy has the same cluster and member IDs. Advertised URLs rank before given ones.
 
-**Fix.** `Succession` also reports the random incarnation of the process, and the last 63 that it has heard from peers. None is read from disk.
+**First fix.** `Succession` also reports the random incarnation of the process, and the last 63 that it has heard from peers. None is read from disk.
 A learned URL is used only once one has reported an incarnation that a given endpoint has reported too. The history covers members that have restarted or were removed since.
 That proof concerns the client's network, so it holds until the cluster ID changes, also when all members restart or are replaced. No proof is needed if a given URL is one that the client would have learned.
 
@@ -19,6 +19,11 @@ That proof concerns the client's network, so it holds until the cluster ID chang
 **Cost.** Each reconnection has one more small call, in the same round trip. A client that has never reached an advertised URL uses none after a restart of all members, until a given endpoint answers.
 In a mixed cluster, an upgraded given member cannot prove a member of 0.5.0.
 
-**What remains.** A given member of 0.5.0 gives no proof, so its advertised URLs are trusted as before. So is a copy that takes over URLs that had led to the real cluster, or one with the processes' memory. Bug 1680 narrows the trust in URLs without their own proof, and bug 1681 is a further cost.
+**What it left.** A given member of 0.5.0 gave no proof, so its advertised URLs were trusted as before. So was a copy that took over a URL that had led to the real cluster. A model developer showed both on real processes: the copy answered reads, and in the first case had an acknowledged put.
 
-**Tests.** `failover_test.TestClientDoesNotMoveToACopyOfTheVolumes` fails without the fix. `TestClientWithOneGivenNameMovesToTheAdvertisedURLs` and `hedging.TestAdvertisedURLNeedsProofOfTheSameRunningCluster` cover what must continue.
+**Second fix.** [Each connection needs a proof](../proof-for-each-connection.md), and a member's history outlasts its restart. That answers the objection in the table's first row, except for a reboot of all members.
+
+**Its cost.** With members of 0.5.0, a client uses only its given endpoints. After a reboot of all members at once, it needs one of them.
+
+**Tests.** `failover_test.TestClientDoesNotMoveToACopyOfTheVolumes` with 0.5.0 and `TestClientDoesNotMoveToACopyAtAURLThatHadLedToItsCluster` fail without the second fix.
+`TestClientWithOneGivenNameMovesToTheAdvertisedURLs`, `TestClientWhoseGivenMemberIsGoneSurvivesACrashOfAllOthers`, `TestClientWithOneGivenMemberSurvivesRebootsOfAllMembers` and `hedging.TestAdvertisedURLNeedsProofOfTheSameRunningCluster` cover what must continue.

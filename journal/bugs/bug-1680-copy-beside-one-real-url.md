@@ -1,4 +1,4 @@
-# Bug 1680: if one member advertises the given URL, clients move to a copy at the other URLs (partly fixed)
+# Bug 1680: if one member advertises the given URL, clients move to a copy at the other URLs (fixed)
 
 **Found by** a model tester, with the two sites of bug 1561. Only the first member advertised an external URL, and the client was given that one.
 
@@ -6,7 +6,7 @@
 
 **Cause.** One given or proven advertised URL made the client trust all others, without a comparison of incarnations.
 
-**Fix.** That trust is now only a default. A voter's URL that has never had a proof is refused if its process knows no incarnation of a given or proven
+**First fix, since removed.** That trust became a default. A voter's URL that has never had a proof is refused if its process knows no incarnation of a given or proven
 endpoint, while such a voter is connected, usable and has peers. All voters probe each other, so two of one cluster share an incarnation.
 If the refused process has peers too, the client probes the connected voter. A response shows a quorum, and the URL then needs a proof even after that voter has failed.
 
@@ -19,9 +19,12 @@ If the refused process has peers too, the client probes the connected voter. A r
 **Cost.** At most one probe for each refused connection. If the given member is isolated and all its peers have restarted since, a new client reaches them only once that member has failed its probes.
 A restarted voter at a URL without a proof is refused until it has heard a peer, while another voter is usable.
 
-**What remains.** The copy is still used if the client first dials it while no given or proven voter is usable, or if that voter had no peers when the client connected.
-A client that sees only an isolated member gets the same responses from a copy as from the real majority, so no rule on these responses can refuse one and use the other.
-Replicas, members of 0.5.0 and processes with a full history of 64 incarnations are not compared either.
+**What it left.** The copy was still used if the client first dialed it while no given or proven voter was usable, or if that voter had no peers when the client connected.
+Replicas, members of 0.5.0 and processes with a full history were not compared. The probe caused bug 1721.
 
-**Tests.** `hedging.TestOneRealAdvertisedURLDoesNotAdmitACopyAtTheOthers` fails without the fix. `TestGivenAdvertisedURLLeadsToMembersWithoutACommonIncarnation` and
-`TestRestartedMemberIsUsedAfterTheGivenOneHasStopped` cover what must continue. `TestCopyIsNotUsedWhileTheGivenMemberIsIsolated` is expected to fail.
+**Second fix.** [Each connection needs a proof](../proof-for-each-connection.md), whatever URL was given, and for replicas too. A member's history outlasts its restart, so the real majority has that proof.
+
+**Its cost.** What remains of bug 1681 now also concerns a client that was given an advertised URL.
+
+**Tests.** `hedging.TestCopyIsNotUsedWhileTheGivenMemberIsIsolated` was expected to fail, and passes. `TestOneRealAdvertisedURLDoesNotAdmitACopyAtTheOthers` has the first symptom.
+`TestIsolatedVoterLeadsToItsRestartedPeersAtOnce` replaces a test that required the use of URLs without a proof. `TestRestartedMemberIsUsedAfterTheGivenOneHasStopped` now gives the restarted member a known peer.

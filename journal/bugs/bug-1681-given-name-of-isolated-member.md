@@ -1,4 +1,4 @@
-# Bug 1681: a client whose only given name leads to an isolated, restarted member refuses the majority (open)
+# Bug 1681: a client whose only given name leads to an isolated, restarted member refuses the majority (partly fixed)
 
 **Found by** a model tester who checked the fix of bug 1561. Release 0.5.0 does not have it.
 
@@ -6,9 +6,10 @@
 
 **Cause.** The new process has heard no peer, and no peer has heard it, so no advertised URL can have a proof.
 
-**Why it stays open.** A copy of the volumes gives the client the same responses as the real majority. To trust the advertised URLs whenever the given member has no peers
-would send acknowledged writes to a copy during a restart of that member (bug 1561), which is worse than this outage. The remainder of bug 1680 is the same ambiguity, decided the other way because the user gave an advertised URL.
+**Fix.** A member's [history of processes](../proof-for-each-connection.md) outlasts its restart, so the isolated member still knows its peers.
 
-**Workaround.** Give several members, or an advertised URL.
+**What remains.** The history ends with a reboot. If the given member, or every other one, has rebooted since the cut, a client that knows only that member refuses the others until the cut ends, whether its URL is advertised or not.
+The rebooted side then has nothing but its disks, so a copy of those disks gives the client the same responses. To accept them would send acknowledged writes to such a copy (bug 1680), which is worse than this outage.
+A stock client with that one endpoint fails too. **Workaround:** give several members.
 
-**Test.** `hedging.TestGivenNameOfAnIsolatedMemberLeadsToTheMajority` is expected to fail.
+**Tests.** `failover_test.TestNewClientWithANameOfARestartedIsolatedVoterUsesItsPeers` fails without the fix. `hedging.TestGivenNameOfAnIsolatedMemberLeadsToTheMajority` has the reboot, and is expected to fail.

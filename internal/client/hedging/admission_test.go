@@ -38,12 +38,12 @@ func TestAdvertisedURLNeedsProofOfTheSameRunningCluster(t *testing.T) {
 		given, advertised    []uint64
 		expectsAdvertisedURL bool
 	}{
-		"copy":                       {"name", []uint64{1, 2}, []uint64{3, 4}, false},
-		"copy beside a second URL":   {"public-1", []uint64{1, 2}, []uint64{3, 4}, false},
-		"copy with release 0.5.0":    {"name", []uint64{1, 2}, nil, false},
-		"restarted peer":             {"name", []uint64{1, 2}, []uint64{3, 1}, true},
-		"given URL is the first one": {"private-1", []uint64{1}, []uint64{3}, true},
-		"release 0.5.0":              {"name", nil, nil, true},
+		"copy":                            {"name", []uint64{1, 2}, []uint64{3, 4}, false},
+		"copy beside a second URL":        {"public-1", []uint64{1, 2}, []uint64{3, 4}, false},
+		"copy beside an advertised URL":   {"private-1", []uint64{1}, []uint64{3}, false},
+		"copy with release 0.5.0":         {"name", []uint64{1, 2}, nil, false},
+		"given member with release 0.5.0": {"name", nil, nil, false},
+		"restarted peer":                  {"name", []uint64{1, 2}, []uint64{3, 1}, true},
 	} {
 		p := New([]string{test.givenURL}, 1, startTime)
 		urls := reconnectAll(p, map[string]Identity{
@@ -53,10 +53,13 @@ func TestAdvertisedURLNeedsProofOfTheSameRunningCluster(t *testing.T) {
 		if slices.Contains(urls, "private-2") != test.expectsAdvertisedURL {
 			t.Errorf("%s: the URLs in use are %v", name, urls)
 		}
-		// The given URL is gone, and all processes are new.
-		urls = reconnectAll(p, map[string]Identity{"private-2": {ClusterID: 1, MemberID: 2, Members: members, Incarnations: []uint64{9}}}, startTime.Add(time.Minute))
-		if slices.Contains(urls, "private-2") != test.expectsAdvertisedURL {
-			t.Errorf("%s: the URLs in use after a restart are %v", name, urls)
+		// The given URL is gone, and the process is new. It has first the history of its predecessor, and then that of a copy.
+		for index, history := range [][]uint64{test.advertised, {8}} {
+			identity := Identity{ClusterID: 1, MemberID: 2, Members: members, Incarnations: append([]uint64{uint64(10 + index)}, history...)}
+			urls = reconnectAll(p, map[string]Identity{"private-2": identity}, startTime.Add(time.Duration(1+index)*time.Minute))
+			if slices.Contains(urls, "private-2") != (test.expectsAdvertisedURL && index == 0) {
+				t.Errorf("%s: the URLs in use after a restart with the history %v are %v", name, history, urls)
+			}
 		}
 	}
 }

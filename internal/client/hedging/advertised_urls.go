@@ -1,55 +1,35 @@
 package hedging
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
-// fullHistoryLength is the length from which Identity.Incarnations may have dropped a running peer.
-const fullHistoryLength = 64
+// A copy of the cluster's volumes has the same IDs and advertised URLs, but other processes. So a connection to a URL that
+// was not given is used only if it reports an incarnation that an earlier connection has reported, beginning with a given one.
+// No URL is ever trusted for what it, or another one, has led to before.
 
-// checkAdvertisedURLs reports whether the learned URL of m may be used. A copy of the volumes has the same IDs and URLs, but knows no
-// process of the given cluster. A proof holds for all later processes at its URL, and for each other URL that checkUnprovenURL accepts.
-func (p *Policy) checkAdvertisedURLs(m *Member, now time.Time) bool {
-	isKnown := func(incarnation uint64) bool { return slices.Contains(m.identity.Incarnations, incarnation) }
-	hasProof := slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool { return slices.ContainsFunc(e.incarnations, isKnown) })
-	p.trustsAdvertisedURLs = p.trustsAdvertisedURLs || hasProof
-	if e := m.Endpoint; hasProof || p.trustsAdvertisedURLs && e.incarnations != nil {
-		e.incarnations, e.verifier, e.needsProof = m.identity.Incarnations, nil, false
-		return true
-	}
-	return p.trustsAdvertisedURLs && !m.Endpoint.needsProof && p.checkUnprovenURL(m, now)
+// maxKnownIncarnations bounds processProof.incarnations. It is enough for the reports of four connections.
+const maxKnownIncarnations = 256
+
+// processProof has what is known of the processes of the current cluster.
+type processProof struct {
+	// incarnations begins with those of the latest connection. It is empty if the servers report none, as up to release 0.5.0.
+	incarnations []uint64
+	// hasFailed is set if the latest connection had no known incarnation.
+	hasFailed bool
 }
 
-// checkUnprovenURL rejects m, which has no known incarnation, while a usable voter of the given cluster has peers. Without such a voter,
-// m may belong to the majority from which the given member is isolated. Only voters are compared, because only they all probe each other.
-func (p *Policy) checkUnprovenURL(m *Member, now time.Time) bool {
-	incarnationCount := len(m.identity.Incarnations)
-	verifier := p.selectMemberWhere(func(other *Member) bool {
-		return !other.hasFailed() && len(other.Endpoint.incarnations) > 1 && p.isVoter(other)
-	})
-	if verifier == nil || !p.isVoter(m) || incarnationCount == 0 || incarnationCount >= fullHistoryLength {
-		return true
+// checkConnection reports whether a connection that has reported incarnations leads to the cluster of the given endpoints, and if so, adds them.
+func (p *processProof) checkConnection(incarnations []uint64, isGiven bool) bool {
+	isReported := func(incarnation uint64) bool { return slices.Contains(incarnations, incarnation) }
+	p.hasFailed = !isGiven && !slices.ContainsFunc(p.incarnations, isReported)
+	if !p.hasFailed {
+		known := slices.Concat(incarnations, slices.DeleteFunc(p.incarnations, isReported))
+		p.incarnations = known[:min(len(known), maxKnownIncarnations)]
 	}
-	// A process without peers may be a member that has just restarted, so its rejection is not permanent.
-	if incarnationCount > 1 {
-		m.Endpoint.verifier = verifier
-		if !verifier.IsSuspect() {
-			p.setPenalty(verifier, 1, now) // The probe shows whether verifier has a quorum.
-		}
-	}
-	return false
+	return !p.hasFailed
 }
 
-// confirmUnrelatedEndpoints keeps the URLs that were rejected for verifier, which has a quorum, unused even after verifier has failed.
-func (p *Policy) confirmUnrelatedEndpoints(verifier *Member) {
-	for _, e := range p.endpoints {
-		if e.verifier == verifier {
-			e.verifier, e.needsProof = nil, true
-		}
-	}
-}
+// canCheckURLs reports whether a URL that was not given can be shown to lead to the current cluster.
+func (p *Policy) canCheckURLs() bool { return len(p.proof.incarnations) > 0 }
 
-func (p *Policy) isVoter(m *Member) bool {
-	return slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool { return e.memberID == m.identity.MemberID && !e.isReplica })
-}
+// needsGivenEndpoint reports whether all known processes may have ended, as in a power loss. Each other URL would then cost a dial in vain.
+func (p *Policy) needsGivenEndpoint() bool { return p.proof.hasFailed && len(p.members) == 0 }

@@ -1,6 +1,8 @@
 package hedging
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -15,8 +17,8 @@ type mixedNetwork struct {
 	now    time.Time
 	// incarnations has the URLs that accept connections.
 	incarnations map[string][]uint64
-	// isolatedURL redirects each probe. replicaURL is advertised by a replica.
-	isolatedURL, replicaURL string
+	// isolatedURL redirects each probe.
+	isolatedURL string
 }
 
 func newMixedNetwork(givenURL string, seed uint64, incarnations map[string][]uint64) *mixedNetwork {
@@ -29,7 +31,7 @@ func (n *mixedNetwork) runPolicy(duration time.Duration) []string {
 	memberIDs := map[string]uint64{"name": 1, "public-1": 1, "url-2": 2, "url-3": 3}
 	var members []Advertisement
 	for _, url := range []string{"public-1", "url-2", "url-3"} {
-		members = append(members, Advertisement{MemberID: memberIDs[url], URLs: []string{url}, IsReplica: url == n.replicaURL})
+		members = append(members, Advertisement{MemberID: memberIDs[url], URLs: []string{url}})
 	}
 	for endTime := n.now.Add(duration); n.now.Before(endTime); n.now = n.now.Add(10 * time.Millisecond) {
 		plan := p.Maintain(n.now)
@@ -82,28 +84,56 @@ func TestOneRealAdvertisedURLDoesNotAdmitACopyAtTheOthers(t *testing.T) {
 	}
 }
 
-func TestGivenAdvertisedURLLeadsToMembersWithoutACommonIncarnation(t *testing.T) {
-	fullHistory := make([]uint64, fullHistoryLength)
-	for index := range fullHistory {
-		fullHistory[index] = uint64(100 + index)
+func TestIsolatedVoterLeadsToItsRestartedPeersAtOnce(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, givenURL := range []string{"public-1", "name"} {
+			n := newMixedNetwork(givenURL, seed, map[string][]uint64{givenURL: {1, 2, 3}, "url-2": {5, 6, 2}, "url-3": {6, 5, 3}})
+			n.isolatedURL = givenURL
+			if urls := n.runPolicy(100 * time.Millisecond); !slices.Contains(urls, "url-2") && !slices.Contains(urls, "url-3") {
+				t.Errorf("seed %d, given URL %s: the URLs in use are %v, expected url-2 or url-3", seed, givenURL, urls)
+			}
+		}
 	}
-	for name, test := range map[string]struct {
-		given, learned          []uint64
-		isolatedURL, replicaURL string
-		timeout                 time.Duration
-	}{
-		"isolated since its start":       {[]uint64{1}, []uint64{5, 6}, "public-1", "", 100 * time.Millisecond},
-		"isolated from restarted peers":  {[]uint64{1, 2, 3}, []uint64{5, 6}, "public-1", "", 5 * time.Second},
-		"given replica":                  {[]uint64{1, 2}, []uint64{5, 6}, "", "public-1", 100 * time.Millisecond},
-		"learned replica":                {[]uint64{1, 3}, []uint64{5, 6}, "", "url-2", 100 * time.Millisecond},
-		"learned member has 0.5.0":       {[]uint64{1, 2, 3}, nil, "", "", 100 * time.Millisecond},
-		"learned member's history wraps": {[]uint64{1, 2, 3}, fullHistory, "", "", 100 * time.Millisecond},
-	} {
-		for seed := range uint64(20) {
-			n := newMixedNetwork("public-1", seed, map[string][]uint64{"public-1": test.given, "url-2": test.learned})
-			n.isolatedURL, n.replicaURL = test.isolatedURL, test.replicaURL
-			if urls := n.runPolicy(test.timeout); !slices.Contains(urls, "url-2") {
-				t.Errorf("%s, seed %d: the URLs in use within %v are %v, expected url-2", name, seed, test.timeout, urls)
+}
+
+// A power loss ends all known processes, and a restart keeps their incarnations.
+func TestOnlyAPowerLossCostsARefusedConnection(t *testing.T) {
+	var members []Advertisement
+	for id := range uint64(20) {
+		members = append(members, Advertisement{MemberID: 1 + id, URLs: []string{fmt.Sprint("url-", 1+id)}, IsReplica: id >= 3})
+	}
+	newServers := func(incarnations ...uint64) map[string]Identity {
+		servers := map[string]Identity{}
+		for _, member := range members {
+			servers[member.URLs[0]] = Identity{ClusterID: 1, MemberID: member.MemberID, Members: members, Incarnations: incarnations}
+		}
+		return servers
+	}
+	for seed := range uint64(20) {
+		p, now := New([]string{"url-1"}, seed, startTime), startTime
+		runDialsForMinute(p, newServers(1), now)
+		for _, step := range []struct {
+			incarnations  []uint64
+			expectedCount int
+		}{{[]uint64{1, 2}, 0}, {[]uint64{3}, 1}} {
+			now = now.Add(time.Hour)
+			for _, m := range p.ListMembers() {
+				p.RemoveMember(m, errFailed, now)
+			}
+			servers, refusedCount := newServers(step.incarnations...), 0
+			for endTime := now.Add(time.Minute); now.Before(endTime); now = now.Add(100 * time.Millisecond) {
+				plan := p.Maintain(now)
+				for _, e := range plan.Dials {
+					p.RecordConnection(e, servers[e.URL], 0, now)
+				}
+				for _, m := range plan.Retired {
+					if errors.Is(m.Err, errUnrelatedProcess) {
+						refusedCount++
+					}
+				}
+			}
+			if refusedCount != step.expectedCount || !p.IsReady() {
+				t.Fatalf("seed %d, incarnations %v: %d connections were refused, expected %d; IsReady=%v", seed, step.incarnations, refusedCount, step.expectedCount, p.IsReady())
 			}
 		}
 	}
@@ -114,14 +144,13 @@ func TestRestartedMemberIsUsedAfterTheGivenOneHasStopped(t *testing.T) {
 	n := newMixedNetwork("public-1", 1, map[string][]uint64{"public-1": {1, 2, 3}, "url-2": {5}})
 	n.runPolicy(time.Minute)
 	n.stopServer("public-1")
-	n.incarnations["url-2"] = []uint64{5, 6}
+	n.incarnations["url-2"] = []uint64{5, 6, 3}
 	if urls := n.runPolicy(3 * time.Second); !slices.Contains(urls, "url-2") {
 		t.Errorf("the URLs in use are %v, expected url-2", urls)
 	}
 }
 
 func TestCopyIsNotUsedWhileTheGivenMemberIsIsolated(t *testing.T) {
-	knownbug.ExpectFailure(t, 1680, "the client has used the copy")
 	n := newMixedNetwork("public-1", 1, map[string][]uint64{"public-1": {1}, "url-2": {5, 4, 6}, "url-3": {6, 4, 5}})
 	n.isolatedURL = "public-1"
 	if urls := n.runPolicy(time.Minute); !slices.Equal(urls, []string{"public-1"}) {
@@ -129,6 +158,7 @@ func TestCopyIsNotUsedWhileTheGivenMemberIsIsolated(t *testing.T) {
 	}
 }
 
+// The given member has been isolated since its reboot. Its responses and those of its peers equal those of TestCopyIsNotUsedWhileTheGivenMemberIsIsolated.
 func TestGivenNameOfAnIsolatedMemberLeadsToTheMajority(t *testing.T) {
 	knownbug.ExpectFailure(t, 1681, "the client has not reached the majority")
 	n := newMixedNetwork("name", 1, map[string][]uint64{"name": {7}, "url-2": {2, 1, 3}, "url-3": {3, 1, 2}})

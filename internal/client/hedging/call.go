@@ -362,9 +362,6 @@ func (c *Call) isOvertaken(sent sentCopy) bool {
 func (p *Policy) FinishCall(c *Call, now time.Time) {
 	if c.subject != nil {
 		hasQuorum := c.hasResponse && c.lastMember == c.subject
-		if hasQuorum {
-			p.confirmUnrelatedEndpoints(c.subject)
-		}
 		// Moving away from an overloaded member would add handshakes and watches to the load.
 		p.finishProbe(c.subject, hasQuorum || c.shedCount > 0, now)
 		return

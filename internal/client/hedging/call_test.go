@@ -13,7 +13,7 @@ import (
 func newConnectedPolicy() *Policy {
 	p := New([]string{"0", "1"}, 1, startTime)
 	for _, e := range p.Maintain(startTime).Dials {
-		p.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e))}, 0, startTime)
+		p.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Incarnations: []uint64{1}}, 0, startTime)
 	}
 	p.Maintain(startTime)
 	return p
@@ -140,7 +140,7 @@ func TestRemovedMemberIsReplacedByAnAddedOne(t *testing.T) {
 	p.SetMembership([]Advertisement{{MemberID: 2, URLs: []string{"1"}}, {MemberID: 3, URLs: []string{"2"}}}, startTime)
 	p.Maintain(startTime)
 	now := startTime.Add(dialSpread)
-	p.RecordConnection(p.Maintain(now).Dials[0], Identity{ClusterID: 1, MemberID: 3}, 0, now)
+	p.RecordConnection(p.Maintain(now).Dials[0], Identity{ClusterID: 1, MemberID: 3, Incarnations: []uint64{1}}, 0, now)
 	if retired := p.Maintain(now).Retired; len(retired) != 1 || retired[0].Endpoint.URL != "0" {
 		t.Errorf("retired %v, expected the member at 0", retired)
 	}

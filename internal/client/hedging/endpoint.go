@@ -37,12 +37,6 @@ type Endpoint struct {
 	clusterID uint64
 	// succession is that of the latest connection.
 	succession Succession
-	// incarnations is that of the latest connection to the current cluster, if the endpoint is given or has had a proof.
-	incarnations []uint64
-	// verifier shared no incarnation with the endpoint's process. Its next response to a probe sets needsProof.
-	verifier *Member
-	// needsProof excludes the endpoint from Policy.trustsAdvertisedURLs.
-	needsProof bool
 	// memberID is that of the member that advertises the URL, or 0.
 	memberID uint64
 
@@ -124,19 +118,17 @@ func (p *Policy) SetMembership(members []Advertisement, now time.Time) {
 	p.wakeAt(now)
 }
 
-// learnEndpoints adds one URL for each member, so that all members have the same chance. Without hasUniqueID, it only describes the given ones.
+// learnEndpoints adds one URL for each member, so that all members have the same chance. Unless canCheckURLs holds, it only describes the given ones.
 func (p *Policy) learnEndpoints(members []Advertisement) {
 	for _, member := range members[:min(len(members), maxLearnedEndpoints)] {
 		urls := slices.DeleteFunc(slices.Clone(member.URLs), func(url string) bool {
 			return slices.ContainsFunc(members, func(other Advertisement) bool {
 				return other.MemberID != member.MemberID && slices.Contains(other.URLs, url)
-			}) || !p.hasUniqueID && !p.isGivenURL(url)
+			}) || !p.canCheckURLs() && !p.isGivenURL(url)
 		})
 		if len(urls) == 0 {
 			continue
 		}
-		// Only the first URL of a member is ever added, so a user who gives that one is in the network of the added ones.
-		p.trustsAdvertisedURLs = p.trustsAdvertisedURLs || p.hasUniqueID && p.isGivenURL(urls[0])
 		index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return slices.Contains(urls, e.URL) })
 		if index < 0 {
 			index = len(p.endpoints)
@@ -176,7 +168,7 @@ func (p *Policy) rankEndpoints(now time.Time) {
 		}
 	}
 	// Some of many replicas are always down.
-	isConfined := unreachableCount > p.rankRolesAndZones()/2
+	isConfined := unreachableCount > p.rankRolesAndZones()/2 || p.needsGivenEndpoint()
 	for _, e := range p.endpoints {
 		e.isFallback = isConfined && !e.isGiven || !isConfined && !e.isAdvertised
 	}

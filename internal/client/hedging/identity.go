@@ -14,10 +14,9 @@ const minorityDelay = 5 * time.Second
 var (
 	// ErrMismatchedCluster is wrapped by the Err of a member of another cluster.
 	ErrMismatchedCluster = errors.New("the endpoint belongs to another cluster")
-	errNotGiven          = errors.New("the endpoint was not given, and the cluster ID does not prove that it leads to the same cluster")
 	errDuplicate         = errors.New("the endpoint leads to a member that is connected already")
 	errMixedServers      = errors.New("the endpoints lead to both proxies and members, and only one kind is used at a time; give only one kind")
-	errUnrelatedProcess  = errors.New("the advertised URL leads to a process that no given endpoint knows, which may run on a copy of the cluster's volumes")
+	errUnrelatedProcess  = errors.New("the advertised URL leads to a process that no given endpoint knows, which may run on a copy of the cluster's volumes; if it does not, give this URL as an endpoint")
 )
 
 // Identity is what a new connection reports.
@@ -40,7 +39,7 @@ type Identity struct {
 // GetIdentity returns what m's connection has reported, without the members and incarnations.
 func (m *Member) GetIdentity() Identity { return m.identity }
 
-// HasUniqueID reports whether no other cluster has the result of GetClusterID. Otherwise only the given URLs are known to lead to this one.
+// HasUniqueID reports whether no other cluster has the result of GetClusterID.
 func (p *Policy) HasUniqueID() bool { return p.hasUniqueID }
 
 // GetClusterID returns the ID of the cluster of all members, or 0 before the first.
@@ -140,10 +139,7 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 	}
 	if p.clusterID != formerID {
 		p.history.replaceCluster(formerID, p.findSuccession(p.clusterID))
-		p.hasUniqueID, p.hasRequestIDs, p.trustsAdvertisedURLs = false, false, false
-		for _, e := range p.endpoints {
-			e.incarnations, e.verifier, e.needsProof = nil, nil, false
-		}
+		p.hasUniqueID, p.hasRequestIDs, p.proof = false, false, processProof{}
 	}
 	p.adoptRequestIDs(now, plan)
 	p.hasUniqueID = p.hasUniqueID || p.hasRequestIDs && slices.ContainsFunc(p.arrivals, func(m *Member) bool { return m.identity.ClusterID == p.clusterID && !m.identity.IsForeign })
@@ -175,22 +171,15 @@ func (p *Policy) adoptRequestIDs(now time.Time, plan *Plan) {
 }
 
 func (p *Policy) admitMember(m *Member, now time.Time) bool {
-	if e := m.Endpoint; e.isGiven && m.identity.ClusterID == p.clusterID && !m.identity.LacksRequestIDs {
-		// Release 0.5.0 can give no proof.
-		e.incarnations, p.trustsAdvertisedURLs = m.identity.Incarnations, p.trustsAdvertisedURLs || m.identity.Incarnations == nil && !m.identity.IsForeign
-	}
 	switch e := m.Endpoint; {
 	case m.identity.ClusterID != p.clusterID:
 		p.RemoveMember(m, fmt.Errorf("%w: its cluster ID is %x, expected %x; the proxy follows only a restore at a given endpoint, and uses any other cluster after a restart",
 			ErrMismatchedCluster, m.identity.ClusterID, p.clusterID), now)
 		return false
-	case !e.isGiven && !p.hasUniqueID:
-		p.RemoveMember(m, errNotGiven, now)
-		return false
 	case m.identity.LacksRequestIDs == p.hasRequestIDs:
 		p.RemoveMember(m, errMixedServers, now)
 		return false
-	case !e.isGiven && !p.checkAdvertisedURLs(m, now):
+	case !p.proof.checkConnection(m.identity.Incarnations, e.isGiven):
 		e.clusterID = 0 // It must not keep selectCluster from following a restore.
 		p.RemoveMember(m, errUnrelatedProcess, now)
 		return false

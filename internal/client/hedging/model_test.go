@@ -138,7 +138,7 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	}
 	for _, e := range plan.Dials {
 		p.dialCounts[p.now.Sub(p.windowStart)/time.Second]++
-		identity, roundTrip := Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: p.advertisements}, p.drawRoundTrip(e)
+		identity, roundTrip := Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: p.advertisements, Incarnations: []uint64{1}}, p.drawRoundTrip(e)
 		if p.faults[getIndex(e)].isDead || roundTrip >= never {
 			p.schedule(min(roundTrip, 20*time.Second), func() { p.RecordDialFailure(e, p.now) })
 		} else {

@@ -44,8 +44,9 @@ type Policy struct {
 	history     clusterHistory
 	dialing     dialState
 	urgent      urgentDials
-	// hasRequestIDs is set by adoptRequestIDs. trustsAdvertisedURLs is set once such a URL is known to lead to the given cluster.
-	hasRequestIDs, trustsAdvertisedURLs bool
+	proof       processProof
+	// hasRequestIDs is set by adoptRequestIDs.
+	hasRequestIDs bool
 
 	// primary got the first copy of the latest call.
 	primary *Member

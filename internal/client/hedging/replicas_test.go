@@ -53,7 +53,7 @@ func (c *tier) step() {
 	}
 	for _, e := range plan.Dials {
 		if !c.isFrozen(getIndex(e)) {
-			c.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: c.advertisements}, 0, c.now)
+			c.RecordConnection(e, Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: c.advertisements, Incarnations: []uint64{1}}, 0, c.now)
 		}
 	}
 }

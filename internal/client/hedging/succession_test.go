@@ -51,6 +51,9 @@ func TestProxyFollowsNoClusterAtAnAdvertisedURL(t *testing.T) {
 	} {
 		p := New([]string{"given"}, 1, startTime)
 		own := Identity{ClusterID: 1, MemberID: 1, Members: []Advertisement{{MemberID: 1, URLs: []string{"advertised"}}}, IsForeign: other.IsForeign}
+		if !own.IsForeign {
+			own.Incarnations = []uint64{1}
+		}
 		member := p.RecordConnection(p.Maintain(startTime).Dials[0], own, 0, startTime)
 		p.Maintain(startTime)
 		p.RemoveMember(member, errFailed, startTime)
@@ -83,7 +86,9 @@ func TestProxyFollowsARestoreAtAGivenNameOfAnAdvertisedURL(t *testing.T) {
 			}
 		}
 	}
-	runDials(startTime, func(memberID uint64) Identity { return Identity{ClusterID: 1, MemberID: memberID, Members: members} })
+	runDials(startTime, func(memberID uint64) Identity {
+		return Identity{ClusterID: 1, MemberID: memberID, Members: members, Incarnations: []uint64{1}}
+	})
 	for _, m := range p.ListMembers() {
 		p.RemoveMember(m, errFailed, startTime.Add(time.Minute))
 	}

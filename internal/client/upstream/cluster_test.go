@@ -51,7 +51,7 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 			}
 			if method, _ := grpc.MethodFromServerStream(stream); method == requestid.SuccessionMethod {
 				var notRestored emptypb.Empty
-				notRestored.ProtoReflect().SetUnknown(make([]byte, 9))
+				notRestored.ProtoReflect().SetUnknown(requestid.AppendIncarnations(make([]byte, 9), []uint64{1}))
 				return stream.SendMsg(&notRestored)
 			}
 			return status.Error(codes.Unimplemented, "unknown method")

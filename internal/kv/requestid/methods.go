@@ -41,7 +41,7 @@ const PingMethod = "/" + ServiceName + "/Ping"
 const SuccessionMethod = "/" + ServiceName + "/Succession"
 
 // AppendIncarnations appends: count uvarint | count * 8 bytes. They are the random numbers of the member's
-// own process and of those that it has heard from. None is read from disk, so a copy of the volumes reports others.
+// own processes and of those that it has heard from, since its machine booted. None is on a disk, so a copy of the volumes reports others.
 func AppendIncarnations(destination []byte, incarnations []uint64) []byte {
 	destination = binary.AppendUvarint(destination, uint64(len(incarnations)))
 	for _, incarnation := range incarnations {

@@ -63,11 +63,12 @@ type resources struct {
 	// stopping is closed by Stop.
 	stopping chan struct{}
 
-	guard       identityGuard
-	lineage     lineageState
-	hostRecords *hostRecords
-	querier     peerQuerier
-	timeline    timeline.Recorder
+	guard        identityGuard
+	lineage      lineageState
+	hostRecords  *hostRecords
+	incarnations *incarnationHistory
+	querier      peerQuerier
+	timeline     timeline.Recorder
 }
 
 // GetTimeline returns the recorder of the stages of writes.
@@ -79,7 +80,7 @@ func Start(config Config) (*Member, error) {
 	config.Limits = cmp.Or(config.Limits, admission.ReadLimits())
 	m := &Member{resources: resources{config: config, stopping: make(chan struct{})}, finished: make(chan struct{}), started: make(chan struct{})}
 	m.disk, m.hostRecords, m.lineage.config = newDiskState(&m.config), newHostRecords(&m.config), &m.config
-	m.leaseLister = newLeaseLister()
+	m.leaseLister, m.incarnations = newLeaseLister(), newIncarnationHistory()
 	m.guard.mismatchedPeerFound = make(chan struct{}, 1)
 	m.cpuMonitor = processors.NewMonitor(processors.NewMeter().TakeSample)
 	var err error

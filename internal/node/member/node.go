@@ -48,7 +48,6 @@ type node struct {
 	// unaddedDialerIDs has the dialers whose addition checkUnknownDialer found unconfirmed.
 	unaddedDialerIDs []uint64
 	location         locationGuard
-	incarnations     incarnationHistory
 
 	storage *storage.Storage
 	machine *state.Machine
@@ -95,7 +94,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	}
 	n.network.SetConfiguration(initialPeers.Configuration)
 	n.runningClock.FirstPauseDuration = replica.MaxLeaseStepGap
-	n.incarnations.own = rand.Uint64() | 1
+	n.incarnations.load(&m.config, identity, restored.DiskStatus)
 	n.replica = replica.New(replica.Config{
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: n.incarnations.own, InitialConfiguration: identity.Position.Configuration, IsInitialMember: isInitialMember,
@@ -105,7 +104,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
-		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints, RecordPeerIncarnation: n.incarnations.recordPeer,
+		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints, RecordPeerIncarnation: n.incarnations.recordIncarnation,
 		TakeRunningTime: n.runningClock.TakeRunningTime, GetTime: n.getTime, ScheduleStep: n.scheduleStep, Timeline: &m.timeline,
 	}, restored, 0)
 	n.steps = worker.Steps{ID: identity.ID, Storage: store, Replica: n.replica}
@@ -131,7 +130,7 @@ func (n *node) run() {
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.location.monitorLocation,
-		n.recordRevisions, scrubber.run, scrubber.verifySkippedValues,
+		n.recordRevisions, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

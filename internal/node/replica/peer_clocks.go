@@ -74,7 +74,7 @@ func (c *peerClocks) recordSample(peer, incarnation uint64, sentAt time.Duration
 	if peer == c.status.Leader && c.samples[peer].incarnation != incarnation && c.OrdersAbandonedWrites() {
 		c.resendsAll = true // The leader cannot use the deadlines that were sent so far.
 	}
-	if c.samples[peer].incarnation != incarnation && c.config.RecordPeerIncarnation != nil {
+	if previous := c.samples[peer]; c.config.RecordPeerIncarnation != nil && (previous.incarnation != incarnation || previous.sentAt/time.Second != sentAt/time.Second) {
 		c.config.RecordPeerIncarnation(incarnation)
 	}
 	c.samples[peer] = clockSample{incarnation, sentAt, c.readClock()}

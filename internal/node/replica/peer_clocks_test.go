@@ -34,3 +34,14 @@ func TestConvertedDeadlineIsNotLateOnASlowerClock(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningPeerIsRecordedOnceASecond(t *testing.T) {
+	r, recordCount := newFollower(t, discardNetwork{}), 0
+	r.clocks.config.RecordPeerIncarnation = func(uint64) { recordCount++ }
+	for sentAt := time.Duration(0); sentAt < 3*time.Second; sentAt += 10 * time.Millisecond {
+		r.clocks.recordSample(2, 7, sentAt)
+	}
+	if recordCount != 3 {
+		t.Errorf("the incarnation was recorded %d times in 3 s, expected 3", recordCount)
+	}
+}

@@ -88,7 +88,7 @@ type Config struct {
 	// ScheduleStep replaces the time at which a Step is due without StepNeeded. 0 means none.
 	// It must not block or call the Replica, and may be nil without a MaxBatchDelay.
 	ScheduleStep func(deadline time.Duration)
-	// RecordPeerIncarnation, unless it is nil, gets each incarnation of a peer at least once. It must not block or call the Replica.
+	// RecordPeerIncarnation, unless it is nil, gets the incarnation of each peer when it is first heard, and then once a second. It must not block or call the Replica.
 	RecordPeerIncarnation func(incarnation uint64)
 	// MaxExpiryCost is the number of leases and their keys from which an expiry takes no more leases.
 	MaxExpiryCost int
