@@ -129,6 +129,11 @@ func (e *elector) sendVoteRequests() {
 		Extension: Extension{RecoveryEntry: e.stall.findUnacknowledgedSuffix(), AccessDigest: e.recovery.accessDigest, ImportedEntry: e.importedEntry},
 		Flags:     FlagHandoff.selectIf(e.isHandoff) | FlagTwoVoters.selectIf(e.members.voterCount == 2 && e.quorum.isAcceptanceActive()) | FlagCannotCampaign.selectIf(!e.canCampaign()),
 	}
+	// The links that lost the quorum lost the resignation too. They repeat this member's
+	// appends once they heal, which would make it the live leader of its former followers.
+	if e.firstOwnEntry.Term == e.term && e.changeReason == ReasonQuorumLost {
+		e.sendResignation(ReasonQuorumLost)
+	}
 	for _, peer := range e.peers {
 		request.To = peer.id
 		if peer.isVoter && e.isPolling && (e.isHandoff || !peer.preVote.isVerifiedGrant()) {

@@ -80,11 +80,15 @@ func (e *elector) becomeFollower() {
 func (e *elector) resign(reason LeaderChangeReason) {
 	e.config.Logger.Warn("stepping down as leader", "term", e.term, "reason", reason.String(),
 		"commit_index", e.log.commitIndex, "last_index", e.log.getLastIndex(), "unsynced_bytes", e.log.getUnsyncedBytes())
+	e.sendResignation(reason)
+	e.becomeFollower()
+	e.changeReason, e.reason = reason, reason
+}
+
+func (e *elector) sendResignation(reason LeaderChangeReason) {
 	for _, peer := range e.peers {
 		e.outbox.send(Message{Type: MessageResign, To: peer.id, Reason: reason})
 	}
-	e.becomeFollower()
-	e.changeReason, e.reason = reason, reason
 }
 
 // handleResign starts an election without waiting for the timeout.
