@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/rpc/frontend"
@@ -17,6 +18,11 @@ type connection struct {
 	watchTurn sync.Mutex
 	// streamWindow and loginWindow belong to redirectIfBlocked and rejectDeferredWatch.
 	streamWindow, loginWindow frontend.RetryWindow
+	// outageClient belongs to getHold. leaseTTL is that of the last renewal, in seconds, or 0.
+	outageClient atomic.Pointer[outageClient]
+	leaseTTL     atomic.Int64
+	// holdEndTime belongs to callHold.rejectRetry.
+	holdEndTime atomic.Pointer[time.Time]
 	// queuedCall belongs to recordQueuedCall.
 	queuedCall atomic.Pointer[queuedCall]
 }

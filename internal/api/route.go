@@ -38,18 +38,26 @@ func (c *call) route() error {
 	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Reject) {
 		return nil
 	}
-	if c.redirectIfBlocked() || c.rejectDeferredWatch() {
+	s, wait := c.server, routeWait{}
+	if c.redirectOnArrival() {
 		return c.getRedirectError()
 	}
-	s, wait := c.server, routeWait{}
+	defer wait.leaveBacklog()
 	for {
 		state := s.routes.state.Load()
-		if s.isLeaderless.Load() && s.reader.GetView().Leader == 0 && serving.RequiresLeader(c.ctx) {
+		hold := getHold(c, state)
+		if s.isLeaderless.Load() && s.reader.GetView().Leader == 0 && serving.RequiresLeader(c.ctx) && !hold.delaysNoLeader() {
 			// `no leader` closes a client's watches, so a client first tries its other endpoints.
 			if c.shouldRedirect(infiniteServeCost) {
 				return c.getRedirectError()
 			}
 			return rpctypes.ErrGRPCNoLeader
+		}
+		if hold.isActive() && c.method.routing == routeAnywhere && (!c.method.stream.ClientStreams || !canServeLocally(state.mode)) {
+			if err := wait.waitForChange(c, state); err != nil {
+				return err
+			}
+			continue
 		}
 		decision, _ := s.member.GetDecision()
 		// A watch that has begun to wait on a blocked member does so until getStreamWaitTimeout.
@@ -69,6 +77,19 @@ func (c *call) route() error {
 			return err
 		}
 	}
+}
+
+// redirectOnArrival reports whether the caller must return getRedirectError for c, which has just arrived.
+func (c *call) redirectOnArrival() bool {
+	hold := getHold(c, c.server.routes.state.Load())
+	isTrial := hold.recordAttempt()
+	switch {
+	case isTrial && !c.isWatch():
+		return true
+	case !hold.isActive(), hold.isTrialStream(), c.isWatch() && serving.RequiresLeader(c.ctx):
+		return c.redirectIfBlocked() || c.rejectDeferredWatch()
+	}
+	return hold.rejectRetry()
 }
 
 // redirectIfStarved reports whether admitCall must redirect a call that has crossed the GOAWAY of a starved member, and counts it.
@@ -99,7 +120,9 @@ func (c *call) mayRedirect(decision routing.Decision) bool {
 // estimateServeCost returns the delay of a response under decision. A watch would pay it for every event.
 func (c *call) estimateServeCost(decision routing.Decision, state *routeState) time.Duration {
 	suspendsReplication := !decision.IsLightlyLoaded && c.server.member.GetPriorityGate().WasLateWithin(maxRetryInterval)
-	if c.isWatch() || suspendsReplication || !canServeLocally(decision.Mode) && (state.mode != decision.Mode || state.isBlocked()) {
+	// An earlier response would end the peers' trials of this request.
+	mayBeTrial := getHold(c, state).group != nil
+	if c.isWatch() || suspendsReplication || mayBeTrial || !canServeLocally(decision.Mode) && (state.mode != decision.Mode || state.isBlocked()) {
 		return infiniteServeCost
 	}
 	return max(time.Duration(c.server.routes.serveDuration.Load()), minServeCost)
@@ -173,23 +196,33 @@ func (c *call) shouldRedirect(serveCost time.Duration) bool {
 	if !c.isRetriedByClient() || c.connection.HasWaitedInHold() || c.connection.IsProbed() && c.method.stream.ClientStreams {
 		return false
 	}
-	arrived := attempt{time: time.Now()}
+	// A watch gets here only as a trial, or before `no leader`.
+	if !c.isWatch() && getHold(c, c.server.routes.state.Load()).isActive() {
+		return false
+	}
+	arrived, requestHash := c.describeAttempt()
+	if arrived.timeout == 0 && !c.method.stream.ClientStreams {
+		// Without a timeout, one request that arrives again need not be a retry.
+		serveCost = infiniteServeCost
+	}
+	isRedirected := c.getRetryTracker().shouldRedirect(requestHash, arrived, serveCost)
+	c.connection.SetSingleEndpoint(!isRedirected && c.connection.retries.isSingleEndpoint(arrived.time))
+	if isRedirected && c.method.unaryHandler != nil {
+		c.connection.RecordRedirect(c.request.buffer.ReadOnlyData())
+	}
+	return isRedirected
+}
+
+func (c *call) describeAttempt() (arrived attempt, requestHash uint64) {
+	arrived.time = time.Now()
+	if deadline, hasDeadline := c.ctx.Deadline(); hasDeadline {
+		arrived.timeout = deadline.Sub(arrived.time)
+	}
 	var request []byte
 	if !c.method.stream.ClientStreams {
 		request = c.request.buffer.ReadOnlyData()
 	}
-	if deadline, hasDeadline := c.ctx.Deadline(); hasDeadline {
-		arrived.timeout = deadline.Sub(arrived.time)
-	} else if !c.method.stream.ClientStreams {
-		// Without a timeout, one request that arrives again need not be a retry.
-		serveCost = infiniteServeCost
-	}
-	isRedirected := c.getRetryTracker().shouldRedirect(hashRequest(c.method.fullName, request), arrived, serveCost)
-	c.connection.SetSingleEndpoint(!isRedirected && c.connection.retries.isSingleEndpoint(arrived.time))
-	if isRedirected && c.method.unaryHandler != nil {
-		c.connection.RecordRedirect(request)
-	}
-	return isRedirected
+	return arrived, hashRequest(c.method.fullName, request)
 }
 
 // getRedirectError returns the error after which clientv3 tries its next endpoint.
@@ -204,6 +237,15 @@ func (c *call) getRedirectError() error {
 type routeWait struct {
 	startTime   time.Time
 	repeatDelay time.Duration
+	// endTurn is nil unless the call has a turn of the callBacklog.
+	endTurn func()
+}
+
+func (w *routeWait) leaveBacklog() {
+	if w.endTurn != nil {
+		w.endTurn()
+		w.endTurn = nil
+	}
 }
 
 // waitForChange returns nil when c, which found no route after state was loaded, should try again.
@@ -216,6 +258,44 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 	if w.startTime.IsZero() {
 		w.startTime = time.Now()
 	}
+	w.leaveBacklog()
+	if c.isLoad() && getCallMemory(c.ctx).isWorking {
+		// The call uses no CPU time while it waits.
+		c.server.overload.callCount.Add(-1)
+		defer c.server.overload.callCount.Add(1)
+	}
+	var err error
+	hold := getHold(c, state)
+	isHeld := hold.isActive()
+	if isHeld {
+		err = w.waitInHold(hold, state)
+	} else {
+		err = w.waitForRoute(c, state)
+	}
+	if err != nil || !c.isLoad() || !isHeld && !state.isBlocked() {
+		return err
+	}
+	if next := routes.state.Load(); !next.isBlocked() && !getHold(c, next).isActive() {
+		w.endTurn, err = routes.backlog.waitForTurn(c.ctx, w.startTime)
+	}
+	return err
+}
+
+func (w *routeWait) waitInHold(hold callHold, state *routeState) error {
+	var finalTimeout <-chan time.Time
+	if timeout := hold.getTimeout(w.startTime); timeout > 0 {
+		finalTimeout = time.After(timeout - time.Since(w.startTime))
+	}
+	select {
+	case <-state.changed:
+	case <-finalTimeout:
+		return hold.endHold()
+	case <-hold.call.ctx.Done():
+	}
+	return hold.call.ctx.Err()
+}
+
+func (w *routeWait) waitForRoute(c *call, state *routeState) error {
 	var repeatTimeout, finalTimeout <-chan time.Time
 	if !state.isBlocked() {
 		w.repeatDelay = min(max(2*w.repeatDelay, minRepeatDelay), maxRepeatDelay)

@@ -14,8 +14,12 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
-// peerPollInterval is how often the forwarding target is selected outside ModeServe.
-const peerPollInterval = 20 * time.Millisecond
+const (
+	// peerPollInterval is how often the forwarding target is selected outside ModeServe.
+	peerPollInterval = 20 * time.Millisecond
+	// rejoinDuration exceeds the time between the first and the last member that serves after a lost quorum.
+	rejoinDuration = 300 * time.Millisecond
+)
 
 // routeConditions is what a waiting call depends on.
 type routeConditions struct {
@@ -23,6 +27,11 @@ type routeConditions struct {
 	mayRedirect, hasNoState, isLeaderless, isStopping bool
 	// forwardTarget is 0 in ModeServe, or if no peer serves.
 	forwardTarget uint64
+	// isCutOff means that the member is blocked, will be if its peers stay silent, or was within rejoinDuration.
+	isCutOff bool
+	// outage is set from isCutOff until ModeServe. heldGroupCount of its groups are held.
+	outage         *outage
+	heldGroupCount int
 }
 
 // routeState is immutable. changed is closed when a later one is published.
@@ -49,6 +58,7 @@ type routeMonitor struct {
 	state        atomic.Pointer[routeState]
 	// waitingCount is the number of calls and streams in a routeWait.
 	waitingCount atomic.Int64
+	backlog      callBacklog
 	// reconnections limits the GOAWAYs of reconnectIfStalled.
 	reconnections *rate.Limiter
 	// serveDuration is that of the last call that was answered outside ModeServe, or 0.
@@ -56,6 +66,8 @@ type routeMonitor struct {
 	// outageCount counts the returns to ModeServe after wasBlocked, which belongs to run.
 	outageCount atomic.Uint64
 	wasBlocked  bool
+	// lastBlockedTime belongs to run too.
+	lastBlockedTime time.Time
 	// hasServed means that the member's state was current at some time since its start.
 	hasServed atomic.Bool
 	// stopping is canceled by beginStop, when the member drains for its shutdown.
@@ -118,6 +130,16 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 	} else {
 		next.forwardTarget, next.servingPeers = m.member.SelectForwardTarget(false), m.member.ListServingPeers()
 	}
+	current := m.state.Load()
+	if next.isBlocked() {
+		m.lastBlockedTime = time.Now()
+	}
+	next.isCutOff = !canServeLocally(decision.Mode) && time.Since(m.lastBlockedTime) < rejoinDuration || decision.Cause == routing.CauseSilentQuorum
+	if current.outage != nil && decision.Mode != routing.ModeServe && decision.Cause != routing.CauseDrained {
+		next.outage, next.heldGroupCount = current.outage, current.outage.updateHolds(time.Now())
+	} else if next.isCutOff {
+		next.outage = newOutage(time.Now())
+	}
 	m.wasBlocked = m.wasBlocked || next.isBlocked()
 	if m.wasBlocked && decision.Mode == routing.ModeServe {
 		m.wasBlocked = false
@@ -128,7 +150,7 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 		status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
 	m.health.SetServingStatus("", status)
-	if current := m.state.Load(); next.routeConditions != current.routeConditions || !slices.Equal(next.servingPeers, current.servingPeers) {
+	if next.routeConditions != current.routeConditions || !slices.Equal(next.servingPeers, current.servingPeers) {
 		next.blockedTime = current.blockedTime
 		if next.isBlocked() && !current.isBlocked() {
 			next.blockedTime = time.Now()

@@ -70,6 +70,11 @@ func (c *call) isResumedByCaller() bool { return serving.IsClientV3(c.ctx) || c.
 // reports whether it did. A stream that has nowhere to go stays, as it does on etcd, unless clientv3 resumes it.
 func (c *call) moveStream(now time.Time) bool {
 	decision, _ := c.server.member.GetDecision()
+	hold := getHold(c, c.server.routes.state.Load())
+	// A stream that waits for a route has a timeout of its own.
+	if !decision.HasNoState && hold.isActive() && (!c.isLocalWatch.Load() || hold.keepsOpenWatch(now)) {
+		return false
+	}
 	hasPeer := !canServeLocally(decision.Mode) && c.server.member.SelectForwardTarget(false) != 0
 	// A watch cannot outlast the state that it was created on.
 	needsPeer := decision.HasNoState || hasPeer
@@ -87,6 +92,10 @@ func (c *call) moveStream(now time.Time) bool {
 		c.Wake()
 		return true
 	}
+	if hold.isActive() {
+		hold.expectRetry()
+	}
+	hold.recordAttempt()
 	c.Interrupt(errStreamMoved)
 	return true
 }

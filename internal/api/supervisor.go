@@ -18,6 +18,8 @@ const (
 	leaderlessGrace = time.Second
 	// leaderlessStreamTimeout is etcd's three election timeouts.
 	leaderlessStreamTimeout = 3 * time.Second
+	// heldSelectionInterval replaces selectionInterval while clients are held, because each of their watch streams has its own timeout.
+	heldSelectionInterval = time.Second
 )
 
 // supervisor reports the clients' measurements to the routing policy, and applies its
@@ -28,8 +30,10 @@ type supervisor struct {
 	// drainTime is when the current drain began, or zero.
 	drainTime      time.Time
 	lastLeaderTime time.Time
-	// hasEndedStreams is set once the streams that require a leader were ended for its absence.
-	hasEndedStreams bool
+	// hasEndedStreams is set once the streams that require a leader were ended for its absence, and hasEndedHeldStreams once the held ones were.
+	hasEndedStreams, hasEndedHeldStreams bool
+	// heldGroupCount is that of the last routeState.
+	heldGroupCount int
 	// lockWaitStartTime is when the member last had a route, or ended the watches of locks.
 	lockWaitStartTime time.Time
 	watchReserve      watchReserve
@@ -82,6 +86,11 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	if decision.MustPaceArrivals {
 		s.overload.startPacing(now)
 	}
+	heldGroupCount := s.routes.state.Load().heldGroupCount
+	if heldGroupCount < v.heldGroupCount || heldGroupCount > 0 && now.Sub(v.mover.selectionTime) >= heldSelectionInterval {
+		v.mover.selectionTime = time.Time{}
+	}
+	v.heldGroupCount = heldGroupCount
 	v.mover.hasDeferredConnections, v.mover.isStarved = s.frontend.HasDeferredConnections(), s.member.GetPriorityGate().IsHeld()
 	v.mover.moveStreams(now, decision, s.frontend.CountDrainedConnections())
 }
@@ -116,11 +125,16 @@ func (v *supervisor) checkLeader(now time.Time) {
 	s := v.server
 	// A member that is still loading does not know whether there is a leader.
 	if view := s.reader.GetView(); view.Leader != 0 || view.ID == 0 {
-		v.lastLeaderTime, v.hasEndedStreams = now, false
+		v.lastLeaderTime, v.hasEndedStreams, v.hasEndedHeldStreams = now, false, false
 	}
 	s.isLeaderless.Store(now.Sub(v.lastLeaderTime) > leaderlessGrace)
 	if now.Sub(v.lastLeaderTime) > leaderlessStreamTimeout && !v.hasEndedStreams {
 		v.hasEndedStreams = true
+		state := s.routes.state.Load()
+		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return serving.RequiresLeader(c.ctx) && !getHold(c, state).isActive() })
+	}
+	if now.Sub(v.lastLeaderTime) > maxHoldDuration && !v.hasEndedHeldStreams {
+		v.hasEndedHeldStreams = true
 		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return serving.RequiresLeader(c.ctx) })
 	}
 }

@@ -57,6 +57,9 @@ const (
 	CauseDrained = "drained"
 )
 
+// CauseSilentQuorum is the Decision.Cause that precedes ModeUnavailable on a member that is cut off.
+const CauseSilentQuorum = "no recent probes from a quorum"
+
 // Config configures a Policy.
 type Config struct {
 	ElectionTimeout time.Duration
@@ -292,7 +295,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 	case s.Now < p.linkUntil:
 		return ModeRedirectCalls, "slow peer links"
 	case s.IsCommitPathStalled && s.QuorumInactivity > MaxQuorumInactivity && !p.slow.hasJustResumed(s.Now):
-		return ModeRedirectCalls, "no recent probes from a quorum"
+		return ModeRedirectCalls, CauseSilentQuorum
 	case s.Now < p.lossUntil && s.Self.HealthStatus.HasLoss():
 		return ModeRedirectCalls, CauseLoss
 	}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/testing/require"
+)
+
+// trialClients sends requests to a clientGroup, on a simulated clock.
+type trialClients struct {
+	group       clientGroup
+	now         time.Time
+	requestHash uint64
+}
+
+// sendRequest makes a request arrive arrivalCount times, with clientv3's backoff, and returns the results of recordAttempt.
+func (c *trialClients) sendRequest(conn *connection, isInSample bool, arrivalCount int) (redirectCount int) {
+	const backoff = 25 * time.Millisecond
+	c.now, c.requestHash = c.now.Add(10*time.Millisecond), c.requestHash+1
+	for i := range arrivalCount {
+		delay := time.Duration(i) * backoff
+		if c.group.recordAttempt(trialKey{conn, c.requestHash}, attempt{c.now.Add(delay), 5*time.Second - delay}, isInSample, true) {
+			redirectCount++
+		}
+	}
+	c.group.expireTrials(c.now)
+	return redirectCount
+}
+
+func (c *trialClients) isHeld() bool { return c.group.isHeld(c.now.Add(trialTimeout)) }
+
+func startHold(t *testing.T) *trialClients {
+	c := &trialClients{now: time.Now()}
+	for range trialWindow {
+		if c.isHeld() {
+			t.Fatalf("the hold began before trialWindow=%d trials", trialWindow)
+		}
+		c.sendRequest(new(connection), false, 3)
+	}
+	if !c.isHeld() {
+		t.Fatal("no hold, although all trials have returned")
+	}
+	return c
+}
+
+func TestHoldNeedsNearlyAllClientsToReturn(t *testing.T) {
+	busy := new(connection)
+	for name, sendRequest := range map[string]func(c *trialClients, index int){
+		"all leave":                func(c *trialClients, _ int) { c.sendRequest(new(connection), true, 1) },
+		"all return once":          func(c *trialClients, _ int) { c.sendRequest(new(connection), true, 2) },
+		"a quarter leaves":         func(c *trialClients, index int) { c.sendRequest(new(connection), true, min(1+2*(index%4), 3)) },
+		"only a busy client sends": func(c *trialClients, _ int) { c.sendRequest(busy, true, 3) },
+	} {
+		c := &trialClients{now: time.Now()}
+		for index := range 4 * maxTrials {
+			if sendRequest(c, index); c.isHeld() {
+				t.Fatalf("%s: a hold began at request %d", name, index)
+			}
+		}
+	}
+}
+
+func TestHoldRedirectsOnlyTheSample(t *testing.T) {
+	c := startHold(t)
+	for range 4 * maxTrials {
+		unsampledCount, sampledCount := c.sendRequest(new(connection), false, 1), c.sendRequest(new(connection), true, 5)
+		if unsampledCount != 0 || sampledCount != trialReturnCount+1 || !c.isHeld() {
+			t.Fatalf("unsampledCount=%d, sampledCount=%d and isHeld=%t, expected 0, %d and true", unsampledCount, sampledCount, c.isHeld(), trialReturnCount+1)
+		}
+	}
+}
+
+func TestHoldEndsWhenTrialsLeave(t *testing.T) {
+	c := startHold(t)
+	for range minLeftCount {
+		if !c.isHeld() {
+			t.Fatalf("the hold ended before minLeftCount=%d trials had left", minLeftCount)
+		}
+		c.sendRequest(new(connection), true, 1)
+		c.now = c.now.Add(trialTimeout)
+		c.group.expireTrials(c.now)
+	}
+	if c.isHeld() {
+		t.Error("the hold continues, although its trials leave")
+	}
+}
+
+// A peer that is first to hold the clients keeps every request outside the sample.
+func TestHoldFollowsThatOfAPeer(t *testing.T) {
+	c := &trialClients{now: time.Now()}
+	for range 2 * trialWindow {
+		for range sampleDivisor {
+			c.sendRequest(new(connection), false, 1)
+		}
+		c.sendRequest(new(connection), true, 3)
+	}
+	if !c.isHeld() {
+		t.Error("no hold, although all requests of the sample have returned")
+	}
+}
+
+func TestBacklogResumesTheOldestCallsFirst(t *testing.T) {
+	// A slow test must not let the turns expire.
+	backlog, now := callBacklog{resumedCount: maxResumedCalls}, time.Now()
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := backlog.waitForTurn(canceled, now); !errors.Is(err, context.Canceled) {
+		t.Fatalf("err=%v, expected %v", err, context.Canceled)
+	}
+	const callCount = 100
+	resumed := make(chan int, callCount)
+	for index := range callCount {
+		go func() {
+			endTurn := require.Value(backlog.waitForTurn(t.Context(), now.Add(time.Duration(index))))
+			resumed <- index
+			endTurn()
+		}()
+	}
+	require.NoError(t, wait.Until(t.Context(), time.Minute, "all calls wait", func() bool {
+		backlog.mutex.Lock()
+		defer backlog.mutex.Unlock()
+		return len(backlog.waiters) == callCount
+	}))
+	backlog.endTurn()
+	for expected := range callCount {
+		if index := <-resumed; index != expected {
+			t.Fatalf("call %d resumed, expected call %d", index, expected)
+		}
+	}
+}
