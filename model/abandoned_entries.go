@@ -63,6 +63,9 @@ func (m *model) checkAncestries(s *state) finding {
 	entries := s.listCommittedEntries()
 	for _, earlier := range entries {
 		for _, later := range entries {
+			if !s.containsEntry(later, earlier) && m.passesGapCheck(s, earlier, later) {
+				return findingMixedImport
+			}
 			if s.containsEntry(later, earlier) || !s.maySpanRecovery(s.getTerm(earlier), s.getTerm(later)) {
 				continue
 			}
@@ -74,6 +77,33 @@ func (m *model) checkAncestries(s *state) finding {
 		}
 	}
 	return findingNone
+}
+
+// getRevision returns the latest recovery entry up to entry, which jumps to revisions of its own, or 0, and the index of entry.
+func (m *model) getRevision(s *state, entry uint8) (revision [2]uint8) {
+	revision[1] = s.getIndex(entry)
+	for ; entry != 0 && m.weakened != recoverySkipsNoRevision; entry = s.getPreviousEntry(entry) {
+		if entry%entryStride == 1 && s.campaigns[entry/entryStride].skipsTerms {
+			revision[0] = entry
+			break
+		}
+	}
+	return revision
+}
+
+// passesGapCheck reports whether the log later has used the revision of earlier, so that a cutover finds it in no gap, and then has a recovery
+// without a conflict with earlier. checkImport covers a source that precedes the recovery. It does not assume that a recovery has a higher term than the entries that it abandons.
+func (m *model) passesGapCheck(s *state, earlier, later uint8) bool {
+	isKept := false
+	for entry := later; entry != 0; entry = s.getPreviousEntry(entry) {
+		if recovery := s.campaigns[entry/entryStride]; entry%entryStride == 1 && recovery.skipsTerms {
+			isKept = s.getTerm(earlier) <= s.getTerm(recovery.baseEntry)
+		}
+		if m.getRevision(s, entry) == m.getRevision(s, earlier) {
+			return isKept
+		}
+	}
+	return false
 }
 
 // provesAncestry holds whenever raft.RecoveryList.ProvesAncestry does, for the recovery entries of the leader of campaign c.

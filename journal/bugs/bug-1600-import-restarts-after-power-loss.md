@@ -10,8 +10,11 @@
   So either the source's entry is that leader's own and the list is complete, or listed recoveries border on both entries. [Bug 1700](bug-1700-import-across-reused-term.md) narrowed this.
 - **Format.** The record is local to the importer's log. The replay of 0.5.0 skips it with a warning, and then restarts the import at its cutover, so it needs no cluster version. That was read in the code, not run.
 - **Rejected.** Deciding at the cutover needs the earlier entry in the checkpoint, which is a format of the cluster version. Dropping the discard would leave only the stop on a conflict, which needs a complete list.
-- **Remains.** An import still starts again if it had applied entries below cluster version 3, or if the first later chunk is from a term whose leader the importer has not heard.
-  `snapshot.TestImportAfterOldClusterVersionKeepsKeysAcrossLosslessRecovery` is the expected failure for the first. The second is a case of `raft.TestRecoveryListProvesAncestry`.
+- **Second fix.** From cluster version 4 the import needs no such proof ([bug 1720](bug-1720-planned-reboot-restarts-import.md)). A member whose entries are from below cluster version 3 keeps them
+  if the cutover's configuration has a recovery that follows them with no skip of terms between. No unrecorded recovery fits there, so that is the rule which applies without a power loss.
+  The test is `snapshot.TestImportAfterOldClusterVersionDiscardsKeysOnlyAcrossUnrecordedRecovery`.
+- **Remains.** Such a member still starts again if it has imported before, and no compaction has passed that cutover. Its checkpoint format has one field for that and for chunks across a recovery, so the safe reading is the second.
+  `snapshot.TestSecondImportAfterOldClusterVersionKeepsKeysAcrossLosslessRecovery` is the expected failure.
 - **Checks.** The tester's four triggers received 33 to 34 MB, in one run each. In the simulator, 16 of 633 imports discarded their keys before (200 seeds), and 1 of 1,215 afterwards (400 seeds).
   `model/abandoned_entries.go` checks the proof against every leader, and has a counterexample for a source of a later term. It does not model a full list.
 - **Tests.** `snapshot.TestImportAcrossLosslessRecoveryDiscardsNoKeys`, `snapshot.TestRecoveryListKeepsNoImportedVersionThatRecoveryAbandoned`, `internal/consensus/raft/recovery_list_test.go` and `sim.TestImportAcrossPowerLossDiscardsNoKeys`.

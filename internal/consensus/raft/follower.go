@@ -34,6 +34,8 @@ type followerState struct {
 	// receivedIndex ends the prefix that is known to match the leader's log.
 	receivedIndex uint64
 	round         uint64
+	// announcedCommitIndex is the highest commit index that this leader has announced.
+	announcedCommitIndex uint64
 	// fenceIndex is the highest fence that the leader has requested, or 0.
 	fenceIndex uint64
 	// linkStallTime is when SetLeaderLinkStalled began to report a stall, or 0.
@@ -134,6 +136,7 @@ func (c *Core) followLeader(message *Message) bool {
 	c.election.resetTimer()
 	c.stall.observeCommitIndex(message.CommitIndex)
 	c.leaderCommitIndex = max(c.leaderCommitIndex, message.CommitIndex)
+	c.follower.announcedCommitIndex = max(c.follower.announcedCommitIndex, message.CommitIndex)
 	c.log.replicatedIndex = message.ReplicatedIndex
 	if message.Round > c.follower.round {
 		c.follower.round = message.Round

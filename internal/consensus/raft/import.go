@@ -58,6 +58,8 @@ func (c *Core) FinishImport(position Position) {
 	c.log.disk.durableIndex = max(c.log.disk.durableIndex, position.Index)
 	c.isImporting, c.importedEntry, c.log.deliveredIndex = false, LogEnd{}, position.Index
 	c.minSnapshotIndex, c.follower.needsResponse = 0, true
+	// A rollback to a lower term may have abandoned an earlier leader's commits, although no skip of terms shows it.
+	c.leaderCommitIndex = c.follower.announcedCommitIndex
 	c.trust.verifyPromotedDisk()
 }
 

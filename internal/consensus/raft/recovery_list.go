@@ -26,3 +26,10 @@ func (l RecoveryList) ProvesAncestry(earlier, later LogEnd, isRecorded bool) boo
 	// Otherwise no unlisted recovery may fit between a listed one and later.
 	return slices.ContainsFunc(l.Entries, func(r RecoveryEntry) bool { return r.Index <= later.Index && !MaySpanRecovery(r.Term, later.Term) })
 }
+
+// HasRecoveryThatKept reports whether c, which may be nil, records a recovery whose log had entry, with no skip of terms after it. entry was committed.
+func (c *Configuration) HasRecoveryThatKept(entry LogEnd) bool {
+	return c != nil && slices.ContainsFunc(append(slices.Clip(c.EarlierRecoveries), c.RecoveryEntry), func(r RecoveryEntry) bool {
+		return entry.Index < r.Index && entry.Term <= r.PreviousTerm && !MaySpanRecovery(entry.Term, r.PreviousTerm)
+	})
+}

@@ -55,6 +55,7 @@ func TestLaggingMemberLearnsWhichEntriesRecoveryKept(t *testing.T) {
 }
 
 // The leader of term 2 hands off before a planned reboot, so the recovery follows an entry of term 3.
+// From cluster version 4, an import needs no such proof.
 func TestRecoveryListProvesAncestryAcrossHandoff(t *testing.T) {
 	knownbug.ExpectFailure(t, 1720, "has no proof")
 	const term = 10 * minSkippedTerms

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"slices"
 )
 
 // The first round of an import keeps the member's earlier keys until its cursor reaches them.
@@ -73,4 +74,46 @@ func (r *Receiver) MarkImportForDiscard() {
 	r.store.mutex.Lock()
 	defer r.store.mutex.Unlock()
 	r.cutoverRevision = max(r.cutoverRevision, emptyRevision)
+}
+
+// MayBeMarkedForDiscard is false if MarkImportForDiscard has not been called in the import in progress. An earlier cutover also makes it true.
+func (r *Receiver) MayBeMarkedForDiscard() bool {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	return r.cutoverRevision != 0
+}
+
+// GetStagedMetadata returns the last result of StageMetadata, or nil if it has been discarded.
+func (r *Receiver) GetStagedMetadata() []byte {
+	r.store.mutex.RLock()
+	defer r.store.mutex.RUnlock()
+	return slices.Clip(r.staged)
+}
+
+// HasSkippedRevision reports whether the import in progress has a version whose revision gaps skip, or counts the history
+// up to such a revision as complete. That revision belongs to another history than the one with gaps.
+func (r *Receiver) HasSkippedRevision(gaps RevisionGaps) (isFound bool, err error) {
+	x, err := r.store.beginSession(modeInspect)
+	defer x.end()
+	t := &r.transferState
+	if err != nil || !t.isImporting {
+		return false, err
+	}
+	history := t.history[t.history.find(lowestKey):]
+	if slices.ContainsFunc(history, func(synced syncedRange) bool { return gaps.IsSkipped(synced.revision) }) ||
+		slices.ContainsFunc(t.appliedIntervals, func(interval appliedInterval) bool { return gaps.IsSkipped(interval.lastRevision) }) {
+		return true, nil
+	}
+	// The source has used completeRevision, and therefore every revision that this store had used before.
+	completeRevision := history.getLowestRevision()
+	if gaps = gaps.ListAbove(completeRevision); len(gaps) == 0 {
+		return false, nil
+	}
+	err = x.scanKeys(makeOpenRange(nil), includeDeletedKeys, func(keyID uint32, _ []byte) bool {
+		for version := x.getLatest(keyID); version != nil && version.modRevision > completeRevision && !isFound; version = x.getPrevious(version) {
+			isFound = gaps.IsSkipped(version.modRevision)
+		}
+		return !isFound
+	})
+	return isFound, err
 }

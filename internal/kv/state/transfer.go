@@ -35,8 +35,17 @@ const (
 // The rest of the progress is in the key store. It is guarded by appliedMutex, so that a reader waits for no chunk. A writer also holds applyMutex.
 type transferState struct {
 	index, term uint64
-	// spansRecovery is set while the store has chunks from both sides of a recovery that may have abandoned the earlier ones.
+	// spansRecovery is set while the store has chunks from both sides of a recovery that may have abandoned the earlier ones,
+	// and may have skipped no revisions.
 	spansRecovery bool
+	// clusterVersion is that of the entry, or lower if it is unknown.
+	clusterVersion version.Cluster
+}
+
+// mayPrecedeRecoveryWithoutGap reports whether a recovery that skips no revisions can lie between t and later.
+// From cluster version 4 each one leaves a gap, in which the cutover finds the revisions that it abandoned.
+func (t transferState) mayPrecedeRecoveryWithoutGap(later transferState) bool {
+	return t.term != 0 && raft.MaySpanRecovery(t.term, later.term) && min(t.clusterVersion, later.clusterVersion) < version.Cluster4
 }
 
 // AppendKeysRecordHeader starts a record of current state that was read at position.
@@ -150,6 +159,7 @@ func DecodeTransferHeader(record []byte) (header TransferHeader, body []byte, er
 		return TransferHeader{}, nil, fmt.Errorf("decode catch-up record: %w", err)
 	}
 	header.SourceVersion = version.Cluster(record[0])
+	header.source.clusterVersion = header.SourceVersion
 	return header, body, nil
 }
 
@@ -158,8 +168,8 @@ func (m *Machine) importKeys(source transferState, chunk []byte, address uint64)
 	defer m.applyMutex.Unlock()
 	m.store.EvictExcessValues()
 	err := m.store.Receiver().ImportChunk(chunk, address, m.ClusterVersion() >= version.Cluster3)
-	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) > 0 {
-		source.spansRecovery = m.transfer.spansRecovery || m.transfer.term != 0 && raft.MaySpanRecovery(m.transfer.term, source.term)
+	if err == nil && cmp.Or(cmp.Compare(source.term, m.transfer.term), cmp.Compare(source.index, m.transfer.index)) >= 0 {
+		source.spansRecovery = m.transfer.spansRecovery || m.transfer.mayPrecedeRecoveryWithoutGap(source)
 		if source.spansRecovery && m.ClusterVersion() < version.Cluster3 {
 			// appendTransferProgress cannot record spansRecovery.
 			m.store.Receiver().MarkImportForDiscard()
@@ -189,6 +199,15 @@ func (m *Machine) importMetadata(offset uint64, part []byte, isLast bool, keyHas
 	})
 }
 
+// DecodeCutover returns the Capture that the cutover with body would install. It changes nothing.
+func (m *Machine) DecodeCutover(header TransferHeader, body []byte) (*Capture, error) {
+	staged := m.store.Receiver().GetStagedMetadata()
+	if header.offset != uint64(len(staged)) {
+		return nil, fmt.Errorf("cutover at metadata offset %d, expected %d", header.offset, len(staged))
+	}
+	return DecodeCapture(append(staged, body...))
+}
+
 // IsImporting reports whether a catch-up has started and not reached its cutover.
 func (m *Machine) IsImporting() bool { return m.store.IsImporting() }
 
@@ -216,8 +235,13 @@ func (m *Machine) setTransferState(transfer transferState) {
 // appendTransferProgress appends m.transfer for a checkpoint. It requires applyMutex.
 //
 //	index uvarint | term uvarint | from cluster version 3, if set: spans-recovery byte
+//
+// If the entry has cluster version 5 or a later one, that byte is always present, and the version follows it.
 func (m *Machine) appendTransferProgress(destination []byte) []byte {
 	destination = binary.AppendUvarint(binary.AppendUvarint(destination, m.transfer.index), m.transfer.term)
+	if m.transfer.clusterVersion >= version.Cluster5 {
+		return append(wire.AppendBool(destination, m.transfer.spansRecovery), byte(m.transfer.clusterVersion))
+	}
 	if m.transfer.spansRecovery && m.ClusterVersion() >= version.Cluster3 {
 		destination = wire.AppendBool(destination, true)
 	}
@@ -227,6 +251,9 @@ func (m *Machine) appendTransferProgress(destination []byte) []byte {
 // loadTransferProgress restores m.transfer after the rest of a checkpoint was loaded.
 func (m *Machine) loadTransferProgress(progress []byte) error {
 	reader := wire.NewReader(progress)
-	m.transfer = transferState{reader.Uvarint(), reader.Uvarint(), reader.Remaining() > 0 && reader.Bool()}
+	m.transfer = transferState{index: reader.Uvarint(), term: reader.Uvarint(), spansRecovery: reader.Remaining() > 0 && reader.Bool()}
+	if reader.Remaining() > 0 {
+		m.transfer.clusterVersion = version.Cluster(reader.Version("cluster", byte(version.MaxCluster)))
+	}
 	return reader.Finish()
 }

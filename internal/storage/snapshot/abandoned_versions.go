@@ -8,18 +8,16 @@ import (
 	"steadykv.example/steadykv/internal/kv/state"
 )
 
-// discardAbandonedVersions restarts the import without keys if header is that of a cutover that would combine versions from both sides
-// of a recovery. Unless recordAncestry has shown otherwise, it may have abandoned the earlier ones, and the cutover's hash covers no history.
-func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDiscarded bool, err error) {
+// discardAbandonedVersions restarts the import without keys if header and body are those of a cutover that
+// may keep versions which a recovery has abandoned. The cutover's hash covers no history.
+func (r *Receiver) discardAbandonedVersions(header state.TransferHeader, body []byte) (hasDiscarded bool, err error) {
 	machine := r.config.Machine
 	// A member with other latest versions fails the cutover, and keeps them.
 	if !header.IsCutover || header.KeyHash != machine.Store().Receiver().GetImportedHash() {
 		return false, nil
 	}
-	_, sourceTerm := machine.GetImportedEntry()
-	hasUnverifiedEntries := r.maySpanUnrecordedRecovery(header, sourceTerm) && !machine.Store().Receiver().HasOnlyImportedVersions()
-	if !hasUnverifiedEntries && !machine.ImportSpansRecovery() {
-		return false, nil
+	if mayBeAbandoned, err := r.mayHaveAbandonedVersions(header, body); !mayBeAbandoned || err != nil {
+		return false, err
 	}
 	if err := r.rewindCursor(); err != nil {
 		return false, err
@@ -31,8 +29,22 @@ func (r *Receiver) discardAbandonedVersions(header state.TransferHeader) (hasDis
 	return true, nil
 }
 
+// mayHaveAbandonedVersions compares the store with the source of a cutover. From cluster version 4, a revision has one meaning, so the
+// source's gaps identify the abandoned ones. Terms do not: a rollback can get a lower term than the entries that it abandons, or the same.
+func (r *Receiver) mayHaveAbandonedVersions(header state.TransferHeader, body []byte) (bool, error) {
+	machine := r.config.Machine
+	source, err := machine.DecodeCutover(header, body)
+	if err != nil {
+		return false, err
+	}
+	if machine.ImportSpansRecovery() || r.hasUnverifiedEntries(header, source.Position) {
+		return true, nil
+	}
+	return machine.Store().Receiver().HasSkippedRevision(source.RevisionGaps)
+}
+
 // recordAncestry precedes the record of header. If that is the first chunk after a recovery which kept the imported entry,
-// as one after a power loss does, it keeps discardAbandonedVersions from restarting the import.
+// as one after a power loss does, it keeps discardAbandonedVersions from restarting the import. Only cluster versions below 4 need that.
 func (r *Receiver) recordAncestry(header state.TransferHeader) error {
 	index, term := r.config.Machine.GetImportedEntry()
 	source := header.GetSourceEntry()
@@ -49,10 +61,14 @@ func (r *Receiver) areRecoveriesRecorded(header state.TransferHeader) bool {
 	return min(header.SourceVersion, r.config.Machine.ClusterVersion()) >= version.Cluster3
 }
 
-// maySpanUnrecordedRecovery reports whether a recovery below cluster version 3 can lie between the applied entry and sourceTerm.
+// hasUnverifiedEntries reports whether the store has versions from before a recovery below cluster version 3 that may precede source.
 // A recovery in cluster version 3 is recorded, so a member that has applied abandoned entries begins no import after it.
-func (r *Receiver) maySpanUnrecordedRecovery(header state.TransferHeader, sourceTerm uint64) bool {
-	return !r.areRecoveriesRecorded(header) && raft.MaySpanRecovery(r.config.Machine.Applied().Term, sourceTerm)
+func (r *Receiver) hasUnverifiedEntries(header state.TransferHeader, source raft.Position) bool {
+	applied, keys := r.config.Machine.Applied(), r.config.Machine.Store().Receiver()
+	if r.areRecoveriesRecorded(header) || !raft.MaySpanRecovery(applied.Term, source.Term) || keys.HasOnlyImportedVersions() {
+		return false
+	}
+	return keys.MayBeMarkedForDiscard() || !source.Configuration.HasRecoveryThatKept(raft.LogEnd{Index: applied.Index, Term: applied.Term})
 }
 
 // checkSourceTerm rejects a source whose state precedes a recovery that the import must pass. Its index proves nothing then.

@@ -284,7 +284,7 @@ func TestRecoveryListKeepsNoImportedVersionThatRecoveryAbandoned(t *testing.T) {
 	}
 }
 
-// After quick reboots, a rollback can reuse an abandoned term, so that no skip separates the chunks.
+// After quick reboots, a rollback can reuse an abandoned term, so that no skip separates the chunks. Cluster version 3 reuses the revisions too.
 func TestImportKeepsNoAbandonedVersionOfReusedTerm(t *testing.T) {
 	knownbug.ExpectFailure(t, 1700, "HashKV = ")
 	abandoned := newTestLog(t, 1)

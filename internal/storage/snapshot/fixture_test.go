@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type testLog struct {
 	configurationIndex uint64
 	// recoveryIndex is the first index with recoveryTerm, or 0.
 	recoveryIndex uint64
+	// elections has the first entry of each term that elect has begun.
+	elections []raft.Entry
 }
 
 func newMachine(t testing.TB) *state.Machine {
@@ -52,7 +55,31 @@ func (l *testLog) getEntry(index uint64) *raft.Entry {
 	if l.recoveryIndex != 0 && index >= l.recoveryIndex {
 		entry.Term = recoveryTerm
 	}
+	for _, first := range l.elections {
+		if index == first.Index {
+			entry.Type = first.Type
+		}
+		if index >= first.Index {
+			entry.Term = first.Term
+		}
+	}
 	return entry
+}
+
+// elect commits the first entry of term. Unless jumpRevision is 0, it is a recovery that skips to that revision.
+func (l *testLog) elect(term uint64, jumpRevision int64) {
+	applied := l.machine.Applied()
+	index, next := applied.Index+1, *applied.Configuration
+	if jumpRevision != 0 {
+		if next.RecoveryEntry.Index != 0 {
+			next.EarlierRecoveries = append(slices.Clip(next.EarlierRecoveries), next.RecoveryEntry)
+		}
+		next.RecoveryEntry = raft.RecoveryEntry{Index: index, Term: term, PreviousTerm: applied.Term}
+		next.RevisionJump = raft.RevisionJump{Index: index, ClockMicros: uint64(raft.RevisionClockEpoch + jumpRevision)}
+	}
+	l.entries = append(l.entries, raft.AppendConfiguration(nil, &next))
+	l.elections = append(l.elections, raft.Entry{Index: index, Term: term, Type: raft.EntryConfiguration})
+	l.advance(l.machine, index)
 }
 
 func (l *testLog) raiseClusterVersion(clusterVersion version.Cluster) {

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
-	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/testing/knownbug"
-	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The only response needs 48 s, and its bytes flow all the time.
@@ -41,22 +39,14 @@ func TestAppliedRevisionsAreNoGapAfterThousandsOfImports(t *testing.T) {
 	}
 }
 
-// The receiver cannot tell whether an unrecorded recovery abandoned the entries that it applied below cluster version 3.
-func TestImportAfterOldClusterVersionKeepsKeysAcrossLosslessRecovery(t *testing.T) {
+// Below cluster version 3, a checkpoint records an earlier cutover and an import across a recovery in the same field.
+func TestSecondImportAfterOldClusterVersionKeepsKeysAcrossLosslessRecovery(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 1600, "the import started again")
 	log, member := newTestLog(t, 1), newTestMember(t)
 	log.commitPuts(0, 40, 10)
-	member.follow(log, 10)
+	member.requireImportWithoutDiscard(log)
 	log.raiseClusterVersion(version.Cluster4)
-	log.recoveryIndex = log.getLastIndex() + 1
-	log.commitPuts(40, 50, 10)
-	member.receiver.config.GetRecoveries = func() raft.RecoveryList { return newRecoveryList(log) }
-	for member.receiver.BeginImport(log.getLastIndex()); member.receiver.GetPhase() != PhaseFinal; {
-		require.NoError(t, member.runStream(log))
-	}
-	require.NoError(t, member.runStream(log))
-	if member.receiver.IsImporting() {
-		t.Error("the import started again at its cutover")
-	}
+	log.elect(recoveryTerm, 1000)
+	member.requireImportWithoutDiscard(log)
 }

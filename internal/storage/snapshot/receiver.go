@@ -142,11 +142,11 @@ func (r *Receiver) applyResponse(now time.Duration, decoded receivedResponse) (i
 		r.isFinalDue = false
 		return true, fmt.Errorf("%w: %q", ErrRejected, decoded.body)
 	}
-	header, _, err := state.DecodeTransferHeader(record)
+	header, body, err := state.DecodeTransferHeader(record)
 	if err = cmp.Or(err, r.checkSourceTerm(header.GetSourceTerm()), r.checkSourceEntry(header.GetSourceEntry()), r.checkLogCompared(header)); err != nil {
 		return true, err
 	}
-	if hasDiscarded, err := r.discardAbandonedVersions(header); hasDiscarded || err != nil {
+	if hasDiscarded, err := r.discardAbandonedVersions(header, body); hasDiscarded || err != nil {
 		return true, err
 	}
 	if err := r.recordAncestry(header); err != nil {

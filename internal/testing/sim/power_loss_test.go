@@ -42,9 +42,9 @@ func TestRebootsBesideSlowVoterNeedNoOperator(t *testing.T) {
 	}
 }
 
-// Bug 1600: the election after a power loss skips terms, and abandons no entry.
+// Bugs 1600 and 1720: the election after a power loss skips terms, and abandons no entry.
 func TestImportAcrossPowerLossDiscardsNoKeys(t *testing.T) {
-	for _, trigger := range []string{"before the import", "during the import", "leader and importer"} {
+	for _, trigger := range []string{"before the import", "during the import", "leader and importer", "planned reboot"} {
 		for seed := uint64(1); seed <= 3; seed++ {
 			t.Run(fmt.Sprintf("%s/%d", trigger, seed), func(t *testing.T) {
 				configure := func(p *parameters) {
@@ -64,7 +64,9 @@ func TestImportAcrossPowerLossDiscardsNoKeys(t *testing.T) {
 					}
 					leader := s.findLeader().host
 					for _, h := range s.hosts[:3] {
-						if trigger != "leader and importer" || h == leader || h == importer {
+						if trigger == "planned reboot" {
+							h.injectCleanReboot()
+						} else if trigger != "leader and importer" || h == leader || h == importer {
 							h.injectPowerLoss()
 						}
 					}

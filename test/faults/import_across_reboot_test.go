@@ -1,0 +1,98 @@
+package faults
+
+import (
+	"regexp"
+	"strconv"
+	"testing"
+
+	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/test/harness"
+)
+
+const (
+	importedKeyCount   = 128
+	importedValueBytes = 128 << 10
+	storeBytes         = importedKeyCount * importedValueBytes
+)
+
+var receivedBytesPattern = regexp.MustCompile(`(?m)^etcd_network_peer_received_bytes_total\{.*\} (\S+)$`)
+
+// interruptImport erases replica, and pauses it once it has imported a quarter of the keys.
+func interruptImport(t *testing.T, cluster *harness.Cluster, replica *harness.Member) {
+	t.Helper()
+	fault := harness.Fault{Link: transport.LinkFault{BytesPerSecond: 4 << 20, Peers: []uint64{cluster.GetMemberID(replica)}}}
+	harness.RequireNoError(t, replica.Erase())
+	putRandomValues(t, cluster.NewClient(cluster.Members...), importedKeyCount, importedKeyCount, importedValueBytes)
+	for _, voter := range cluster.Members {
+		cluster.SetFault(voter, fault)
+	}
+	startWithoutWaiting(t, replica)
+	cluster.WaitForStatus(replica, "has imported some keys", func(status harness.Status) bool {
+		return status.CatchUp != "" && cluster.ReadMetric(replica, "steadykv_catch_up_transferred_bytes") >= storeBytes/4
+	})
+	harness.RequireNoError(t, replica.Pause())
+}
+
+// finishImport resumes replica, and requires the history of the voters.
+func finishImport(t *testing.T, cluster *harness.Cluster, replica *harness.Member) {
+	t.Helper()
+	harness.RequireNoError(t, replica.Resume())
+	cluster.WaitForMembers(replica)
+	var hashes [2]uint32
+	revision := putWatchedKey(t, cluster, 1, replica)[0]
+	for i, member := range []*harness.Member{replica, cluster.Members[0]} {
+		harness.WaitUntil(t, member.Name+" has hashed its history", func() bool {
+			response, err := cluster.NewClient(member).HashKV(harness.NewContext(t), member.ClientURL, revision)
+			if err == nil {
+				hashes[i] = response.Hash
+			}
+			return err == nil
+		})
+	}
+	if hashes[0] != hashes[1] {
+		t.Errorf("the history of the replica has hash %d, expected %d", hashes[0], hashes[1])
+	}
+}
+
+// Bug 1700: quick reboots take the term ahead of the clock, so the rollback gets a lower one.
+func TestImportAcrossRollbackToLowerTermHasVotersHistory(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 1)
+	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 1, nil))
+	voter, replica := cluster.Members[0], cluster.Replicas[0]
+	killMembers(voter)
+	cluster.CopyData(voter)
+	for range 20 {
+		killMembers(voter)
+		startAfterReboot(t, cluster, voter)
+		cluster.WaitForMembers(voter)
+	}
+	interruptImport(t, cluster, replica)
+	killMembers(voter)
+	cluster.RollBackData(voter)
+	startAfterReboot(t, cluster, voter)
+	putRandomValues(t, cluster.NewClient(voter), importedKeyCount, importedKeyCount, 16<<10)
+	finishImport(t, cluster, replica)
+}
+
+// Bug 1720: the leader hands off before the reboot.
+func TestImportAcrossPlannedRebootRepeatsNoKeys(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 3)
+	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 1, nil))
+	replica, leader := cluster.Replicas[0], cluster.WaitForLeader()
+	interruptImport(t, cluster, replica)
+	for _, voter := range append([]*harness.Member{leader}, cluster.ListOthers(leader)...) {
+		harness.RequireNoError(t, voter.Terminate(harness.Timeout))
+	}
+	startAfterReboot(t, cluster, cluster.Members...)
+	cluster.WaitForMembers(cluster.Members...)
+	finishImport(t, cluster, replica)
+	var receivedBytes float64
+	for _, match := range receivedBytesPattern.FindAllSubmatch(cluster.GetHTTP(replica, "/metrics"), -1) {
+		value, err := strconv.ParseFloat(string(match[1]), 64)
+		harness.RequireNoError(t, err)
+		receivedBytes += value
+	}
+	if receivedBytes < storeBytes || receivedBytes >= 2*storeBytes {
+		t.Errorf("the replica has received %.0f bytes, expected about %d", receivedBytes, storeBytes)
+	}
+}
