@@ -1,4 +1,4 @@
-# Bug 1562: with a proxy and members as endpoints, the package fails writes with `Unimplemented` (fixed)
+# Bug 1562: with a proxy and members as endpoints, the package fails writes with `Unimplemented` (fixed, with a second symptom that is partly open)
 
 **Found by** a model tester, on real processes.
 
@@ -13,6 +13,37 @@ The client uses one kind at a time. It takes members if one answers at its start
 
 **Cost.** One more small call for each connection, and no round trip. A client that has used a member and then reaches only the proxy fails its reads too, where only its writes failed before.
 
-**What remains.** As between two proxies, nothing orders a write that was canceled at a failed proxy before the writes at the next endpoint. Its deadline still ends it.
-
 **Tests.** `failover_test.TestClientOfAProxyAndMembersFailsNoWrite` fails without the fix. `hedging.TestProxiesAndMembersAreNeverMixed` has the transitions.
+
+## A canceled write overtakes one at the next endpoint
+
+**Found by** the model developer of the fix above, by reading. Another one showed it on real processes.
+
+**Symptom.** A proxy's link to its member delayed a put. The client canceled it, the proxy was killed, and the client wrote the key through another proxy or at the member. The delayed put then overwrote that value, in each of the three tests below.
+
+**Cause.** A proxy's fence orders only the writes of that proxy. Nothing in the two writes showed that they had one client.
+
+**Fix, for the Go package with several given URLs.** It opens a session through the proxy, and names each write's request ID in a header field. The proxy uses that ID with its own fence, so its own order is unchanged.
+After a write without a known outcome, the next one first retires that ID at any endpoint. From then on the abandoned write either has been applied or never will be. Members and the log are unchanged.
+
+| Rejected | Reason |
+|---|---|
+| Wait for the abandoned write's deadline | It may have none, and each failure of a proxy would stop writes for that long. A delayed request still looks new. |
+| Close the failed proxy's sessions | A proxy that is only cut off from the client opens another, and repeats the write. |
+| Pass the client's fence on instead of the proxy's | The proxy's order across connections would end. |
+| Two fences in one command | It changes the log's format, and a write that is repeated under a new ID could be applied twice. |
+| Let the proxy serve `Open` under its own name | Clients of 0.5.0 would take it for a member. |
+| Retire in the background (built first) | Without a quorum, a write with `WithRequireLeader` would wait for that retirement until its deadline, instead of failing with `no leader`. |
+
+**Cost.** Such a client has a session of its own, so its first write takes one more commit. Each write has a header field of 56 characters. After a timeout or cancellation, the client's next writes wait for a read and a commit.
+The effect on throughput was not measured. A client with one URL, of members or of etcd is unchanged, except for one more rejected call every 5 s with etcd.
+
+**What remains.**
+
+- Any other client. Its two writes have the bytes of two clients' writes, of which the first still waits and must be applied. The cancellation has reached at most a proxy that has failed. So the cluster could refuse the first
+  only by refusing every write that another one has overtaken, and it would then commit one write in a round trip. This is the limit of [bug 747](bug-747-timed-out-write-is-appended-late.md).
+- The package's changes of users and alarms, which have no request IDs, and its writes at a proxy of 0.5.0, which ignores them.
+- The package behind one URL that leads to several proxies. It cannot tell that from one proxy. The same fix would work there, but every client of a single proxy would pay its cost.
+
+**Tests.** `failover_test.TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember` fail without the fix.
+`TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` is expected to fail. The other tests of `proxy_order_test.go` cover frequent cancellations, a lost quorum, a recovery and a proxy of 0.5.0.

@@ -13,6 +13,7 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/client/upstream"
 	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
@@ -110,6 +111,25 @@ func (c *call) serveUnary() error {
 	return err
 }
 
+// openClientSession serves requestid.ClientOpenMethod. Its caller may not close the sessions of a proxy.
+func (c *call) openClientSession() error {
+	request, err := c.receiveRequest()
+	if err != nil {
+		return err
+	}
+	defer request.Free()
+	reader := wire.NewReader(request.ReadOnlyData())
+	if open := requestid.ReadOpenRequest(reader); reader.Finish() != nil || open.Proxy.ID != 0 {
+		return requestid.ErrMalformedRequest
+	}
+	response, err := c.callCluster(requestid.OpenMethod, request.ReadOnlyData())
+	if err != nil {
+		return err
+	}
+	defer response.Release()
+	return c.SendResponse(response.Data, nil)
+}
+
 // callCluster makes a unary call with the caller's credentials.
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
 	if frontend := c.service.frontend; frontend != nil && !serving.IsRepeatable(fullMethodName) {
@@ -118,10 +138,14 @@ func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer,
 			return nil, err
 		}
 	}
+	clientID, err := requestid.ParseID(grpcserver.GetMetadata(c.Context()).Get(requestid.ClientIDKey))
+	if err != nil {
+		return nil, err
+	}
 	metadata := c.GetMetadata()
 	metadata.RejectedCount = c.takeRejectedCount()
 	return c.cluster.CallForClient(c.Context(), upstream.Request{
-		Method: fullMethodName, Metadata: metadata, Body: request, IsLight: c.account.IsLight(), ReserveResponse: c.ReserveResponse,
+		Method: fullMethodName, Metadata: metadata, Body: request, ClientID: clientID, IsLight: c.account.IsLight(), ReserveResponse: c.ReserveResponse,
 		Priority: &c.priority, OnAbandon: func(abandon func()) { grpcserver.CallOnEnd(c.callerCtx, abandon) },
 	})
 }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"path"
 	"runtime"
 	"sync/atomic"
 
@@ -19,6 +20,7 @@ import (
 	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/client/upstream"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/rpc/frontend"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
@@ -108,6 +110,8 @@ func newService(settings *config.Config, limits admission.Limits, descriptors *a
 			s.addMethod(description.ServiceName, stream, class, streamHandlers[stream.StreamName])
 		}
 	}
+	s.addMethod(requestid.ServiceName, grpc.StreamDesc{StreamName: path.Base(requestid.ClientOpenMethod)}, admission.CallWorking, (*call).openClientSession)
+	s.addMethod(requestid.ServiceName, grpc.StreamDesc{StreamName: path.Base(requestid.RetireMethod)}, admission.CallWorking, (*call).serveUnary)
 	return s
 }
 

@@ -52,7 +52,7 @@ func NewClient(config clientv3.Config, zone string) (*clientv3.Client, *upstream
 	closed, markClosed := context.WithCancel(context.Background())
 	t := &transport{closed: closed, usesTLS: usesTLS, getLockService: sync.OnceValues(newLockService), lockCalls: newLockCalls()}
 	t.login.initialize(&config)
-	settings.Zone = zone
+	settings.Zone, settings.OrdersProxies = zone, true
 	settings.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, nil))
 	settings.GetEndpoints = t.newEndpointReader(config.Endpoints)
 	if t.cluster, err = upstream.New(settings); err != nil {

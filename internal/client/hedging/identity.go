@@ -42,6 +42,9 @@ func (m *Member) GetIdentity() Identity { return m.identity }
 // HasUniqueID reports whether no other cluster has the result of GetClusterID.
 func (p *Policy) HasUniqueID() bool { return p.hasUniqueID }
 
+// HasRequestIDs reports whether the calls go to servers with sessions, and so not to proxies or etcd.
+func (p *Policy) HasRequestIDs() bool { return p.hasRequestIDs }
+
 // GetClusterID returns the ID of the cluster of all members, or 0 before the first.
 func (p *Policy) GetClusterID() uint64 { return p.clusterID }
 

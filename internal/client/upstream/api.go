@@ -42,6 +42,8 @@ type Config struct {
 	WaitsForMember bool
 	// PresumesRestore takes any other cluster that cannot report its origin, such as etcd, for a restored one, whatever its revision.
 	PresumesRestore bool
+	// OrdersProxies keeps a write that was abandoned at one proxy from following a write at another given endpoint.
+	OrdersProxies bool
 	// Dial replaces net.Dialer, unless it is nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// RefreshInterval is the mean period of reading the membership and checking idle connections. 0 means 90 s.
@@ -84,6 +86,8 @@ type Request struct {
 	Metadata Metadata
 	// Body is the encoded request. It is not used after Call has returned.
 	Body []byte
+	// ClientID, unless it is the zero value, is that of requestid.ClientIDKey. It is the ID of a write that can have one.
+	ClientID requestid.ID
 	// IsLight is hedging.Call.IsLight.
 	IsLight bool
 	// OnAbandon, if not nil, runs before a write is sent. Its argument keeps that write from taking effect after any that

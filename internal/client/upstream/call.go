@@ -28,8 +28,8 @@ const (
 	defaultTimeout = 10 * time.Second
 	// maxTokenBytes keeps one caller's headers from ending a connection that all share.
 	maxTokenBytes = grpcwire.MaxHeaderListBytes / 2
-	// fenceFieldIndex is that of requestid.FenceKey in the result of newHeader.
-	fenceFieldIndex = 5
+	// These are the indexes of requestid.FenceKey and requestid.ClientIDKey in the result of newHeader.
+	fenceFieldIndex, clientIDFieldIndex = 5, 8
 )
 
 var errResponseCount = fmt.Errorf("%w: a unary call succeeded without exactly one response", grpcclient.ErrLost)
@@ -89,6 +89,7 @@ func newHeader(ctx context.Context, method string, caller Metadata, proxyValue s
 		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
 		fenceFieldIndex: {Name: requestid.FenceKey},
 		{Name: requestid.ClientAddressKey, Value: caller.ClientAddress}, {Name: requestid.RejectedCountKey, Value: rejectedValue},
+		clientIDFieldIndex: {Name: requestid.ClientIDKey},
 	}}
 }
 
@@ -224,10 +225,7 @@ func (x *execution) retireAfterDenial(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	request := Request{Method: requestid.RetireMethod, Body: requestid.AppendID(nil, x.id)}
-	response, _, err := x.cluster.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
-	response.Release()
-	x.isRetired, x.hasTriedRetirement = err == nil, true
+	x.isRetired, x.hasTriedRetirement = x.cluster.retireID(ctx, x.id, false) == nil, true
 }
 
 // sendCopy returns false if ctx has ended.
@@ -245,6 +243,9 @@ func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue strin
 	}
 	header := newHeader(ctx, x.Method, x.Metadata, proxyValue, step.LateAfter)
 	header.Metadata[fenceFieldIndex].Value = fence.Format()
+	if x.kind == hedging.KindOnce && x.ClientID != (requestid.ID{}) {
+		header.Metadata[clientIDFieldIndex].Value = x.ClientID.Format()
+	}
 	x.copies[step.CopyIndex].member = step.Target
 	x.copies[step.CopyIndex].stream = target.StartCall(header, preamble, x.Body, x.changed)
 	return true

@@ -54,6 +54,8 @@ func classifyRequest(method string, body []byte) hedging.Kind {
 		return hedging.KindRead
 	case identifiedMethods[method] != "":
 		return hedging.KindWrite
+	case method == requestid.OpenMethod, method == requestid.RetireMethod:
+		return hedging.KindOpen
 	}
 	return readKinds[method]
 }

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -28,7 +29,7 @@ const (
 // sessions is the state of a Cluster's request IDs.
 type sessions struct {
 	slots hedging.Slots
-	// opened is closed when the current attempt to open a session ends. It is nil without one.
+	// opened is closed when the current attempt to open a session, or to retire abandonedIDs, ends. It is nil without one.
 	opened       chan struct{}
 	waitingCount int
 	// unsupportedTime is when the cluster last rejected to open a session, or zero.
@@ -36,6 +37,8 @@ type sessions struct {
 	openedCount     uint64
 	// isDraining is set by BeginDrain.
 	isDraining bool
+	// abandonedIDs are those of the writes that have no known outcome at a proxy. No write starts meanwhile, which bounds them.
+	abandonedIDs []requestid.ID
 }
 
 // BeginDrain precedes the release of a proxy's client URLs. Its successor closes only the sessions that exist at its first write, and
@@ -56,7 +59,7 @@ func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind)
 		request.OnAbandon(op.fenced.Abandon)
 	}
 	for range maxIDsPerWrite {
-		id, fenceSession, err := c.acquireID(ctx, request.Metadata)
+		id, fenceSession, isBehindProxy, err := c.acquireID(ctx, request.Metadata)
 		if errors.Is(err, errors.ErrUnsupported) {
 			response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOnce})
 			return response, err
@@ -64,14 +67,27 @@ func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind)
 			return nil, err
 		}
 		op.fenceSession = fenceSession
+		if isBehindProxy {
+			op.Method, op.id = request.Method, requestid.ID{}
+			response, isRejected, err := c.writeThroughProxy(ctx, op, id)
+			if c.releaseID(id, fenceSession, err) && isRejected {
+				continue
+			}
+			return response, err
+		}
 		if kind == hedging.KindWrite {
-			op.Method, op.id = identifiedMethods[request.Method], id
+			op.Method, op.id = identifiedMethods[request.Method], cmp.Or(request.ClientID, id)
 		}
 		response, decision, err := c.execute(ctx, op)
 		if err == nil || decision == hedging.DecisionRejected {
 			op.fenced.Finish()
 		} else {
 			op.fenced.Abandon()
+		}
+		if request.ClientID != (requestid.ID{}) && errors.Is(err, requestid.ErrUnknownSession) {
+			// That is the session of request.ClientID.
+			c.releaseID(id, fenceSession, nil)
+			return nil, err
 		}
 		isSessionLost := c.releaseID(id, fenceSession, err)
 		if isSessionLost && decision == hedging.DecisionRejected {
@@ -111,24 +127,29 @@ func (c *Cluster) releaseID(id requestid.ID, fenceSession requestid.Session, err
 	return true
 }
 
-// acquireID returns errors.ErrUnsupported if the cluster has no request IDs. A caller that finds
+// acquireID first retires the abandoned IDs. It returns errors.ErrUnsupported if the cluster has no request IDs. A caller that finds
 // no free slot opens a session with its own token. If it fails, the next one tries with its own.
-func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.ID, fenceSession requestid.Session, _ error) {
+func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.ID, fenceSession requestid.Session, isBehindProxy bool, _ error) {
 	s := &c.sessions
 	var timeout <-chan time.Time
 	c.mutex.Lock()
 	defer c.unlock()
 	for {
-		id, isFree := s.slots.Acquire()
+		id, isFree := requestid.ID{}, false
+		if len(s.abandonedIDs) == 0 {
+			id, isFree = s.slots.Acquire()
+		}
 		var err error
 		switch opened := s.opened; {
 		case isFree:
-			return id, s.slots.GetFenceSession(), nil
+			return id, s.slots.GetFenceSession(), c.config.OrdersProxies && !c.policy.HasRequestIDs(), nil
 		case !s.unsupportedTime.IsZero() && (opened != nil || time.Since(s.unsupportedTime) < supportCheckInterval):
-			return id, fenceSession, errors.ErrUnsupported
+			return id, fenceSession, false, errors.ErrUnsupported
 		case s.isFenceDenied() && s.openedCount > 0 && s.unsupportedTime.IsZero():
 			// Otherwise openSession first finds out whether the cluster has sessions.
 			err = apierror.ErrRedirect
+		case opened == nil && len(s.abandonedIDs) > 0:
+			err = c.retireAbandonedIDs(ctx, caller)
 		case opened == nil:
 			err = c.openSession(ctx, caller)
 		default:
@@ -148,7 +169,7 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 			s.waitingCount--
 		}
 		if err != nil {
-			return id, fenceSession, err
+			return id, fenceSession, false, err
 		}
 	}
 }
@@ -184,6 +205,7 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	}
 	open.Proxy = requestid.Proxy{ID: c.config.ProxyID, IsNewProcess: s.openedCount == 0}
 	s.opened = make(chan struct{})
+	mayChangeProxy := c.config.OrdersProxies && c.policy.HasSeveralGivenURLs()
 	c.unlock()
 	// Each copy opens a session of its own. An unused one is the first to be evicted.
 	request := Request{Method: requestid.OpenMethod, Metadata: caller, Body: requestid.AppendOpenRequest(nil, open)}
@@ -191,6 +213,10 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	if errors.Is(err, requestid.ErrMalformedRequest) {
 		open.Proxy = requestid.Proxy{}
 		request.Body = requestid.AppendOpenRequest(nil, open)
+		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	}
+	if mayChangeProxy && status.Code(err) == codes.Unimplemented {
+		request.Method = requestid.ClientOpenMethod
 		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
 	}
 	defer response.Release()

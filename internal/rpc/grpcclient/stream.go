@@ -28,7 +28,7 @@ type Header struct {
 	// Method is the full name of the method.
 	Method string
 	// Metadata is the custom fields, of which those without a value are omitted.
-	Metadata [8]hpack.HeaderField
+	Metadata [9]hpack.HeaderField
 	// Deadline is told to the server unless it is zero. It does not end the stream.
 	Deadline time.Time
 }

@@ -1,0 +1,202 @@
+package failover_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+
+	"steadykv.example/steadykv/failover"
+	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
+	"steadykv.example/steadykv/test/harness"
+)
+
+const delayedValue = "the canceled value"
+
+// delayingLink forwards connections to a member. It holds the data that contains delayedValue until release is closed, and drops all that follows it.
+type delayingLink struct {
+	url     string
+	release chan struct{}
+	onHold  func()
+}
+
+func startDelayingLink(t *testing.T, member *harness.Member, onHold func()) *delayingLink {
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	link := &delayingLink{url: "http://" + listener.Addr().String(), release: make(chan struct{}), onHold: onHold}
+	go func() {
+		for source, err := listener.Accept(); err == nil; source, err = listener.Accept() {
+			go link.forwardConnection(t.Context(), source, getAddress(member.ClientURL))
+		}
+	}()
+	return link
+}
+
+func (l *delayingLink) forwardConnection(ctx context.Context, source net.Conn, address string) {
+	defer source.Close()
+	target, err := net.Dial("tcp", address)
+	if err != nil {
+		return
+	}
+	defer target.Close()
+	go func() { _, _ = io.Copy(source, target) }()
+	for buffer := make([]byte, 64<<10); err == nil; {
+		var byteCount int
+		byteCount, err = source.Read(buffer)
+		if bytes.Contains(buffer[:byteCount], []byte(delayedValue)) {
+			l.onHold()
+			select {
+			case <-l.release:
+				_, _ = target.Write(buffer[:byteCount])
+			case <-ctx.Done():
+			}
+			<-ctx.Done()
+			return
+		}
+		_, _ = target.Write(buffer[:byteCount]) // After a failure, the proxy's calls on source time out.
+	}
+}
+
+// checkOrderAfterProxyFailure cancels a put while the link behind its proxy holds it, kills that proxy, and writes at the other endpoint.
+func checkOrderAfterProxyFailure(t *testing.T, usesSecondProxy bool, connect func(clientv3.Config) (*clientv3.Client, error)) {
+	// The advertised URL leads to the link too, so the first proxy has no way around it.
+	cluster := harness.NewCluster(t, harness.Options{})
+	member, ctx := cluster.Members[0], harness.NewContext(t)
+	canceledCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	link := startDelayingLink(t, member, cancel)
+	member.Arguments = append(member.Arguments, "--advertise-client-urls="+link.url)
+	cluster.StartMembers(member)
+	first, second := require.Value(cluster.Cluster.NewProxy([]string{link.url})), member
+	cluster.StartMembers(first)
+	if usesSecondProxy {
+		second = cluster.StartProxy()
+	}
+	router := &dialRouter{routes: map[string]string{getAddress(second.ClientURL): ""}}
+	client := require.Value(connect(clientv3.Config{
+		Endpoints: []string{first.ClientURL, second.ClientURL}, DialOptions: []grpc.DialOption{grpc.WithContextDialer(router.dial)}, Logger: zap.NewNop(),
+	}))
+	defer client.Close()
+	require.Value(client.Put(ctx, "key", "first"))
+	if _, err := client.Put(canceledCtx, "key", delayedValue); err == nil {
+		t.Fatal("a put has succeeded without reaching the member")
+	}
+	first.Kill()
+	router.setRoutes(nil)
+	harness.WaitUntil(t, "a later put succeeds", func() bool { return discardValue(client.Put(ctx, "key", "later")) == nil })
+
+	// Whether it takes effect or not, the held put is a log entry.
+	lastIndex := require.Value(cluster.GetStatus(member)).RaftAppliedIndex
+	close(link.release)
+	harness.WaitUntil(t, "the held put is in the log", func() bool { return require.Value(cluster.GetStatus(member)).RaftAppliedIndex > lastIndex })
+	if value := string(require.Value(client.Get(ctx, "key")).Kvs[0].Value); value != "later" {
+		t.Errorf("the key has %q: the canceled put was applied after a later one", value)
+	}
+}
+
+func connectWithPackage(config clientv3.Config) (*clientv3.Client, error) {
+	return failover.New(config)
+}
+
+func TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy(t *testing.T) {
+	t.Parallel()
+	checkOrderAfterProxyFailure(t, true, connectWithPackage)
+}
+
+func TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember(t *testing.T) {
+	t.Parallel()
+	checkOrderAfterProxyFailure(t, false, connectWithPackage)
+}
+
+func TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1562, "the canceled put was applied after a later one")
+	checkOrderAfterProxyFailure(t, true, clientv3.New)
+}
+
+// putAfterCancellation ends a put at a stage that depends on round. The put that follows must succeed, and stay.
+func putAfterCancellation(t *testing.T, client *clientv3.Client, key string, round int) {
+	ctx := harness.NewContext(t)
+	shortCtx, cancel := context.WithTimeout(ctx, time.Duration(round)*50*time.Microsecond)
+	defer cancel()
+	_, _ = client.Put(shortCtx, key, "canceled")
+	_, err := client.Put(ctx, key, "later")
+	if response, getErr := client.Get(ctx, key); err != nil || getErr != nil || string(response.Kvs[0].Value) != "later" {
+		t.Errorf("round %d: the put has the error %v, and the read has returned %v, %v", round, err, response, getErr)
+	}
+}
+
+func TestCancellationsBehindTwoProxiesKeepTheOrderAndFailNoOtherWrite(t *testing.T) {
+	cluster := startCluster(t, harness.Options{MemberCount: 3})
+	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{cluster.StartProxy().ClientURL, cluster.StartProxy().ClientURL}})
+	var callers sync.WaitGroup
+	for _, key := range []string{"a", "b", "c", "d"} {
+		callers.Go(func() {
+			for round := range 50 {
+				putAfterCancellation(t, client, key, round)
+			}
+		})
+	}
+	callers.Wait()
+}
+
+// A proxy of release 0.5.0 opens no session for a client, and ignores its IDs.
+func TestClientOfProxiesOfTwoReleasesWritesThroughEach(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	proxies := []*harness.Member{cluster.NewProxy(), cluster.NewProxy()}
+	proxies[1].Binary = harness.LatestRelease.Build(t)
+	cluster.StartMembers(proxies...)
+	client := newClient(t, cluster, clientv3.Config{Endpoints: harness.ListEndpoints(proxies)})
+	for _, stopped := range slices.Concat(proxies, proxies) {
+		harness.RequireNoError(t, stopped.Terminate(harness.Timeout))
+		for round := range 20 {
+			putAfterCancellation(t, client, "key", round)
+		}
+		cluster.StartMembers(stopped)
+	}
+}
+
+// The proxies stay connected, so the client learns of the new cluster only from the rejection of its session.
+func TestClientOfTwoProxiesWritesAfterARecovery(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	member := cluster.Members[0]
+	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{cluster.StartProxy().ClientURL, cluster.StartProxy().ClientURL}})
+	clusterID := require.Value(client.Put(harness.NewContext(t), "key", "")).Header.ClusterId
+	harness.RequireNoError(t, member.Terminate(harness.Timeout))
+	member.Arguments = append(member.Arguments, "--force-new-cluster")
+	cluster.StartMembers(member)
+	if response := require.Value(client.Put(harness.NewContext(t), "key", "", clientv3.WithPrevKV())); response.Header.ClusterId == clusterID || response.PrevKv.Version != 1 {
+		t.Errorf("the response is %v, expected another cluster than %d, and the previous version 1", response, clusterID)
+	}
+}
+
+func TestClientOfTwoProxiesReportsNoLeaderAfterAnAbandonedPut(t *testing.T) {
+	cluster := startCluster(t, harness.Options{MemberCount: 3})
+	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{cluster.StartProxy().ClientURL, cluster.StartProxy().ClientURL}})
+	ctx := harness.NewContext(t)
+	require.Value(client.Put(ctx, "key", ""))
+	for _, member := range cluster.Members[1:] {
+		member.Kill()
+	}
+	shortCtx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	if _, err := client.Put(shortCtx, "key", "abandoned"); err == nil {
+		t.Fatal("a put has succeeded without a quorum")
+	}
+	harness.WaitUntil(t, "a put fails with no leader", func() bool {
+		return errors.Is(discardValue(client.Put(clientv3.WithRequireLeader(ctx), "key", "")), rpctypes.ErrNoLeader)
+	})
+	cluster.StartMembers(cluster.Members[1:]...)
+	harness.WaitUntil(t, "a put succeeds", func() bool { return discardValue(client.Put(ctx, "key", "later")) == nil })
+}
