@@ -238,11 +238,7 @@ func (f *Frontend) acceptConnections(listener net.Listener, owner *listener) {
 		budget, evictor = f.config.Descriptors.Monitoring, f.metricsEvictor
 	}
 	for pacer := (connectionPacer{yield: processors.YieldToNetwork}); ; {
-		// handshakeSlots paces TLS clients. Accepting them at once keeps the kernel's backlog
-		// from overflowing, which would leave them to exponential retransmission timeouts.
-		if owner.tls == nil {
-			pacer.waitForTurn()
-		}
+		pacer.waitForTurn()
 		if owner.kind != PortMetrics {
 			f.waitForPriorityGate()
 		}

@@ -58,13 +58,14 @@ type handshakeSlots struct {
 	begun, unbegun []*handshake
 }
 
-// newHandshakeSlots leaves one processor to other work, or half of them during congestion.
+// newHandshakeSlots leaves one of three or more processors to other work, or half of them during congestion.
 func newHandshakeSlots(isCongested func() bool) *handshakeSlots {
 	return &handshakeSlots{yield: processors.YieldToNetwork, countSlots: func() int {
+		processorCount := runtime.GOMAXPROCS(0)
 		if isCongested() {
-			return max(runtime.GOMAXPROCS(0)/2, 1)
+			return max(processorCount/2, 1)
 		}
-		return max(runtime.GOMAXPROCS(0)-1, 1)
+		return max(processorCount-1, min(processorCount, 2))
 	}}
 }
 

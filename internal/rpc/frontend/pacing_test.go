@@ -73,7 +73,7 @@ func TestHandshakesTakeIdleTimeAndAQuarterOfBusyTime(t *testing.T) {
 
 func TestHandshakesLeaveProcessorsToOtherWork(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, c := range []struct{ processorCount, expected, expectedInCongestion int }{{1, 1, 1}, {3, 2, 1}, {8, 7, 4}} {
+	for _, c := range []struct{ processorCount, expected, expectedInCongestion int }{{1, 1, 1}, {2, 2, 1}, {3, 2, 1}, {8, 7, 4}} {
 		runtime.GOMAXPROCS(c.processorCount)
 		count, countInCongestion := newHandshakeSlots(newFixedCongestion(false)).countSlots(), newHandshakeSlots(newFixedCongestion(true)).countSlots()
 		if count != c.expected || countInCongestion != c.expectedInCongestion {
