@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/url"
 	"sync"
 	"time"
@@ -22,18 +23,29 @@ const (
 // fetchAllConnectionCounts keeps the counts of the serving peers' clients current until ctx ends.
 func (s *Server) fetchAllConnectionCounts(ctx context.Context) {
 	connectionCounts := s.frontend.GetConnectionCounts()
-	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceConnectionCounts, connectionCounts.RespondToRequest)
+	callPeer, err := s.member.StartPeerService(ctx, transport.ServiceConnectionCounts, s.respondToCountsRequest)
 	if err != nil {
 		return
 	}
+	s.callCountsPeer.Store(&callPeer)
 	retainMembers := func() bool {
 		ids, _ := s.listMemberEndpoints()
 		connectionCounts.RetainPeers(ids)
 		return true
 	}
-	s.pollPeers(ctx, s.member.ListServingPeers, nil, retainMembers, func(id uint64) error {
-		return connectionCounts.UpdatePeer(id, func(request []byte) ([]byte, error) { return callPeer(ctx, id, request) })
-	})
+	s.pollPeers(ctx, s.member.ListServingPeers, nil, retainMembers, func(id uint64) error { return s.fetchConnectionCounts(ctx, id) })
+}
+
+func (s *Server) fetchConnectionCounts(ctx context.Context, id uint64) error {
+	return s.frontend.GetConnectionCounts().UpdatePeer(id, func(request []byte) ([]byte, error) { return s.sendCountsRequest(ctx, id, request) })
+}
+
+func (s *Server) sendCountsRequest(ctx context.Context, id uint64, request []byte) ([]byte, error) {
+	callPeer := s.callCountsPeer.Load()
+	if callPeer == nil {
+		return nil, errors.New("the exchange of connection counts has not started")
+	}
+	return (*callPeer)(ctx, id, request)
 }
 
 // pollPeers calls fetch for each of listPeers in each round that beginRound accepts, until ctx ends.

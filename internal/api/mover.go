@@ -19,6 +19,10 @@ const (
 	starvedSelectionInterval = 400 * time.Millisecond
 	// stopMoveShare is the share of a stop's timeout within which all connections get their GOAWAY.
 	stopMoveShare = 0.75
+	// A stop moves its clients within stopMoveDuration, so that their handshakes and watches add the same share to the load of a
+	// fleet of any size. Their return has the same pace. No fleet needs a rate below minStopMoveRate.
+	stopMoveDuration = 5500 * time.Millisecond
+	minStopMoveRate  = 400
 )
 
 // moveQueue holds the streams that wait for their move.
@@ -172,17 +176,23 @@ func (c *call) isMovableWatch(now time.Time) bool {
 	return c.isWatch() && c.connection != nil && serving.IsClientV3(c.ctx) && c.connection.HasAlternative() && !c.getRetryTracker().isSingleEndpoint(now) && !c.isPinned()
 }
 
-// drainAllConnections drains the gRPC connections and ends their streams, at
-// routing.ClusterMoveRate, or faster if the deadline of ctx requires it.
-func (s *Server) drainAllConnections(ctx context.Context) {
-	rate := float64(routing.ClusterMoveRate)
+// computeStopMoveRate moves connectionCount within stopMoveDuration, or sooner if the deadline of ctx requires it.
+func computeStopMoveRate(ctx context.Context, connectionCount int) float64 {
+	duration := stopMoveDuration
 	if deadline, ok := ctx.Deadline(); ok {
-		rate = max(rate, float64(s.frontend.CountConnections())/(stopMoveShare*max(time.Until(deadline), frontend.SampleInterval).Seconds()))
+		duration = min(duration, time.Duration(stopMoveShare*float64(max(time.Until(deadline), frontend.SampleInterval))))
 	}
-	drained := make(chan struct{})
+	return max(minStopMoveRate, float64(connectionCount)/duration.Seconds())
+}
+
+// drainAllConnections drains the gRPC connections and ends their streams. The clients that cannot move are served until the others have.
+func (s *Server) drainAllConnections(ctx context.Context) {
+	movable, drained := s.frontend.ListMovableConnections(), make(chan struct{})
 	go func() {
 		defer close(drained)
-		s.frontend.DrainAll(ctx, rate)
+		s.frontend.DrainForStop(ctx, movable, computeStopMoveRate(ctx, len(movable)))
+		// The others cannot reconnect before the restart, so the first of them should not wait long for the last.
+		s.frontend.DrainAll(ctx, max(routing.ClusterMoveRate, computeStopMoveRate(ctx, s.frontend.CountConnections())))
 	}()
 	for {
 		select {

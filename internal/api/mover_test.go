@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -76,5 +77,18 @@ func TestWatchStreamsDepartBeforeKeepAliveStreams(t *testing.T) {
 		if isWatch := m.departures.streams[index].isWatch(); isWatch != (index < watchCount) {
 			t.Errorf("index=%d: isWatch=%t, expected the watch streams first", index, isWatch)
 		}
+	}
+}
+
+func TestStopMovesTheSameShareOfAnyFleetPerSecond(t *testing.T) {
+	for connectionCount, expectedRate := range map[int]float64{10: minStopMoveRate, 5500: 1000, 22_000: 4000} {
+		if rate := computeStopMoveRate(context.Background(), connectionCount); rate != expectedRate {
+			t.Errorf("connectionCount=%d gives rate=%v, expected %v", connectionCount, rate, expectedRate)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if rate := computeStopMoveRate(ctx, 5500); rate <= 5500 {
+		t.Errorf("rate=%v misses the deadline", rate)
 	}
 }

@@ -22,15 +22,16 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 			s.member.ResetRouting(request.URL.Query().Has("disable"))
 		})
 	}
-	// The names are etcd's, except "disk", "not_drained" and "history".
+	// The names are etcd's, except "disk", "not_drained", "history" and "clients".
 	isAlive := serving.ProbeCheck{Name: "serializable_read", Run: s.checkAlive}
 	serving.RegisterProbe(mux, "/livez", []serving.ProbeCheck{isAlive})
 	serving.RegisterProbe(mux, "/readyz", []serving.ProbeCheck{
 		{Name: "disk", Run: func(context.Context) error { return s.member.CheckDisk() }},
 		{Name: "data_corruption", Run: s.checkCorruption}, isAlive, {Name: "linearizable_read", Run: s.checkServing},
 		{Name: "non_learner", Run: s.checkVoter, IsExcluded: s.isPermanentLearner}, {Name: "not_drained", Run: s.checkDrain},
-		// This check comes last, because an empty member has complete history until its import starts.
+		// This check follows the read, because an empty member has complete history until its import starts.
 		{Name: "history", Run: func(context.Context) error { return s.reader.CheckHistory() }},
+		{Name: "clients", Run: s.CheckClientsReturned},
 	})
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {
 		serving.WriteHealth(writer, s.findHealthProblem(request))

@@ -66,8 +66,9 @@ type Server struct {
 	counters      serverCounters
 	sampler       *load.Sampler
 	requestLogs   *requestLogs
-	// callLoadPeer is nil until the member belongs to a cluster.
-	callLoadPeer atomic.Pointer[member.PeerCall]
+	// callLoadPeer and callCountsPeer are nil until the member belongs to a cluster.
+	callLoadPeer, callCountsPeer atomic.Pointer[member.PeerCall]
+	clientReturn                 clientReturn
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        *overloadGuard

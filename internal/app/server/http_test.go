@@ -39,7 +39,7 @@ func TestEndpointsAnswerWhileTheClusterForms(t *testing.T) {
 	}
 	startMembers(members[1:])
 	m.waitReady()
-	m.assertResponse(http.MethodGet, "/readyz?verbose", "", 200, "[+]data_corruption ok\n[+]serializable_read ok\n[+]linearizable_read ok\n[+]non_learner ok\n[+]not_drained ok\n[+]history ok\nok")
+	m.assertResponse(http.MethodGet, "/readyz?verbose", "", 200, "[+]data_corruption ok\n[+]serializable_read ok\n[+]linearizable_read ok\n[+]non_learner ok\n[+]not_drained ok\n[+]history ok\n[+]clients ok\nok")
 	waitUntil(t, "the cluster version has risen", func() bool { return m.getStatus().ClusterVersion == version.MaxCluster })
 	m.assertResponse(http.MethodGet, "/version", "", 200,
 		`{"etcdserver":"3.7.4","etcdcluster":"3.7.0","storage":"3.7.0","steadykv":"`+version.Release+`","steadykv_cluster":"5"}`)

@@ -213,7 +213,7 @@ func (r *runner) runMember(ctx context.Context) error {
 	defer server.Close()
 	listenDeadline := time.Now().Add(minListenDuration)
 
-	r.reportReadiness(ctx, running)
+	r.reportReadiness(ctx, running, server)
 	timeout := failureDrainTimeout
 	select {
 	case <-running.Done():
@@ -225,6 +225,7 @@ func (r *runner) runMember(ctx context.Context) error {
 	case <-ctx.Done():
 		r.apiOptions.Logger.Info("stopping: handing off leadership and draining clients")
 		running.Resign(context.Background())
+		server.WaitForReconnections()
 		timeout = drainTimeout
 	}
 	if member.IsRecoverable(running.Err()) {
@@ -237,16 +238,16 @@ func (r *runner) runMember(ctx context.Context) error {
 	return running.Err()
 }
 
-// reportReadiness returns once the member serves with a leader and its history, fails or must stop. Until
+// reportReadiness returns once the member serves with a leader, its history and its clients, fails or must stop. Until
 // then it extends systemd's start timeout, which would otherwise interrupt a catch-up.
-func (r *runner) reportReadiness(ctx context.Context, running *member.Member) {
+func (r *runner) reportReadiness(ctx context.Context, running *member.Member, server *api.Server) {
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()
 	for {
 		// An initial member's mode is ModeServe during the first election, so the leader is read before the mode.
 		hasLeader := running.GetView().Leader != 0
 		decision, changed := running.GetDecision()
-		if hasLeader && decision.Mode != routing.ModeUnavailable && running.CheckHistory() == nil {
+		if hasLeader && decision.Mode != routing.ModeUnavailable && running.CheckHistory() == nil && server.CheckClientsReturned(ctx) == nil {
 			r.apiOptions.Logger.Info("ready to serve client requests", "client_urls", r.memberConfig.ClientURLs)
 			r.notify(daemon.SdNotifyReady + "\nSTATUS=serving")
 			return

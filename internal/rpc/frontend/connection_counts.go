@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -41,6 +42,8 @@ type clientKeys struct{ address, certificate, authority clientKey }
 type connectionCountsTable struct {
 	incarnation, revision uint64
 	shards                [connectionCountsShardCount]map[clientKey]uint32
+	// fetchTime is when the request for a peer's table was sent.
+	fetchTime time.Time
 }
 
 func (t *connectionCountsTable) getCount(key clientKey) int {
@@ -72,11 +75,15 @@ type ConnectionCounts struct {
 	// shardRevisions has local.revision as of each shard's last change.
 	shardRevisions [connectionCountsShardCount]uint64
 	peers          map[uint64]*connectionCountsTable
+	restarts       map[uint64]*peerRestart
 	servingPeers   []uint64
 }
 
 func newConnectionCounts(networkIdentity string) *ConnectionCounts {
-	return &ConnectionCounts{networkIdentity: networkIdentity, local: connectionCountsTable{incarnation: rand.Uint64() | 1}, peers: make(map[uint64]*connectionCountsTable)}
+	return &ConnectionCounts{
+		networkIdentity: networkIdentity, local: connectionCountsTable{incarnation: rand.Uint64() | 1},
+		peers: make(map[uint64]*connectionCountsTable), restarts: make(map[uint64]*peerRestart),
+	}
 }
 
 // computeKey returns 0 for the invalid source of a Unix socket.
@@ -198,6 +205,14 @@ func (c *ConnectionCounts) RetainPeers(ids []uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.peers, func(id uint64, _ *connectionCountsTable) bool { return !slices.Contains(ids, id) })
+	maps.DeleteFunc(c.restarts, func(id uint64, _ *peerRestart) bool { return c.peers[id] == nil })
+}
+
+// HasPeer reports whether UpdatePeer has succeeded for id.
+func (c *ConnectionCounts) HasPeer(id uint64) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.peers[id] != nil
 }
 
 // RespondToRequest returns the response to the request of a peer's UpdatePeer.
@@ -234,7 +249,7 @@ func appendShard(response []byte, index uint8, shard map[clientKey]uint32) []byt
 }
 
 // UpdatePeer fetches the changes of peer id. call passes its request to that peer's
-// RespondToRequest. Calls for one id must not overlap.
+// RespondToRequest. Of overlapping calls for one id, the one that began last takes effect.
 func (c *ConnectionCounts) UpdatePeer(id uint64, call func(request []byte) ([]byte, error)) error {
 	var table connectionCountsTable
 	c.mutex.RLock()
@@ -242,6 +257,7 @@ func (c *ConnectionCounts) UpdatePeer(id uint64, call func(request []byte) ([]by
 		table = *previous
 	}
 	c.mutex.RUnlock()
+	table.fetchTime = time.Now()
 	response, err := call(table.encodeHeader())
 	if err != nil {
 		return err
@@ -251,7 +267,10 @@ func (c *ConnectionCounts) UpdatePeer(id uint64, call func(request []byte) ([]by
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.peers[id] = &table
+	if previous := c.peers[id]; previous == nil || !table.fetchTime.Before(previous.fetchTime) {
+		c.peers[id] = &table
+		c.trackRestart(id, previous, &table)
+	}
 	return nil
 }
 

@@ -176,14 +176,31 @@ func (f *Frontend) CountDrainedConnections() uint64 { return f.drainedCount.Load
 // CountHeldConnections returns the number of connections that a drain holds now.
 func (f *Frontend) CountHeldConnections() int { return int(f.heldCount.Load()) }
 
-// DrainAll prepares a stop: it rejects new connections and sends GOAWAY on every gRPC
-// connection, at ratePerSecond, until ctx ends.
-func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
+// ListMovableConnections returns the connections whose clients may reach another server after a GOAWAY.
+func (f *Frontend) ListMovableConnections() []*Connection {
+	endpoints := f.config.ListEndpoints()
+	return slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
+		return conn.countByCertificate().peer == 0 && !conn.mayReachOtherServer(endpoints)
+	})
+}
+
+// DrainForStop rejects new connections and sends GOAWAY on connections, at ratePerSecond, until ctx ends.
+func (f *Frontend) DrainForStop(ctx context.Context, connections []*Connection, ratePerSecond float64) {
+	f.beginStop()
+	visitAtRate(ctx, sortBusyFirst(connections), ratePerSecond, (*Connection).drainForStop)
+}
+
+func (f *Frontend) beginStop() {
 	f.closeListeners()
 	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	f.isStopping = true
-	f.mutex.Unlock()
-	visitAtRate(ctx, sortBusyFirst(f.ListConnections()), ratePerSecond, (*Connection).drainForStop)
+}
+
+// DrainAll prepares a stop. It is DrainForStop for every gRPC connection.
+func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
+	f.beginStop() // The list is complete only afterwards.
+	f.DrainForStop(ctx, f.ListConnections(), ratePerSecond)
 	// A balancer has already sent a call on a connection that was accepted just now.
 	_ = wait.Until(ctx, maxPendingWait, "the accepted connections are served", func() bool { return f.pendingCount.Load() <= f.heldCount.Load() })
 }

@@ -37,9 +37,13 @@ func (c *Connection) OpenRetryWindow(window *RetryWindow, backoff time.Duration)
 
 // MayReachOtherServer reports whether the :authority of c can be that of a balancer.
 func (c *Connection) MayReachOtherServer() bool {
+	return c.mayReachOtherServer(c.frontend.config.ListEndpoints())
+}
+
+func (c *Connection) mayReachOtherServer(endpoints []string) bool {
 	authority, _ := c.grpc.GetAuthority()
 	return c.listener.network != "unix" && authority != "" && !strings.HasPrefix(authority, "#") &&
-		!isEndpointOfOneServer(c.frontend.config.ListEndpoints(), authority)
+		!isEndpointOfOneServer(endpoints, authority)
 }
 
 // RequestReconnection sends GOAWAY, and reports whether it did. A drain does not expect the client's next connection, so it does not hold it.

@@ -1,0 +1,159 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// After a member's restart its clients are in gRPC's reconnection backoff. Until they return, the stop of their
+// other member would leave them without a connection. So that stop waits for them, and where it could
+// not wait long enough, the restarted member's readiness does. See journal/rolling-restart.md.
+const (
+	// maxStopDelay, the handoff and the drain fit into the 30 s after which Kubernetes kills a container by default.
+	maxStopDelay = 15 * time.Second
+	// maxCoveredBackoff is the part of maxStopDelay that remains after the handshakes.
+	maxCoveredBackoff = 10 * time.Second
+	// maxReadinessDelay is below systemd's default start timeout of 90 s.
+	maxReadinessDelay = 75 * time.Second
+	// reconnectionPollInterval is the period of both waits.
+	reconnectionPollInterval = 100 * time.Millisecond
+	// A peer of release 0.5.0 neither delays its stop nor reports reconnections. If it has minFleetConnections,
+	// readiness waits until this member's connections have not grown for arrivalGap, or for maxStopDelay.
+	minFleetConnections = 64
+	arrivalGap          = 2 * time.Second
+)
+
+// reconnectionRequest takes the place of the version in a request of transport.ServiceConnectionCounts. Integers are little-endian.
+//
+//	request:  0x80 member_id:u64
+//	response: stranded_count:u32    (of the clients whose return to that member a stop could not await)
+const reconnectionRequest = 0x80
+
+// WaitForReconnections precedes Drain. It fails the readiness probe, and serves normally for up to maxStopDelay,
+// while clients of this member have yet to reconnect to a restarted peer.
+func (s *Server) WaitForReconnections() {
+	s.routes.beginStop()
+	ctx, cancel := context.WithTimeout(context.Background(), maxStopDelay)
+	defer cancel()
+	startTime, initialCount := time.Now(), s.countPendingReconnections(ctx)
+	if initialCount == 0 {
+		return
+	}
+	s.logger.Info("delaying the stop until clients have reconnected to a restarted peer", "connections", initialCount)
+	pendingCount := initialCount
+	for pendingCount > 0 && s.member.Err() == nil && wait.Sleep(ctx, reconnectionPollInterval) == nil {
+		pendingCount = s.countPendingReconnections(ctx)
+	}
+	s.logger.Info("continuing the stop", "delay", time.Since(startTime).String(), "pending_connections", pendingCount)
+}
+
+// countPendingReconnections fetches the counts first, because a peer may have restarted since the periodic fetch.
+func (s *Server) countPendingReconnections(ctx context.Context) (pendingCount int) {
+	if s.frontend.CountConnections() == 0 {
+		return 0
+	}
+	ids := slices.DeleteFunc(s.member.ListReachablePeers(), func(id uint64) bool { return !s.frontend.GetConnectionCounts().HasPeer(id) })
+	visitMembers(ctx, ids, func(ctx context.Context, id uint64) bool {
+		_ = s.fetchConnectionCounts(ctx, id) // The previous counts remain.
+		return false
+	})
+	for _, id := range ids {
+		pendingCount += s.frontend.CountReconnections(id).PendingCount
+	}
+	return pendingCount
+}
+
+func (s *Server) respondToCountsRequest(request []byte) ([]byte, error) {
+	reader := wire.NewReader(request)
+	if reader.Byte() != reconnectionRequest {
+		return s.frontend.GetConnectionCounts().RespondToRequest(request)
+	}
+	id := reader.Uint64()
+	if err := reader.Finish(); err != nil {
+		return nil, err
+	}
+	strandedCount := 0
+	if s.frontend.GetConnectionCounts().HasPeer(id) {
+		ctx, cancel := context.WithTimeout(context.Background(), idleExchangeTimeout)
+		defer cancel()
+		_ = s.fetchConnectionCounts(ctx, id) // The previous counts remain.
+		if pending := s.frontend.CountReconnections(id); time.Until(pending.Deadline) > maxCoveredBackoff {
+			strandedCount = pending.StrandedCount
+		}
+	}
+	return binary.LittleEndian.AppendUint32(nil, uint32(strandedCount)), nil
+}
+
+// clientReturn is the state of CheckClientsReturned.
+type clientReturn struct {
+	mutex sync.Mutex
+	// err is the result of the evaluation at checkTime. Once it is nil, there is no further one.
+	err                  error
+	startTime, checkTime time.Time
+	// highestCount is the highest number of connections so far, which was reached at arrivalTime.
+	highestCount int
+	arrivalTime  time.Time
+}
+
+// CheckClientsReturned returns an error while the stop of a peer would leave clients without a connection because
+// they have not returned to this member. After its first success with a leader and the history, it never fails.
+func (s *Server) CheckClientsReturned(ctx context.Context) error {
+	r := &s.clientReturn
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.startTime.IsZero() {
+		if s.reader.GetView().Leader == 0 || s.reader.CheckHistory() != nil {
+			return nil // Other checks fail, and the peers may not be heard yet.
+		}
+		r.startTime, r.arrivalTime = time.Now(), time.Now()
+	} else if r.err == nil || time.Since(r.checkTime) < reconnectionPollInterval {
+		return r.err
+	}
+	strandedCount, hasUnansweredFleet := s.askForStrandedClients(context.WithoutCancel(ctx))
+	r.checkTime, r.err = time.Now(), nil
+	if count := s.frontend.CountConnections(); count > r.highestCount {
+		r.highestCount, r.arrivalTime = count, r.checkTime
+	}
+	decision, _ := s.member.GetDecision()
+	switch delay := r.checkTime.Sub(r.startTime); {
+	case decision.IsDrained: // It keeps its clients away.
+	case strandedCount > 0 && delay < maxReadinessDelay:
+		r.err = fmt.Errorf("%d clients of other members have not reconnected to this one; stop no other member yet", strandedCount)
+	case hasUnansweredFleet && time.Since(r.arrivalTime) < arrivalGap && delay < maxStopDelay:
+		r.err = fmt.Errorf("clients are still reconnecting, %d so far; stop no other member yet", r.highestCount)
+	}
+	return r.err
+}
+
+// askForStrandedClients sends a reconnectionRequest to each serving peer that has clients.
+// hasUnansweredFleet means that one with minFleetConnections gave no valid response.
+func (s *Server) askForStrandedClients(ctx context.Context) (strandedCount int, hasUnansweredFleet bool) {
+	connectionCounts := make(map[uint64]int)
+	for _, known := range s.admin.Status().Members {
+		connectionCounts[known.ID] = known.Health.Report.Clients.ConnectionCount
+	}
+	ids := slices.DeleteFunc(s.member.ListServingPeers(), func(id uint64) bool { return connectionCounts[id] == 0 })
+	request := binary.LittleEndian.AppendUint64([]byte{reconnectionRequest}, s.reader.GetView().ID)
+	var total atomic.Int64
+	var isUnanswered atomic.Bool
+	visitMembers(ctx, ids, func(ctx context.Context, id uint64) bool {
+		// That peer may be the next to stop, before the periodic fetch.
+		_ = s.fetchConnectionCounts(ctx, id)
+		response, err := s.sendCountsRequest(ctx, id, request)
+		if err == nil {
+			total.Add(int64(wire.NewReader(response).Uint32()))
+		} else if connectionCounts[id] >= minFleetConnections {
+			isUnanswered.Store(true)
+		}
+		return false
+	})
+	return int(total.Load()), isUnanswered.Load()
+}

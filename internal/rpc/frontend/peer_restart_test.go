@@ -1,0 +1,118 @@
+package frontend
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/resolver"
+)
+
+// restartFixture is a server whose peer 1 restarts, and whose peer 2 keeps running.
+type restartFixture struct {
+	*Frontend
+	t                *testing.T
+	restarted, third *ConnectionCounts
+}
+
+func newRestartFixture(t *testing.T) *restartFixture {
+	f := &Frontend{connectionCounts: newConnectionCounts(""), connections: make(map[*Connection]struct{})}
+	f.config.ListEndpoints = func() []string { return nil }
+	return &restartFixture{Frontend: f, t: t, restarted: newConnectionCounts(""), third: newConnectionCounts("")}
+}
+
+// addClient connects a client with the certificate name to each of servers.
+func (f *restartFixture) addClient(name string, servers ...*ConnectionCounts) {
+	for _, server := range servers {
+		if conn := addConnectionCountsClient(server, "10.0.0.1", name, ClientRetrying); server == f.connectionCounts {
+			f.connections[conn] = struct{}{}
+		}
+	}
+}
+
+func (f *restartFixture) fetchCounts() {
+	f.t.Helper()
+	fetchConnectionCounts(f.t, f.connectionCounts, f.restarted)
+	if err := f.connectionCounts.UpdatePeer(2, f.third.RespondToRequest); err != nil {
+		f.t.Fatal(err)
+	}
+	f.connectionCounts.replaceServingPeers([]uint64{1, 2})
+}
+
+func (f *restartFixture) restartPeer(outage time.Duration) {
+	f.fetchCounts()
+	table := f.connectionCounts.peers[1]
+	table.fetchTime, f.restarted = table.fetchTime.Add(-outage), newConnectionCounts("")
+	f.fetchCounts()
+}
+
+func (f *restartFixture) assertCounts(pendingCount, strandedCount int) {
+	f.t.Helper()
+	f.fetchCounts()
+	if actual := f.CountReconnections(1); actual.PendingCount != pendingCount || actual.StrandedCount != strandedCount {
+		f.t.Errorf("%d connections are pending and %d stranded, expected %d and %d", actual.PendingCount, actual.StrandedCount, pendingCount, strandedCount)
+	}
+}
+
+func TestOnlyClientsThatDependOnARestartedPeerAreAwaited(t *testing.T) {
+	f := newRestartFixture(t)
+	local := f.connectionCounts
+	f.addClient("dependent", local, f.restarted)
+	f.addClient("all endpoints", local, f.restarted, f.third)
+	f.addClient("unaffected", local, f.third)
+	f.addClient("one endpoint", local)
+	f.addClient("elsewhere", f.restarted, f.third)
+	f.addClient("shared", local, f.restarted)
+	f.addClient("shared", local, f.third)
+	f.assertCounts(0, 0)
+	f.restartPeer(time.Minute)
+	f.assertCounts(3, 1)
+	// A second restart finds the same clients in backoff.
+	f.restartPeer(0)
+	f.assertCounts(3, 1)
+	f.addClient("dependent", f.restarted)
+	f.assertCounts(2, 0)
+	f.addClient("shared", f.restarted)
+	f.assertCounts(0, 0)
+}
+
+func TestClientsAreAwaitedOnlyDuringTheirBackoff(t *testing.T) {
+	for outage, backoff := range map[time.Duration]time.Duration{time.Minute: time.Minute + baseBackoff, time.Hour: maxBackoff} {
+		f := newRestartFixture(t)
+		f.addClient("gone", f.connectionCounts, f.restarted)
+		startTime := time.Now()
+		f.restartPeer(outage)
+		if actual := f.CountReconnections(1).Deadline.Sub(startTime); actual < backoff || actual > backoff+2*time.Since(startTime) {
+			t.Errorf("after an outage of %v, the deadline is in %v, expected %v", outage, actual, backoff)
+		}
+		f.connectionCounts.restarts[1].deadline = startTime
+		f.assertCounts(0, 0)
+		if len(f.connectionCounts.restarts) != 0 {
+			t.Error("the previous counts outlive the deadline")
+		}
+	}
+}
+
+func TestClientOfABalancerIsMovableAndNotAwaited(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.connect(f.drained)
+	if count := len(f.drained.ListMovableConnections()); count != 0 {
+		t.Errorf("%d connections of a client with one endpoint are movable, expected 0", count)
+	}
+
+	f = newDrainFixture(t, false)
+	f.callUntilServed(f.newBalancedClient(f.drained), f.drained, "")
+	f.callUntilServed(f.newBalancedClient(f.peer), f.peer, "")
+	fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
+	fetchConnectionCounts(t, f.drained.connectionCounts, newConnectionCounts(""))
+	if movableCount, pendingCount := len(f.drained.ListMovableConnections()), f.drained.CountReconnections(1).PendingCount; movableCount != 1 || pendingCount != 0 {
+		t.Errorf("%d connections are movable and %d pending, expected 1 and 0", movableCount, pendingCount)
+	}
+}
+
+// newBalancedClient returns a client of a balancer that selects server.
+func (f *drainFixture) newBalancedClient(server *testServer) grpc_health_v1.HealthClient {
+	state := resolver.State{Addresses: []resolver.Address{{Addr: server.address, ServerName: "balancer.test:2379"}}}
+	return f.newClient(state, grpc.WithNoProxy())
+}

@@ -1,0 +1,81 @@
+package clients
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"steadykv.example/steadykv/internal/testing/bench/load"
+	"steadykv.example/steadykv/test/harness"
+)
+
+// connectToBoth returns the connection of a client of first and second, once both members know of it.
+func connectToBoth(t *testing.T, first, second *harness.Member, options ...grpc.DialOption) *grpc.ClientConn {
+	t.Helper()
+	client, err := load.NewClient([]string{first.ClientURL, second.ClientURL}, nil, options...)
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	memberIDs := make(map[uint64]bool)
+	harness.WaitUntil(t, "both members have answered", func() bool {
+		response, err := client.Get(harness.NewContext(t), "key")
+		harness.RequireNoError(t, err)
+		memberIDs[response.Header.MemberId] = true
+		return len(memberIDs) == 2
+	})
+	time.Sleep(connectionCountsDelay)
+	return client.ActiveConnection()
+}
+
+// Bug 1287. The client's third attempt fails by 2.9 s after the first stop, and its fourth follows 2 s later or more.
+func TestRollingRestartLeavesAClientAConnection(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	first, second := cluster.Members[0], cluster.Members[1]
+	connection := connectToBoth(t, first, second)
+	monitorCtx, stopMonitor := context.WithCancel(t.Context())
+	hasLostConnection := make(chan bool, 1)
+	go func() { hasLostConnection <- connection.WaitForStateChange(monitorCtx, connectivity.Ready) }()
+
+	harness.RequireNoError(t, first.Terminate(harness.Timeout))
+	time.Sleep(3 * time.Second)
+	cluster.StartMembers(first)
+	harness.RequireNoError(t, second.Terminate(harness.Timeout))
+	stopMonitor()
+	if <-hasLostConnection {
+		t.Error("the second member stopped before the client had reconnected to the first")
+	}
+}
+
+func TestReadinessAwaitsClientsAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	first, second := cluster.Members[0], cluster.Members[1]
+	var isInBackoff atomic.Bool
+	connection := connectToBoth(t, first, second, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if isInBackoff.Load() {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}))
+	isInBackoff.Store(true)
+	harness.RequireNoError(t, first.Terminate(harness.Timeout))
+	time.Sleep(15 * time.Second) // The backoff can then outlast the delay of a stop.
+	harness.RequireNoError(t, first.Start())
+	harness.WaitUntil(t, "the readiness probe names the client", func() bool {
+		_, err := first.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
+		if err == nil {
+			t.Fatal("the member is ready without its client")
+		}
+		return strings.Contains(err.Error(), "1 clients of other members have not reconnected")
+	})
+	isInBackoff.Store(false)
+	connection.ResetConnectBackoff()
+	cluster.WaitForMembers(first)
+}
