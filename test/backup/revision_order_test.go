@@ -108,6 +108,42 @@ func TestEachRestoreIntoClusterVersion3RaisesTheRevision(t *testing.T) {
 	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
 }
 
+// Bug 1556: the new machine and one with a record elect the leader.
+func TestRestoreBesideANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
+	t.Parallel()
+	for _, clusterVersion := range []string{"3", "5"} {
+		t.Run("version "+clusterVersion, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=" + clusterVersion}})
+			path, majority := saveSnapshot(t, cluster), cluster.Members[:2]
+			cluster.Kill()
+			restoreMembers(t, path, cluster.Members, fmt.Sprint("--bump-revision=", time.Now().Add(time.Hour).UnixMicro()-raft.RevisionClockEpoch))
+			cluster.StartMembers(cluster.Members...)
+			lostRevision := putKey(t, cluster.NewClient(), "key")
+			harness.RequireNoError(t, cluster.Terminate(time.Minute))
+			cluster.ReinstallMachine(majority[0])
+			restoreMembers(t, path, majority)
+			cluster.StartMembers(majority...)
+			if revision := putKey(t, cluster.NewClient(majority...), "key"); revision <= lostRevision {
+				t.Errorf("the revision fell by %d", lostRevision-revision)
+			}
+		})
+	}
+}
+
+func TestRestoreAtANewPeerURLExceedsAHistoryAheadOfTheClock(t *testing.T) {
+	h := startRevisionHistory(t)
+	h.reboot()
+	path := saveSnapshot(t, h.Cluster)
+	h.restore(path, false, largeBumpFlags...)
+	h.restart("restore at a new peer URL", func(member *harness.Member) {
+		spare, err := h.NewMember()
+		harness.RequireNoError(t, err)
+		member.PeerURL, h.Members = spare.PeerURL, h.Members[:1]
+		restoreAsCluster(t, path, member)
+	})
+}
+
 func TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	knownbug.ExpectFailure(t, 1203, "the revision fell by")
 	h := startRevisionHistory(t)

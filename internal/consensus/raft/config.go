@@ -38,6 +38,8 @@ type Config struct {
 	ReadWallClock func() time.Time
 	// ReadRevisionClock, unless nil, replaces it for revisions. It is later while this member knows a revision that is ahead of it.
 	ReadRevisionClock func() time.Time
+	// RevisionRecord may be nil.
+	RevisionRecord RevisionRecord
 	// GetReinstatementMicros, unless nil, returns the Unix time at which an operator returned to this
 	// cluster from one that had replaced it, or 0. The revision must then jump past those of that cluster.
 	GetReinstatementMicros func() uint64

@@ -285,6 +285,7 @@ func (e *elector) handleVoteRequest(request *Message) {
 	e.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
 	response := e.outbox.stampVote(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: e.config.readRevisionClock()}, request)
+	response.Epoch = e.config.getRecordedRevision()
 	if e.log.disk.isHardStateSynced() {
 		e.outbox.sendStamped(response)
 	} else {

@@ -76,6 +76,8 @@ type voteRecord struct {
 	isGranted   bool
 	// clockMicros is the voter's wall clock. It is meaningful only for a campaign.
 	clockMicros uint64
+	// recordedRevision is the voter's RevisionRecord.GetRecordedRevision. It is meaningful only for a campaign.
+	recordedRevision uint64
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the recoveryCoordinator methods.
 	hasData, hasLongerLog, hasShorterLog, blocksOldDisks bool
 	// hasLaterCommit means that the voter has committed beyond the end of this member's log.
@@ -87,7 +89,7 @@ type voteRecord struct {
 func newVoteRecord(response *Message) voteRecord {
 	return voteRecord{
 		diskReport: newDiskReport(response), hasResponse: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
-		clockMicros: response.Round,
+		clockMicros: response.Round, recordedRevision: response.Epoch,
 	}
 }
 

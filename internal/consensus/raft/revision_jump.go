@@ -27,6 +27,21 @@ type RevisionJump struct {
 	ClockMicros uint64
 }
 
+// RevisionRecord is a machine's record of a revision that was ahead of the clock.
+type RevisionRecord interface {
+	// GetRecordedRevision returns 0 without a record.
+	GetRecordedRevision() uint64
+	// RaiseClock returns clockMicros, or a later Unix time if a jump to it might not exceed recordedRevision.
+	RaiseClock(clockMicros, recordedRevision uint64) uint64
+}
+
+func (c *Config) getRecordedRevision() uint64 {
+	if c.RevisionRecord == nil {
+		return 0
+	}
+	return c.RevisionRecord.GetRecordedRevision()
+}
+
 // readWallClock returns the Unix time in microseconds, or 0 without a clock or before 1970.
 func (c *Config) readWallClock() uint64 { return readMicros(c.ReadWallClock) }
 
@@ -45,12 +60,12 @@ func readMicros(readClock func() time.Time) uint64 {
 }
 
 // findVotersClock returns the lower median of the clocks of this member and its voters that are not known to be wrong.
-// One clock in the future then cannot raise the revision for good.
+// One clock in the future then cannot raise the revision for good. A recorded revision was served, so one voter's record raises the result.
 func (r *reconfigurer) findVotersClock() uint64 {
-	clocks := []uint64{r.config.readRevisionClock()}
+	clocks, recordedRevision := []uint64{r.config.readRevisionClock()}, r.config.getRecordedRevision()
 	for _, peer := range r.peers {
 		if peer.vote.isGranted {
-			clocks = append(clocks, peer.vote.clockMicros)
+			clocks, recordedRevision = append(clocks, peer.vote.clockMicros), max(recordedRevision, peer.vote.recordedRevision)
 		}
 	}
 	slices.Sort(clocks)
@@ -58,7 +73,11 @@ func (r *reconfigurer) findVotersClock() uint64 {
 	if wrongCount < len(clocks) {
 		clocks = clocks[wrongCount:]
 	}
-	return clocks[(len(clocks)-1)/2]
+	median := clocks[(len(clocks)-1)/2]
+	if recordedRevision == 0 || r.config.RevisionRecord == nil {
+		return median
+	}
+	return r.config.RevisionRecord.RaiseClock(median, recordedRevision)
 }
 
 // recordRevisionJump returns the configuration of a new leader's first entry: next, which may be nil, or one with a new RevisionJump.

@@ -99,7 +99,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 		Raft: raft.Config{
 			ID: identity.ID, Incarnation: n.incarnations.own, InitialConfiguration: identity.Position.Configuration, IsInitialMember: isInitialMember,
 			FirstGeneration: identity.Nonce, MaxVersion: m.config.MaxClusterVersion, ReadWallClock: time.Now, GetReinstatementMicros: m.lineage.getReinstatementMicros,
-			ReadRevisionClock: n.revisionClock.readTime, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
+			ReadRevisionClock: n.revisionClock.readTime, RevisionRecord: n.revisionClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
 		},

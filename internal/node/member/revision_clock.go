@@ -2,7 +2,9 @@ package member
 
 import (
 	"context"
+	"math"
 	"math/bits"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -30,6 +32,7 @@ const (
 	maxOffsetLead = 1 << 41
 	// revisionPollInterval and one sync bound the time in which the record lacks a jump.
 	revisionPollInterval = 50 * time.Millisecond
+	revisionRecordPrefix = "revision-"
 )
 
 // revisionClock is the time by which this member orders revision jumps.
@@ -42,15 +45,39 @@ type revisionClock struct {
 }
 
 func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClock {
-	c := &revisionClock{records: records, recordName: "revision-" + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
+	c := &revisionClock{records: records, recordName: revisionRecordPrefix + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
+	maxOtherRevision := readUnixMicros() - raft.RevisionClockEpoch + maxOffsetLead
 	for _, directory := range records.directories {
-		// recordRevisions reports a directory that cannot be used.
-		content, _ := storage.ReadHostRecord(filepath.Join(directory, c.recordName))
-		if revision, err := strconv.ParseInt(string(content), 10, 54); err == nil {
-			c.recordedRevision.Store(max(c.recordedRevision.Load(), revision))
+		c.readRecord(filepath.Join(directory, c.recordName), math.MaxInt64)
+		if !machine.HasPendingJump() {
+			continue
+		}
+		// A restored member may have other peer URLs than the lost one. Another cluster's record only lengthens the jump, and by a bounded lead.
+		files, _ := os.ReadDir(directory)
+		for _, file := range files {
+			if strings.HasPrefix(file.Name(), revisionRecordPrefix) {
+				c.readRecord(filepath.Join(directory, file.Name()), maxOtherRevision)
+			}
 		}
 	}
 	return c
+}
+
+// readRecord raises recordedRevision to the record at path, unless that exceeds maxRevision.
+func (c *revisionClock) readRecord(path string, maxRevision int64) {
+	// recordRevisions reports a directory that cannot be used.
+	content, _ := storage.ReadHostRecord(path)
+	if revision, err := strconv.ParseInt(string(content), 10, 54); err == nil && revision <= maxRevision {
+		c.recordedRevision.Store(max(c.recordedRevision.Load(), revision))
+	}
+}
+
+// GetRecordedRevision implements raft.RevisionRecord.
+func (c *revisionClock) GetRecordedRevision() uint64 { return uint64(c.recordedRevision.Load()) }
+
+// RaiseClock implements raft.RevisionRecord.
+func (*revisionClock) RaiseClock(clockMicros, recordedRevision uint64) uint64 {
+	return uint64(computeRevisionClock(0, int64(recordedRevision), int64(clockMicros)))
 }
 
 func readUnixMicros() int64 { return time.Now().UnixMicro() } //nolint:forbidigo // No monotonic clock spans restores.
