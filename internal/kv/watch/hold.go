@@ -50,7 +50,7 @@ func (s *Stream) Release(held HeldWatchers) {
 	defer s.mutex.Unlock()
 	for _, reference := range held {
 		if w := s.resolveLagging(reference); w != nil {
-			s.addUnprobed(w)
+			s.addToStage(stageInsertion, w)
 		}
 	}
 }

@@ -54,7 +54,7 @@ const (
 	// live index in one critical section.
 	maxLockedWatchers = 2048
 	// maxDefaultProbeWorkers keep Hub.mutex busy.
-	maxDefaultProbeWorkers = 4
+	maxDefaultProbeWorkers = 2
 )
 
 // Source is the part of *mvcc.Store that a Hub uses.
@@ -95,7 +95,7 @@ type Config struct {
 	MaxExcessCost int
 	// ReplayWorkers is the number of goroutines of RunReplay.
 	ReplayWorkers int
-	// ProbeWorkers is the number of its goroutines for new watches with a past revision, which may use as many processors.
+	// ProbeWorkers is the number of its goroutines that insert new watches with a past revision. One more probes the store for them.
 	ProbeWorkers int
 }
 
@@ -148,8 +148,6 @@ type Hub struct {
 	// checkedGapEnd is the end of the latest gap that checkNewGaps has seen.
 	checkedGapEnd int64
 	cost          dispatchCost
-	// probes are those between registerProbe and promoteUnchanged.
-	probes []*probe
 	// Scratch space of a dispatch step.
 	storage        stepStorage
 	matches        []match
@@ -165,9 +163,7 @@ type Hub struct {
 	replayNeeded        chan struct{}
 	hasReleasedRevision atomic.Bool
 
-	unprobedStreams replayQueue
-	// probeNeeded wakes the first goroutine of runProbes, and probeBacklog another one.
-	probeNeeded, probeBacklog chan struct{}
+	probes probeState
 
 	idleRecords *resume.Records
 	// RecordIdleWatches has work if isRecordingDue is set, or recordedCompaction is not the compact revision.
@@ -195,7 +191,10 @@ func NewHub(config Config) *Hub {
 	config.ReplayWorkers = cmp.Or(config.ReplayWorkers, DefaultReplayWorkers)
 	config.ProbeWorkers = cmp.Or(config.ProbeWorkers, min(max(processors.GetSizingCount()/2, 1), maxDefaultProbeWorkers))
 	config.MaxExcessCost = cmp.Or(config.MaxExcessCost, DefaultMaxExcessCost)
-	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1), probeNeeded: make(chan struct{}, 1), probeBacklog: make(chan struct{}, 1)}
+	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
+	for stage := range probeStageCount {
+		h.probes.queues[stage].signal = make(chan struct{}, 1)
+	}
 	h.idleRecords = resume.NewRecords(config.ProcessID, config.MaxWatcherBytes/recordShareDivisor/resume.RecordBytes)
 	h.live.buckets, h.chunks.reads = &h.buckets, newStepSemaphore(func() {})
 	h.advanceRevision(config.Source.Revision())
@@ -242,16 +241,14 @@ func (h *Hub) DispatchStep() DispatchResult {
 // dispatchRevisions passes the first revisions of [from, to], or demotes watchers that prevent it. The caller holds mutex.
 func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 	h.checkNewGaps()
-	if h.live.isEmpty() && len(h.probes) == 0 {
+	if h.live.isEmpty() {
 		h.advanceRevision(to)
 		return true
 	}
 	h.storage.selector.reset(&h.live)
-	query := h.buildQuery(&h.storage, h.storage.selector.selectKey, from, to)
+	h.probes.changeLog.stepRevision = to
+	query := h.buildQuery(&h.storage, h.selectAndLogKey, from, to)
 	query.IsTail, query.Prefetch = true, h.prefetchWatchers
-	if len(h.probes) > 0 {
-		query.Select = h.selectProbedKey
-	}
 	page, err := h.readChanges(query)
 	if err == nil {
 		h.storage.selector.truncatePage(&page)
@@ -259,7 +256,6 @@ func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 			return true
 		}
 		h.dispatchPage(&page)
-		h.advanceProbes(from, h.revision.Load())
 		if page.isNextLarge {
 			from = page.nextRevision
 			err = h.dispatchLargeRevision(from)
@@ -381,8 +377,8 @@ func (s *Stream) enqueueMatches(step dispatchStep, unpacedPriority wakePriority)
 			priority = unpacedPriority
 		}
 		switch {
-		case revision > step.revision, w.state != stateLive:
-		case isFull:
+		case revision > step.revision, !w.isIndexed():
+		case isFull, w.state == stateUnverified:
 			s.demote(w, revision)
 		case step.large != nil:
 			s.enqueueUnloaded(w, revision, step.large)

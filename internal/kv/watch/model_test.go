@@ -238,6 +238,9 @@ func checkEmpty(t *testing.T, hub *Hub) {
 		t.Errorf("hub is not empty after every stream was closed: %+v", stats)
 	}
 	runSteps(t, hub) // A scan drops its ended readers at its next step.
+	if count := hub.probes.backlogCount.Load(); count != 0 {
+		t.Errorf("backlogCount=%d after every stream was closed", count)
+	}
 	buckets := &hub.buckets
 	rowCounts := []int{countRows(&hub.watchers), countRows(&buckets.rows), countRows(&buckets.small), countRows(&buckets.medium), countRows(&buckets.large), countRows(&buckets.oversized)}
 	if slices.Min(rowCounts) != 0 || slices.Max(rowCounts) != 0 {
@@ -259,7 +262,7 @@ func newSmallHub(random *rand.Rand, source *fakeSource, fetch func(context.Conte
 // modelOptions adds behavior to runModel.
 type modelOptions struct {
 	causesEvictions bool
-	// interruptsProbes runs random operations, other probes included, between the stages of a probe.
+	// interruptsProbes runs random operations, other probes included, during a probe, and delays the probes after the insertions.
 	interruptsProbes bool
 	// holdsWatches creates some watches as held, and releases them later.
 	holdsWatches bool
@@ -292,7 +295,12 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 		case choice < 40:
 			writeRandom(random, source)
 		case choice < 70:
+			unverifiedCount := countUnverified(hub)
 			hub.Dispatch()
+			counts["dispatched to unverified"] += unverifiedCount - countUnverified(hub)
+		case choice < 90 && options.interruptsProbes:
+			hub.runInsertionStep()
+			counts["sorted changes"] += hub.probes.recentKeys.changeCount
 		case choice < 110:
 			if _, err := hub.Replay(t.Context()); err != nil && !isPeerDown {
 				t.Fatal(err)
@@ -301,7 +309,9 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 			for i := random.IntN(12); i >= 0 && client.receive(t); i-- {
 			}
 		case choice < 193:
+			unverifiedCount := countUnverified(hub)
 			client.sendRandom(random)
+			counts["canceled unverified"] += unverifiedCount - countUnverified(hub)
 		case choice < 195:
 			source.compact(source.Revision() - random.Int64N(30))
 		case choice < 197: // a catch-up skips history
@@ -325,12 +335,6 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 				runOperation()
 			}
 			depth--
-			for _, p := range hub.probes {
-				counts["dispatched keys"] += len(p.dispatchedKeys)
-				if p.revision != hub.revision.Load() {
-					counts["overtaken probes"]++
-				}
-			}
 		}
 	}
 	for range 600 {

@@ -1,11 +1,11 @@
 package watch
 
 import (
-	"bytes"
 	"context"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/processors"
@@ -13,199 +13,229 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
 
-// When a member dies, its watches resume on the others at once, and nearly all have missed no change. A probe shows
-// that for a batch of them and makes them live. It needs no scan, and reads the store without a lock of the hub,
-// so several probes run in parallel. See journal/watch-resumption.md.
+// When a member dies, its watches resume on the others at once, and nearly all have missed no change. Only a probe of
+// the store can show that, and it costs more than the rest of a resumption. So the few watches that have events must
+// not wait for the probes of the others. Each new watcher with a past revision first enters the live index as unverified.
+// It passes to replay as soon as the dispatcher or recentKeys has a change for it. See journal/unverified-watchers.md.
 //
 // Invariants:
-//   - A probe registers under Hub.mutex before it reads the store. So the store shows it every change up
-//     to the dispatcher's revision at that time, and the dispatcher gives it the key of each later change.
-//   - Any other advance of the dispatcher, and an excess of keys, leaves probe.revision behind. The probe then promotes nobody.
-//   - A watcher becomes live only if neither source has a change in its range, whatever its filters. Each
-//     other one waits for replay from its first revision, as if there had been no probe.
+//   - An unverified watcher counts as lagging, and its nextRevision is still its first revision. It gets no event and no progress.
+//   - Whatever would queue an event for it, or demote it if it were live, passes it to replay from that revision.
+//   - A probe reads the store after the insertion, so it sees each change that the dispatcher had passed by then.
+//     A watcher becomes live only if the store has no change in its range, and it is still unverified afterwards.
 
 const (
 	// maxProbedWatchers keeps Hub.mutex for about 0.3 ms.
 	maxProbedWatchers = 8 * mvcc.PrefetchGroupKeys
-	// maxDispatchedKeyBytes holds the keys of about 100 ms at the highest write rate.
-	maxDispatchedKeyBytes = 1 << 20
+	// The recent keys are sorted once the watchers that wait for a probe exceed this fraction of Config.MaxStepChanges.
+	sortingBacklogDivisor = 8
 )
 
-// probedWatcher is a lagging watcher that is in no scan and not in Stream.waiting.
+// probeStage is what a new watcher with a past revision waits for.
+type probeStage uint8
+
+const (
+	stageInsertion probeStage = iota
+	stageProbe
+	probeStageCount
+)
+
+// probeQueue has the streams whose Stream.probeLists is not empty for one stage.
+type probeQueue struct {
+	replayQueue
+	signal chan struct{}
+}
+
+// probeState is the part of a Hub for new watchers with a past revision.
+type probeState struct {
+	queues [probeStageCount]probeQueue
+	// backlogCount is the number of references that wait for stageProbe.
+	backlogCount atomic.Int64
+	// changeLog is guarded by Hub.mutex.
+	changeLog  changeLog
+	recentKeys recentKeys
+}
+
+// probedWatcher is a watcher of a probeBatch. It may have ended since it joined.
 type probedWatcher struct {
 	reader
-	// The probe has a reference to bucket, which keeps keys valid if the watcher is canceled.
-	bucket      bucketID
-	keys        keyrange.Range
-	isUnchanged bool
+	// The batch has a reference to bucket, which keeps keys valid if the watcher is canceled.
+	bucket    bucketID
+	keys      keyrange.Range
+	isChanged bool
 }
 
-// probe is the memory of one runProbeStep.
-type probe struct {
-	watchers []probedWatcher
+// probeBatch is the memory of one step. The watchers of a stream are mostly adjacent.
+type probeBatch struct{ watchers []probedWatcher }
 
-	// dispatchedKeys has the keys that changed from the registration through revision, and keyBytes their bytes.
-	// Hub.mutex guards these fields.
-	dispatchedKeys [][]byte
-	keyBytes       []byte
-	revision       int64
-}
+var probeBatches = sync.Pool{New: func() any { return new(probeBatch) }}
 
-var probes = sync.Pool{New: func() any { return new(probe) }}
-
-// addUnprobed queues the new lagging watcher w for a probe. The caller holds mutex.
-func (s *Stream) addUnprobed(w *watcher) {
-	if s.unprobed.getLength() == 0 {
-		s.hub.unprobedStreams.push(s)
-		wait.Notify(s.hub.probeNeeded)
+// addToStage queues w. The caller holds mutex.
+func (s *Stream) addToStage(stage probeStage, w *watcher) {
+	if s.probeLists[stage].getLength() == 0 {
+		queue := &s.hub.probes.queues[stage]
+		queue.push(s)
+		wait.Notify(queue.signal)
 	}
-	s.unprobed.push(s.hub.makeReference(w))
+	s.probeLists[stage].push(s.hub.makeReference(w))
 }
 
-// moveUnprobed moves up to maxCount watchers to p. s has just left Hub.unprobedStreams, and returns there if it has more.
-func (s *Stream) moveUnprobed(p *probe, maxCount int) (count int) {
+// takeProbeBatch removes up to maxProbedWatchers references from the queue of stage, and returns their number.
+// The caller must release the batch, which omits the watchers that have left the stage.
+func (h *Hub) takeProbeBatch(stage probeStage) (batch *probeBatch, count int) {
+	batch = probeBatches.Get().(*probeBatch)
+	for count < maxProbedWatchers {
+		s := h.probes.queues[stage].pop()
+		if s == nil {
+			break
+		}
+		count += s.moveToBatch(stage, batch, min(maxProbedWatchers-count, maxStreamShare))
+	}
+	return batch, count
+}
+
+// moveToBatch removes up to maxCount references. s has just left the queue of stage, and returns there if it has more.
+func (s *Stream) moveToBatch(stage probeStage, batch *probeBatch, maxCount int) (count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for ; count < maxCount && s.unprobed.getLength() > 0; count++ {
-		if w := s.resolveLagging(s.unprobed.pop()); w != nil {
+	list := &s.probeLists[stage]
+	for ; count < maxCount && list.getLength() > 0; count++ {
+		if w := s.resolveInState(list.pop(), stage.getState()); w != nil {
 			s.hub.buckets.get(w.bucket).referenceCount.Add(1)
-			p.watchers = append(p.watchers, probedWatcher{reader: s.makeReader(w), bucket: w.bucket, keys: s.hub.buckets.getRange(w.bucket)})
+			batch.watchers = append(batch.watchers, probedWatcher{reader: s.makeReader(w), bucket: w.bucket, keys: s.hub.buckets.getRange(w.bucket)})
 		}
 	}
-	if s.unprobed.getLength() == 0 {
-		s.unprobed = fifo[watcherReference]{}
+	if list.getLength() == 0 {
+		*list = fifo[watcherReference]{}
 	} else {
-		s.hub.unprobedStreams.push(s)
+		s.hub.probes.queues[stage].push(s)
 	}
 	return count
 }
 
-// runProbes calls runProbeStep after each signal, until ctx ends.
-func (h *Hub) runProbes(ctx context.Context, signal chan struct{}) {
+// getState returns the state of the watchers that wait for stage.
+func (stage probeStage) getState() watcherState {
+	if stage == stageInsertion {
+		return stateLagging
+	}
+	return stateUnverified
+}
+
+func (b *probeBatch) release(h *Hub) {
+	for i := range b.watchers {
+		h.buckets.release(b.watchers[i].bucket)
+	}
+	clear(b.watchers)
+	b.watchers = b.watchers[:0]
+	probeBatches.Put(b)
+}
+
+// visitProbed calls visit under its stream's lock for each of watchers that is still in state.
+func visitProbed(watchers []probedWatcher, state watcherState, visit func(*probedWatcher, *watcher)) {
+	for i := 0; i < len(watchers); {
+		s := watchers[i].stream
+		s.mutex.Lock()
+		for ; i < len(watchers) && watchers[i].stream == s; i++ {
+			if w := s.resolveInState(watchers[i].watcher, state); w != nil {
+				visit(&watchers[i], w)
+			}
+		}
+		s.respondToProgress()
+		s.mutex.Unlock()
+	}
+}
+
+// runStage calls step after each signal of stage, until ctx ends.
+func (h *Hub) runStage(ctx context.Context, stage probeStage, step func() (didWork bool)) {
 	for ctx.Err() == nil {
-		if h.runProbeStep() {
+		if step() {
 			runtime.Gosched() // The scheduler would preempt a backlog only after 10 ms.
 		} else {
-			wait.ForSignal(ctx, signal)
+			wait.ForSignal(ctx, h.probes.queues[stage].signal)
 		}
 	}
 }
 
-// runProbeStep makes up to maxProbedWatchers new watchers live or passes them to replay, and reports whether there was any.
-func (h *Hub) runProbeStep() (didWork bool) {
-	p := probes.Get().(*probe)
-	defer probes.Put(p)
-	remainingCount := maxProbedWatchers
-	for remainingCount > 0 {
-		s := h.unprobedStreams.pop()
-		if s == nil {
-			break
-		}
-		remainingCount -= s.moveUnprobed(p, min(remainingCount, maxStreamShare))
-	}
-	if remainingCount == 0 {
+// runInsertionStep adds up to maxProbedWatchers new watchers to the live index, and reports whether there was any.
+func (h *Hub) runInsertionStep() (didWork bool) {
+	batch, count := h.takeProbeBatch(stageInsertion)
+	defer batch.release(h)
+	if count == maxProbedWatchers {
 		processors.PrepareBurst()
-		wait.Notify(h.probeBacklog)
+		wait.Notify(h.probes.queues[stageInsertion].signal)
 	}
-	if len(p.watchers) > 0 {
-		h.registerProbe(p)
-		p.findUnchanged(h.config.Source)
-		h.promoteUnchanged(p)
-		p.releaseWatchers(h)
+	if len(batch.watchers) == 0 {
+		return count > 0
 	}
-	return remainingCount < maxProbedWatchers
+	if backlogCount := h.insertUnverified(batch.watchers); backlogCount > int64(h.config.MaxStepChanges/sortingBacklogDivisor) {
+		h.markRecentlyChanged(batch.watchers)
+		h.replayChanged(batch.watchers)
+	}
+	return true
 }
 
-func (h *Hub) registerProbe(p *probe) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	p.dispatchedKeys, p.keyBytes, p.revision = p.dispatchedKeys[:0], p.keyBytes[:0], h.revision.Load()
-	h.probes = append(h.probes, p)
-}
-
-func (p *probe) findUnchanged(source Source) {
-	ranges := make([]keyrange.Range, 0, mvcc.PrefetchGroupKeys)
-	for watchers := range slices.Chunk(p.watchers, mvcc.PrefetchGroupKeys) {
-		ranges = ranges[:0]
-		for i := range watchers {
-			ranges = append(ranges, watchers[i].keys)
-		}
-		lastChanges := source.FindLastChanges(ranges)
-		for i := range watchers {
-			watchers[i].isUnchanged = watchers[i].nextRevision > lastChanges[i]
-		}
-	}
-}
-
-// selectProbedKey is the dispatcher's mvcc.ChangeQuery.Select while there are probes.
-func (h *Hub) selectProbedKey(key []byte) (isSelected, needsPrevious bool) {
-	for _, p := range h.probes {
-		if len(p.keyBytes) <= maxDispatchedKeyBytes {
-			p.keyBytes = append(p.keyBytes, key...)
-			p.dispatchedKeys = append(p.dispatchedKeys, p.keyBytes[len(p.keyBytes)-len(key):])
-		}
-	}
-	return h.storage.selector.selectKey(key)
-}
-
-// advanceProbes follows a step that has passed every key of the revisions from to to through selectProbedKey. The caller holds mutex.
-func (h *Hub) advanceProbes(from, to int64) {
-	for _, p := range h.probes {
-		if p.revision == from-1 && len(p.keyBytes) <= maxDispatchedKeyBytes {
-			p.revision = to
-		}
-	}
-}
-
-// promoteUnchanged ends the registration of p. Afterwards only the watchers that need no replay have isUnchanged.
-func (h *Hub) promoteUnchanged(p *probe) {
+// insertUnverified returns the number of watchers that wait for a probe afterwards.
+func (h *Hub) insertUnverified(watchers []probedWatcher) (backlogCount int64) {
 	h.requestMutex.Lock()
 	defer h.requestMutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.probes = slices.DeleteFunc(h.probes, func(other *probe) bool { return other == p })
-	slices.SortFunc(p.dispatchedKeys, bytes.Compare)
-	for i := range p.watchers {
-		probed := &p.watchers[i]
-		probed.isUnchanged = probed.isUnchanged && p.revision == h.revision.Load() && !p.hasDispatchedKey(probed.keys)
+	var addedCount int64
+	for group := range slices.Chunk(watchers, mvcc.PrefetchGroupKeys) {
+		h.prefetchInsertions(group)
+		visitProbed(group, stateLagging, func(probed *probedWatcher, w *watcher) {
+			// A held watcher may start after the dispatcher.
+			if w.nextRevision > h.revision.Load() {
+				probed.stream.promoteWatcher(w)
+				return
+			}
+			h.insertLive(w, probed.keys)
+			w.state = stateUnverified
+			probed.stream.addToStage(stageProbe, w)
+			addedCount++
+		})
 	}
-	for watchers := range slices.Chunk(p.watchers, mvcc.PrefetchGroupKeys) {
-		h.prefetchInsertions(watchers)
-		for len(watchers) > 0 {
-			watchers = watchers[0].stream.promoteProbed(watchers)
-		}
-	}
+	return h.probes.backlogCount.Add(addedCount)
 }
 
-// promoteProbed promotes the unchanged watchers of s at the start of watchers, and returns those from the next stream on.
-// The caller holds Hub.mutex.
-func (s *Stream) promoteProbed(watchers []probedWatcher) []probedWatcher {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for ; len(watchers) > 0 && watchers[0].stream == s; watchers = watchers[1:] {
-		if w := s.resolveLagging(watchers[0].watcher); w != nil && watchers[0].isUnchanged {
-			w.nextRevision = max(w.nextRevision, s.hub.revision.Load()+1)
-			s.promoteWatcher(w)
-		}
+// replayChanged passes the unverified watchers that have isChanged to replay.
+func (h *Hub) replayChanged(watchers []probedWatcher) {
+	if !slices.ContainsFunc(watchers, func(probed probedWatcher) bool { return probed.isChanged }) {
+		return
 	}
-	s.respondToProgress()
-	return watchers
+	h.requestMutex.Lock()
+	defer h.requestMutex.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	visitProbed(watchers, stateUnverified, func(probed *probedWatcher, w *watcher) {
+		if probed.isChanged {
+			probed.stream.demote(w, w.nextRevision)
+		}
+	})
 }
 
-// hasDispatchedKey requires that dispatchedKeys is sorted.
-func (p *probe) hasDispatchedKey(keys keyrange.Range) bool {
-	index, _ := slices.BinarySearchFunc(p.dispatchedKeys, keys.Key, bytes.Compare)
-	return index < len(p.dispatchedKeys) && keys.Contains(p.dispatchedKeys[index])
-}
-
-// releaseWatchers passes the changed watchers to replay, and empties p.
-func (p *probe) releaseWatchers(h *Hub) {
-	for i := range p.watchers {
-		if !p.watchers[i].isUnchanged {
-			p.watchers[i].returnToStream()
+// runProbeStep makes up to maxProbedWatchers unverified watchers live or passes them to replay, and reports whether there was any.
+func (h *Hub) runProbeStep() (didWork bool) {
+	batch, count := h.takeProbeBatch(stageProbe)
+	defer batch.release(h)
+	h.probes.backlogCount.Add(int64(-count))
+	ranges := make([]keyrange.Range, 0, mvcc.PrefetchGroupKeys)
+	for group := range slices.Chunk(batch.watchers, mvcc.PrefetchGroupKeys) {
+		ranges = ranges[:0]
+		for i := range group {
+			ranges = append(ranges, group[i].keys)
 		}
-		h.buckets.release(p.watchers[i].bucket)
+		lastChanges := h.config.Source.FindLastChanges(ranges)
+		for i := range group {
+			group[i].isChanged = lastChanges[i] >= group[i].nextRevision
+		}
 	}
-	clear(p.watchers)
-	p.watchers = p.watchers[:0]
+	visitProbed(batch.watchers, stateUnverified, func(probed *probedWatcher, w *watcher) {
+		if !probed.isChanged {
+			w.state = stateLive
+			probed.stream.addLaggingCount(-1)
+		}
+	})
+	h.replayChanged(batch.watchers)
+	return count > 0
 }

@@ -1,10 +1,26 @@
 package watch
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"steadykv.example/steadykv/internal/base/keyrange"
 )
+
+func countUnverified(hub *Hub) (count int) {
+	for _, s := range hub.streams {
+		if s != nil {
+			count += len(s.listWatchers(func(w *watcher) bool { return w.state == stateUnverified }))
+		}
+	}
+	return count
+}
 
 func TestInterruptedProbesMatchLinearScan(t *testing.T) {
 	counts := map[string]int{}
@@ -14,7 +30,7 @@ func TestInterruptedProbesMatchLinearScan(t *testing.T) {
 			t.Fatalf("seed=%d", seed)
 		}
 	}
-	for _, name := range []string{"events", "dispatched keys", "overtaken probes"} {
+	for _, name := range []string{"events", "dispatched to unverified", "canceled unverified", "sorted changes"} {
 		if counts[name] < 20 {
 			t.Errorf("only %d cases of %q were checked", counts[name], name)
 		}
@@ -33,8 +49,8 @@ func TestProbePromotesOnlyWatchersWithoutADispatchedChange(t *testing.T) {
 	}{
 		"another key":    {[][]string{{"kex"}, {"key0"}}, 0},
 		"the key":        {[][]string{{"other"}, {"key"}}, 1},
-		"large revision": {[][]string{largeRevision}, 2},
-		"too many keys":  {[][]string{{strings.Repeat("x", maxDispatchedKeyBytes+1)}, {"key"}}, 2},
+		"large revision": {[][]string{largeRevision}, 1},
+		"a long key":     {[][]string{{strings.Repeat("x", 1<<20)}, {"key"}}, 1},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
@@ -60,6 +76,7 @@ func TestProbePromotesOnlyWatchersWithoutADispatchedChange(t *testing.T) {
 				for stream.hub.Dispatch() {
 				}
 			}
+			stream.hub.runInsertionStep()
 			stream.hub.runProbeStep()
 			if count := stream.hub.Stats().LaggingWatchers; count != test.expectedLaggingCount {
 				t.Errorf("%d watchers lag after the probe, expected %d", count, test.expectedLaggingCount)
@@ -74,5 +91,88 @@ func TestProbePromotesOnlyWatchersWithoutADispatchedChange(t *testing.T) {
 				t.Errorf("events have the revisions %v, expected %v", actual, expected)
 			}
 		})
+	}
+}
+
+// No probe runs, as if the backlog took long. One change precedes the resumption, and one follows it.
+func TestChangedWatchersDoNotWaitForTheProbesOfOthers(t *testing.T) {
+	const watchCount, missedIndex, laterIndex = 20 * maxProbedWatchers, 19 * maxProbedWatchers, 18 * maxProbedWatchers
+	store := newStore(t)
+	hub := NewHub(Config{Source: store})
+	hub.NewStream(nil).Create(newRequest("live", 0))
+	expected, actual := map[int64]int64{}, map[int64]int64{}
+	writeAndDispatch := func(index int) {
+		putObject(t, store, index, testValue)
+		hub.Dispatch()
+	}
+	writeAndDispatch(laterIndex) // Its client has seen this change.
+	startRevision := store.Revision() + 1
+	writeAndDispatch(missedIndex)
+	expected[missedIndex] = store.Revision()
+	stream := hub.NewStream(nil)
+	for i := range watchCount {
+		stream.Create(&pb.WatchCreateRequest{Key: formatObjectKey(i), RangeEnd: formatObjectKey(i + 1), StartRevision: startRevision})
+	}
+	for hub.runInsertionStep() {
+	}
+	if count := countUnverified(hub); count != watchCount-1 {
+		t.Errorf("%d watchers are unverified, expected %d", count, watchCount-1)
+	}
+	writeAndDispatch(laterIndex)
+	expected[laterIndex] = store.Revision()
+	stream.RequestProgress()
+	for response := new(pb.WatchResponse); ; {
+		didWork, err := hub.runReplayStep(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if hasResponse := receiveNext(t, stream, response); !hasResponse && !didWork {
+			break
+		} else if hasResponse && !response.Created {
+			actual[response.WatchId] = response.Header.Revision
+		}
+	}
+	if !maps.Equal(actual, expected) {
+		t.Errorf("the responses have the revisions %v by watch ID, expected %v", actual, expected)
+	}
+	if responses := receiveAll(t, stream); len(responses) != 1 || responses[0].WatchId != noWatchID || hub.Stats().LaggingWatchers != 0 {
+		t.Errorf("the probes were followed by %v with %+v, expected only progress", responses, hub.Stats())
+	}
+}
+
+func TestRecentKeysMatchLinearScan(t *testing.T) {
+	const keyCount = 1_000_000
+	random := rand.New(rand.NewPCG(1, 1))
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%07d", index) }
+	var log changeLog
+	var recent recentKeys
+	lastRevisions, changedCount := map[int]int64{}, 0
+	// The first round exceeds the log, which then has its last two generations.
+	for round, changeCount := 0, 3*logGenerationLength; round < 100; round, changeCount = round+1, random.IntN(1<<random.IntN(13)) {
+		for i := range changeCount {
+			index := random.IntN(keyCount)
+			log.stepRevision++
+			log.appendKey(formatKey(index))
+			if round > 0 || i >= logGenerationLength {
+				lastRevisions[index] = log.stepRevision
+			}
+		}
+		recent.addEntries(log.copyFrom(recent.logOffset))
+		recent.logOffset = log.endOffset
+		for range 100 {
+			first, length, revision := random.IntN(keyCount), random.IntN(20), 1+random.Int64N(log.stepRevision)
+			keys, expected := keyrange.Range{Key: formatKey(first)}, lastRevisions[first] >= revision
+			for i := 1; i < length; i++ {
+				keys.End, expected = formatKey(first+length), expected || lastRevisions[first+i] >= revision
+			}
+			if actual := recent.hasChange(keys, revision); actual != expected {
+				t.Fatalf("round=%d: hasChange(%q, %d)=%t", round, keys, revision, actual)
+			} else if actual {
+				changedCount++
+			}
+		}
+	}
+	if changedCount < 1000 || len(recent.runs) > 6 {
+		t.Errorf("changedCount=%d with %d runs, expected at least 1000 and at most 6", changedCount, len(recent.runs))
 	}
 }

@@ -88,9 +88,10 @@ func (s stepSemaphore) run(step func()) {
 	}
 }
 
-// releaseIdle ages an eviction, the cached chunks and the history that is retained for slow clients.
+// releaseIdle ages an eviction, the sorted keys, the cached chunks and the history that is retained for slow clients.
 func (h *Hub) releaseIdle() {
 	h.ageEviction()
+	h.releaseRecentKeys()
 	h.ageRetainedRevisions(1)
 	h.chunks.mutex.Lock()
 	defer h.chunks.mutex.Unlock()
@@ -105,10 +106,10 @@ func (h *Hub) RunReplay(ctx context.Context) {
 			h.releaseIdle()
 		}
 	})
-	workers.Go(func() { h.runProbes(ctx, h.probeNeeded) })
-	for range h.config.ProbeWorkers - 1 {
-		workers.Go(func() { h.runProbes(ctx, h.probeBacklog) })
+	for range h.config.ProbeWorkers {
+		workers.Go(func() { h.runStage(ctx, stageInsertion, h.runInsertionStep) })
 	}
+	workers.Go(func() { h.runStage(ctx, stageProbe, h.runProbeStep) })
 	steps := newStepSemaphore(h.requestReplay)
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
@@ -133,12 +134,14 @@ func (h *Hub) RunReplay(ctx context.Context) {
 // It may block on the disk or on FetchRemote. A later step repeats a read that failed.
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	// The probes of one batch go first, so that its changed watchers stay together.
-	probeCount := 0
-	for probeCount < maxLockedWatchers/maxProbedWatchers && h.runProbeStep() {
-		probeCount++
+	hasProbed := false
+	for _, step := range []func() bool{h.runInsertionStep, h.runProbeStep} {
+		for i := 0; i < maxLockedWatchers/maxProbedWatchers && step(); i++ {
+			hasProbed = true
+		}
 	}
 	didWork, err = h.runReplayStep(ctx)
-	return didWork || probeCount > 0, err
+	return didWork || hasProbed, err
 }
 
 // runReplayStep is Replay without the probes.
@@ -221,10 +224,15 @@ func (s *Stream) moveWaiting(batch *scan, maxCount int) (count int) {
 
 // resolveLagging returns nil if the watcher or the stream has ended. The caller holds mutex.
 func (s *Stream) resolveLagging(reference watcherReference) *watcher {
+	return s.resolveInState(reference, stateLagging)
+}
+
+// resolveInState returns nil if the stream has ended or the watcher is not in state. The caller holds mutex.
+func (s *Stream) resolveInState(reference watcherReference, state watcherState) *watcher {
 	if s.isFinished {
 		return nil
 	}
-	if w := s.resolveReference(reference); w != nil && w.state == stateLagging {
+	if w := s.resolveReference(reference); w != nil && w.state == state {
 		return w
 	}
 	return nil
@@ -265,9 +273,13 @@ func (s *Stream) markLagging(w *watcher) {
 	s.addLaggingCount(1)
 }
 
-// beginLag makes the live watcher w lag from revision on. It requires both locks.
+// beginLag makes w lag from revision on if it is live, and from its first revision if it is unverified. It requires both locks.
 func (s *Stream) beginLag(w *watcher, revision int64) {
 	s.hub.removeLive(w)
+	if w.state == stateUnverified {
+		w.state = stateLagging
+		return
+	}
 	s.hub.demotionCount.Add(1)
 	w.nextRevision = max(w.nextRevision, revision)
 	s.markLagging(w)
@@ -297,7 +309,7 @@ func (s *Stream) demoteAll(from, to int64) {
 	if s.isFinished {
 		return
 	}
-	for _, w := range s.listWatchers(func(w *watcher) bool { return w.state == stateLive && w.nextRevision <= to }) {
+	for _, w := range s.listWatchers(func(w *watcher) bool { return w.isIndexed() && w.nextRevision <= to }) {
 		s.demote(w, from)
 	}
 }

@@ -58,8 +58,8 @@ type Stream struct {
 	dispatchedRevision int64
 	// waiting has the lagging watchers that are in no scan, and some that have ended.
 	waiting fifo[watcherReference]
-	// unprobed has the new lagging watchers, and some that have ended. The stream is in Hub.unprobedStreams unless it is empty.
-	unprobed fifo[watcherReference]
+	// probeLists has the new watchers that wait for each stage, and some that have left it.
+	probeLists [probeStageCount]fifo[watcherReference]
 	// held has the watchers that were created with isHolding since the last TakeHeld.
 	held      HeldWatchers
 	isHolding bool
@@ -191,7 +191,7 @@ func (s *Stream) startWatcher(w *watcher, keys keyrange.Range) {
 	if s.isHolding {
 		s.held = append(s.held, h.makeReference(w))
 	} else {
-		s.addUnprobed(w)
+		s.addToStage(stageInsertion, w)
 	}
 }
 
@@ -244,14 +244,15 @@ func (s *Stream) endCompacted(w *watcher, compactRevision int64) {
 	s.enqueueControl(queuedResponse{kind: kindCompacted, watchID: w.id, watcher: w, revision: compactRevision})
 }
 
-// endWatcher stops the events of w. The caller holds mutex, and Hub.mutex if w is live.
+// endWatcher stops the events of w. The caller holds mutex, and Hub.mutex if w is in the live index.
 func (s *Stream) endWatcher(w *watcher) {
 	if w.state == stateEnded {
 		return
 	}
-	if w.state == stateLagging {
+	if w.state != stateLive {
 		s.addLaggingCount(-1)
-	} else {
+	}
+	if w.isIndexed() {
 		s.hub.removeLive(w)
 	}
 	w.state = stateEnded
@@ -295,7 +296,7 @@ func (s *Stream) Close() {
 	}
 	s.publishQueue(wakeNone)
 	for w := range watchers.iterate(h) {
-		if w.state == stateLive {
+		if w.isIndexed() {
 			h.removeLive(w)
 		}
 		s.releaseWatcher(w)

@@ -36,16 +36,20 @@ func (s *Stream) addWatcherBytes(byteCount int64, usesReserve bool) {
 type watcherState uint8
 
 const (
-	stateEnded   watcherState = iota // canceled or compacted
-	stateLive                        // in Hub.live
-	stateLagging                     // held, or waiting for a probe or a batch, or in one of those or a scan
+	stateEnded      watcherState = iota // canceled or compacted
+	stateLive                           // in Hub.live
+	stateLagging                        // held, or waiting for an insertion or a batch, or in one of those or a scan
+	stateUnverified                     // in Hub.live, but counted as lagging; see probe.go
 )
+
+// isIndexed reports whether w is in Hub.live.
+func (w *watcher) isIndexed() bool { return w.state == stateLive || w.state == stateUnverified }
 
 // watcherID is a row of Hub.watchers, not the ID that the client knows.
 type watcherID uint32
 
-// watcher is one watch. It has no pointers. Stream.mutex guards it, and a live
-// watcher's state, nextRevision and bucket change only under Hub.mutex as well.
+// watcher is one watch. It has no pointers. Stream.mutex guards it. It enters and leaves
+// Hub.live, and changes its nextRevision and bucket in there, only under Hub.mutex as well.
 type watcher struct {
 	eventFilter
 	idleState
