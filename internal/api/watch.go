@@ -263,8 +263,10 @@ func (w *watchSession) revokeWatches() {
 }
 
 func (w *watchSession) HandleRequest(data []byte) error {
-	var request pb.WatchRequest
-	if err := decodeRequest(data, &request); err != nil {
+	decoder := watchRequestDecoders.Get().(*watchRequestDecoder)
+	defer decoder.release()
+	request, err := decoder.decode(data)
+	if err != nil {
 		return err
 	}
 	if watchrelay.AllowsEarlyProgress(data) {
@@ -281,7 +283,7 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	case request.GetProgressRequest() != nil:
 		w.stream.RequestProgress()
 	}
-	if w.payForRequest(&request) != nil {
+	if w.payForRequest(request) != nil {
 		return w.call.GetCause()
 	}
 	w.backlogMutex.Lock()
