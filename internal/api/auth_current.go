@@ -86,7 +86,6 @@ func (c *call) needsCurrentAuthState() bool {
 // The reads overlap, so that a confirmation is at most one interval older than a round trip.
 func (s *Server) confirmDisabledAuth(ctx context.Context) {
 	var readers sync.WaitGroup
-	defer readers.Wait()
 	// A later read that has finished first is replaced by an earlier time, which is safe.
 	confirm := func() {
 		startTime := time.Now()
@@ -112,6 +111,7 @@ func (s *Server) confirmDisabledAuth(ctx context.Context) {
 			}
 		})
 	}
+	readers.Wait()
 }
 
 // waitForDisabledAuthToExpire follows the commit of auth enable. It returns once no member relies on an earlier confirmation.
