@@ -73,7 +73,15 @@ func (s *Server) shareIdleWatches(ctx context.Context) {
 	}
 	x.peerCall.Store(&callPeer)
 	go s.maintainIdleFile(ctx)
-	s.supervisor.Go(func() { x.publishRecords(ctx) })
+	s.supervisor.Go(func() {
+		x.publishRecords(ctx)
+		// The member stops. The state of one that has failed may be wrong.
+		if s.member.Err() == nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), idleExchangeTimeout)
+			defer cancel()
+			x.reader.Watches().RecordAheadOfCompaction(ctx)
+		}
+	})
 	shouldFetch := func() bool {
 		return x.getCompactRevision() > 0 && slices.Contains(x.listHolders(), x.reader.GetView().ID)
 	}

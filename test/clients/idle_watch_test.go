@@ -149,3 +149,23 @@ func TestClient357ThroughTheProxyRepeatsNoEventAfterAKillOfItsMember(t *testing.
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
 	checkResumptionAfterRequestedProgress(t, cluster, cluster.StartProxy(), harness.Etcd357)
 }
+
+// The last event of "idle" follows the first compaction, so only the stop can record that watch.
+func TestIdleWatchesSurviveACompactionWhileTheirMemberRestarts(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	member := cluster.Members[0]
+	f := startResumeFixture(t, cluster.NewClient(cluster.Members[1:]...), harness.ListEndpoints(cluster.Members[:1])...)
+	f.compactAtEvent()
+	f.deliverEvent("idle")
+	// A record that a client may still need would remain, and this compaction outdates it.
+	_, err := f.writer.Compact(harness.NewContext(t), f.deliverEvent("idle"))
+	harness.RequireNoError(t, err)
+	f.putKey("unwatched")
+	revision := f.deliverEvent("busy")
+	harness.RequireNoError(t, member.Terminate(harness.Timeout))
+	_, err = f.writer.Compact(harness.NewContext(t), revision)
+	harness.RequireNoError(t, err)
+	cluster.StartMembers(member)
+	f.deliverEvent("idle")
+}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"slices"
 
@@ -126,31 +127,51 @@ func (h *Hub) RecordIdleWatches() {
 	if h.recordedCompaction.Swap(compactRevision) == compactRevision && !isDue {
 		return
 	}
-	h.mutex.Lock()
-	streams := slices.Clone(h.streams)
-	h.mutex.Unlock()
-	for _, s := range streams {
-		if s != nil {
-			s.recordIdleWatches(compactRevision - 1)
+	for _, s := range h.listStreams() {
+		s.recordIdleWatches(compactRevision - 1)
+	}
+}
+
+// RecordAheadOfCompaction writes the idle records that a compaction at the current revision would make necessary,
+// until ctx ends. It precedes a stop, after which no member may have the watches when the next compaction comes.
+func (h *Hub) RecordAheadOfCompaction(ctx context.Context) {
+	// Without compactions, the records would never expire.
+	if h.config.Source.CompactRevision() <= 0 {
+		return
+	}
+	revision := h.revision.Load()
+	for _, s := range h.listStreams() {
+		if ctx.Err() == nil {
+			s.recordForCompaction(revision, 0)
 		}
 	}
+}
+
+func (h *Hub) listStreams() []*Stream {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(h.streams), func(s *Stream) bool { return s == nil })
 }
 
 // recordIdleWatches writes the missing idle records of the stream. It leaves those that
 // would end before minThroughRevision to a later Hub.RecordIdleWatches. The caller holds no lock.
 func (s *Stream) recordIdleWatches(minThroughRevision int64) {
-	compactRevision := s.hub.config.Source.CompactRevision()
+	s.recordForCompaction(s.hub.config.Source.CompactRevision(), minThroughRevision)
+}
+
+// recordForCompaction is recordIdleWatches for a past or future compaction at compactRevision.
+func (s *Stream) recordForCompaction(compactRevision, minThroughRevision int64) {
 	references := s.listUnrecordedWatchers(compactRevision)
 	for group := range slices.Chunk(references, resume.GroupLength) {
-		s.recordIdleGroup(group, minThroughRevision)
+		s.recordIdleGroup(group, compactRevision, minThroughRevision)
 		if len(group) == resume.GroupLength {
 			runtime.Gosched() // All members record at once, and the scheduler would preempt this only after 10 ms.
 		}
 	}
 }
 
-// recordIdleGroup is recordIdleWatches for at most resume.GroupLength watchers.
-func (s *Stream) recordIdleGroup(references []watcherReference, minThroughRevision int64) {
+// recordIdleGroup is recordForCompaction for at most resume.GroupLength watchers.
+func (s *Stream) recordIdleGroup(references []watcherReference, compactRevision, minThroughRevision int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// A finished stream queues no events, so its watchers only seem idle.
@@ -167,7 +188,7 @@ func (s *Stream) recordIdleGroup(references []watcherReference, minThroughRevisi
 	for _, w := range watchers {
 		// A watch that starts in the future is complete up to its start, but those revisions are no history yet.
 		if throughRevision := min(s.getQueuedRevision(w), s.getLiveRevision()); throughRevision >= minThroughRevision {
-			records = s.appendIdleRecord(records, w, w.lastRevision, throughRevision)
+			records = s.appendIdleRecord(records, w, w.lastRevision, throughRevision, compactRevision)
 		} else {
 			s.hub.isRecordingDue.Store(true)
 		}
@@ -197,18 +218,25 @@ func (s *Stream) getQueuedRevision(w *watcher) int64 {
 // recordIdleInterval records that w has no event after eventRevision, which is 0 before its
 // first one, up to throughRevision. It does nothing unless the client needs that. The caller holds mutex.
 func (s *Stream) recordIdleInterval(w *watcher, eventRevision, throughRevision int64) {
-	if records := s.appendIdleRecord(make([]resume.Record, 0, 1), w, eventRevision, throughRevision); len(records) > 0 {
+	if records := s.appendIdleRecord(make([]resume.Record, 0, 1), w, eventRevision, throughRevision, s.hub.config.Source.CompactRevision()); len(records) > 0 {
 		s.hub.idleRecords.AddGroup(records)
 	}
 }
 
-// appendIdleRecord appends the record of recordIdleInterval, if any, which the caller must add before it releases mutex.
-func (s *Stream) appendIdleRecord(records []resume.Record, w *watcher, eventRevision, throughRevision int64) []resume.Record {
+// appendIdleRecord appends the record of recordIdleInterval if a compaction at compactRevision needs it.
+// The caller must add it before it releases mutex.
+func (s *Stream) appendIdleRecord(records []resume.Record, w *watcher, eventRevision, throughRevision, compactRevision int64) []resume.Record {
 	fromRevision := max(w.idleRevision, eventRevision+1)
-	if w.idleRevision == 0 || fromRevision >= s.hub.config.Source.CompactRevision() {
+	if w.idleRevision == 0 || fromRevision >= compactRevision {
 		return records
 	}
-	w.recordedRevision = throughRevision
 	key := resume.ComputeKey(s.user, s.hub.buckets.getRange(w.bucket), w.skipsPuts, w.skipsDeletes)
+	// A key has one record. That of a future compaction must not replace one that a disconnected client needs now.
+	if pastRevision := s.hub.config.Source.CompactRevision(); fromRevision > pastRevision {
+		if knownRevision, isFound := s.hub.idleRecords.Find(key, pastRevision-1); isFound && knownRevision < fromRevision-1 {
+			return records
+		}
+	}
+	w.recordedRevision = throughRevision
 	return append(records, resume.Record{Key: key, Interval: resume.Interval{From: fromRevision, Through: throughRevision}})
 }

@@ -110,3 +110,25 @@ func TestWatchFromAFutureRevisionRecordsOnlyAppliedRevisions(t *testing.T) {
 	resumed.Create(newRequest("a", 4))
 	expectResponses(t, resumed, "0@5 created", "0@0 canceled() compacted=5")
 }
+
+// One client has missed the change of "a" at revision 6, which another one has received. A third watches "c".
+func TestRecordsAheadOfACompactionKeepThoseInUse(t *testing.T) {
+	source, hub := recordIdleWatch(t, newRequest("a", 0))
+	openStream := func(key string, startRevision int64) *Stream {
+		stream := newClientV3StreamOf(hub)
+		stream.SetUser("owner")
+		stream.Create(newRequest(key, startRevision))
+		return stream
+	}
+	source.write(testValue, "b")
+	source.write(testValue, "b")
+	runSteps(t, hub)
+	stream := openStream("c", 6)
+	receiveAll(t, stream)
+	hub.RecordAheadOfCompaction(t.Context())
+	stream.Close()
+	expectResponses(t, openStream("a", 3), "0@8 created", "0@6 PUT:a@6")
+	source.compact(8)
+	source.write(testValue, "c")
+	expectResponses(t, openStream("c", 6), "0@9 created", "0@9 PUT:c@9")
+}
