@@ -6,4 +6,4 @@
 - **Fix.** Before a stop ends any stream, the member records its watches up to the current revision, for at most 500 ms. That covers each later compaction up to that revision,
   so all of those that keep more history than the restart takes. It does not replace a record that the last compaction made necessary, which a disconnected client may still need.
   A cluster that has never compacted records nothing, because those records would not expire. A kill, and a compaction beyond the stop's revision, still end such watches.
-- **Tests.** `TestIdleWatchesSurviveACompactionWhileTheirMemberRestarts` and `TestRecordsAheadOfACompactionKeepThoseInUse`.
+- **Tests.** `TestIdleWatchSurvivesACompactionAfterItsMemberHasStopped` and `TestRecordsAheadOfACompactionKeepThoseInUse`.

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -150,22 +153,22 @@ func TestClient357ThroughTheProxyRepeatsNoEventAfterAKillOfItsMember(t *testing.
 	checkResumptionAfterRequestedProgress(t, cluster, cluster.StartProxy(), harness.Etcd357)
 }
 
-// The last event of "idle" follows the first compaction, so only the stop can record that watch.
-func TestIdleWatchesSurviveACompactionWhileTheirMemberRestarts(t *testing.T) {
+// The watch starts after the first compaction, so only the stop of its member can record it (bug 1841).
+func TestIdleWatchSurvivesACompactionAfterItsMemberHasStopped(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	member := cluster.Members[0]
-	f := startResumeFixture(t, cluster.NewClient(cluster.Members[1:]...), harness.ListEndpoints(cluster.Members[:1])...)
-	f.compactAtEvent()
-	f.deliverEvent("idle")
-	// A record that a client may still need would remain, and this compaction outdates it.
-	_, err := f.writer.Compact(harness.NewContext(t), f.deliverEvent("idle"))
-	harness.RequireNoError(t, err)
-	f.putKey("unwatched")
-	revision := f.deliverEvent("busy")
-	harness.RequireNoError(t, member.Terminate(harness.Timeout))
-	_, err = f.writer.Compact(harness.NewContext(t), revision)
-	harness.RequireNoError(t, err)
-	cluster.StartMembers(member)
-	f.deliverEvent("idle")
+	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewContext(t)
+	stopped, survivor := cluster.Members[0], cluster.Members[1]
+	client, writer := cluster.NewClient(stopped), cluster.NewClient(survivor)
+	putKey := func(key string) (revision int64) { return require.Value(writer.Put(ctx, key, "")).Header.Revision }
+	require.Value(writer.Compact(ctx, putKey("other")))
+	idle, busy := client.Watch(ctx, "idle", clientv3.WithRev(putKey("other"))), client.Watch(ctx, "busy", clientv3.WithRev(putKey("other")))
+	revision := putKey("busy")
+	<-busy
+	harness.RequireNoError(t, stopped.Terminate(harness.Timeout))
+	require.Value(writer.Compact(ctx, revision))
+	putKey("idle")
+	client.SetEndpoints(survivor.ClientURL)
+	if response := <-idle; len(response.Events) != 1 {
+		t.Errorf("the watch has %d events and the error %v, expected the put", len(response.Events), response.Err())
+	}
 }
