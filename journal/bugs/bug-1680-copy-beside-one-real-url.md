@@ -26,5 +26,5 @@ Replicas, members of 0.5.0 and processes with a full history were not compared. 
 
 **Its cost.** What remains of bug 1681 now also concerns a client that was given an advertised URL.
 
-**Tests.** `hedging.TestCopyIsNotUsedWhileTheGivenMemberIsIsolated` was expected to fail, and passes. `TestOneRealAdvertisedURLDoesNotAdmitACopyAtTheOthers` has the first symptom.
+**Tests.** `hedging.TestCopyIsNotUsedWhileTheGivenMemberIsIsolated` and, on real processes, `failover_test.TestClientOfAnIsolatedVoterDoesNotMoveToACopyOfItsPeers` fail without the second fix. `TestOneRealAdvertisedURLDoesNotAdmitACopyAtTheOthers` has the first symptom.
 `TestIsolatedVoterLeadsToItsRestartedPeersAtOnce` replaces a test that required the use of URLs without a proof. `TestRestartedMemberIsUsedAfterTheGivenOneHasStopped` now gives the restarted member a known peer.

@@ -134,6 +134,33 @@ func TestClientDoesNotMoveToACopyAtAURLThatHadLedToItsCluster(t *testing.T) {
 	requireCopyUnused(t, client, copied, func() { router.setRoutes(nil) })
 }
 
+// The client sees only the isolated voter, and a majority that runs on copies of its peers' data.
+func TestClientOfAnIsolatedVoterDoesNotMoveToACopyOfItsPeers(t *testing.T) {
+	cluster := startCluster(t, harness.Options{MemberCount: 3})
+	isolated, peers := cluster.Members[0], cluster.Members[1:]
+	putThroughEachMember(t, cluster)
+	cluster.SetFault(isolated, harness.NewIsolation())
+	cluster.WaitForLeader(peers...)
+	for _, peer := range peers {
+		peer.Kill()
+		cluster.CopyData(peer)
+		peer.DataDirectory += ".copy"
+	}
+	cluster.StartMembers(peers...)
+	router := new(dialRouter)
+	client := router.newClient(t, cluster, isolated.ClientURL)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	for ctx.Err() == nil {
+		if _, err := client.Put(ctx, "key", ""); err == nil {
+			t.Fatal("the copy has acknowledged a put")
+		}
+	}
+	if router.countConnections(peers[0].ClientURL)+router.countConnections(peers[1].ClientURL) == 0 {
+		t.Error("the client has not dialed the copy")
+	}
+}
+
 // No two running processes on different sides have heard each other.
 func TestNewClientOfAnIsolatedVoterUsesItsRestartedPeersAtOnce(t *testing.T) {
 	cluster := startCluster(t, harness.Options{MemberCount: 3})
@@ -235,4 +262,18 @@ func TestClientOfAProxyAndMembersFailsNoWrite(t *testing.T) {
 		cluster.StartMembers(member)
 		putWithEachClient()
 	}
+}
+
+// A member of 0.5.0 reports no incarnation, so the client can use the others only once its given member is upgraded.
+func TestClientWithOneGivenMemberFindsTheOthersAfterARollingUpgrade(t *testing.T) {
+	cluster := startCluster(t, harness.Options{MemberCount: 3, ConfigureMember: func(member *harness.Member) { member.Binary = harness.LatestRelease.Build(t) }})
+	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{cluster.Members[0].ClientURL}})
+	for _, member := range cluster.Members {
+		harness.RequireNoError(t, member.Terminate(harness.Timeout))
+		member.Binary = harness.BuildSteadykv(t)
+		cluster.StartMembers(member)
+		require.Value(client.Put(harness.NewContext(t), "key", ""))
+	}
+	cluster.Members[0].Kill()
+	require.Value(client.Put(harness.NewContext(t), "key", ""))
 }
