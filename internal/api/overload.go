@@ -16,6 +16,7 @@ import (
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/fairness"
+	"steadykv.example/steadykv/internal/base/hugeheap"
 	"steadykv.example/steadykv/internal/base/processors"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -111,9 +112,11 @@ func (g *overloadGuard) checkCongestion() bool {
 
 // shouldShed reports whether to reject a call.
 func (g *overloadGuard) shouldShed(now time.Time) bool {
-	count := g.callCount.Load()
-	return g.isLimiting(now) && count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0)) &&
-		!g.monitor.GetCongestion(now).HasIdleProcessor
+	if !g.isLimiting(now) {
+		return false
+	}
+	count := g.gate.DiscountSteal(g.callCount.Load())
+	return count >= minCallLimit && count >= int64(maxCallsPerProcessor*runtime.GOMAXPROCS(0)) && !g.monitor.GetCongestion(now).HasIdleProcessor
 }
 
 // shouldShedFrom reports whether to reject a call of account. While the gate is overloaded, it
@@ -180,6 +183,7 @@ func (s *Server) admitCall(ctx context.Context, fullMethodName string, md grpcse
 		}
 		return nil
 	}
+	hugeheap.Postpone()
 	if s.isLeader() && gate.IsOverloaded(now) && s.overload.monitor.GetCongestion(now).IsCurrent {
 		gate.ReportCongestion(now)
 	}

@@ -26,7 +26,7 @@ import (
 func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 	limit := int64(max(minCallLimit, maxCallsPerProcessor*runtime.GOMAXPROCS(0)))
 	var sample processors.Sample
-	guard := newOverloadGuard(processors.NewMonitor(func() processors.Sample { return sample }), nil)
+	guard := newOverloadGuard(processors.NewMonitor(func() processors.Sample { return sample }), instantCluster{})
 	now := time.Now()
 	for i, step := range []struct {
 		elapsed               time.Duration
@@ -45,6 +45,23 @@ func TestOverloadGuardShedsOnlyDuringCongestion(t *testing.T) {
 		guard.callCount.Store(step.requestCount)
 		if actual := guard.shouldShed(now); actual != step.expected {
 			t.Errorf("step %d: shouldShed returned %t, expected %t", i, actual, step.expected)
+		}
+	}
+}
+
+type pausedCluster struct{ instantCluster }
+
+func (pausedCluster) GetDelays() fairness.Delays {
+	return fairness.Delays{Steal: 200 * time.Millisecond}
+}
+
+func TestLimitOfCallsGrowsWithCPUSteal(t *testing.T) {
+	s, limit := newLimitingServer()
+	s.overload.gate = fairness.NewGate(pausedCluster{})
+	for factor, expected := range map[int]bool{9: false, 10: true} {
+		s.overload.callCount.Store(int64(factor * limit))
+		if actual := s.overload.shouldShed(time.Now()); actual != expected {
+			t.Errorf("factor=%d: shouldShed returned %t, expected %t", factor, actual, expected)
 		}
 	}
 }
@@ -124,7 +141,7 @@ func TestBacklogOfUsualLoadIsBoundedByItsRate(t *testing.T) {
 }
 
 func newFixedGuard(isCongested bool) *overloadGuard {
-	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }), nil)
+	return newOverloadGuard(processors.NewMonitor(func() processors.Sample { return processors.Sample{IsCongested: isCongested} }), instantCluster{})
 }
 
 func TestArrivalsArePacedOnlyOnRequest(t *testing.T) {

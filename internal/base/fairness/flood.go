@@ -82,12 +82,27 @@ func (g *Gate) recordUsualCall(source *Source, now time.Time) {
 
 func (g *Gate) recordRejection(source *Source, now time.Time) {
 	offset := int64(now.Sub(g.startTime))
-	if previous := g.rejectedAt.Swap(offset); previous == 0 || offset-previous > int64(maxRejectionGap) {
-		g.firstRejectedAt.Store(offset)
-	} else if offset-g.firstRejectedAt.Load() >= int64(minLastingFloodDuration) {
+	if g.extendRejectionSeries(offset) >= minLastingFloodDuration {
 		source.lastingFloodAt.Store(offset)
 	}
 	source.floodedAt.Store(offset)
+}
+
+// extendRejectionSeries takes an offset from startTime, and returns the duration of the series.
+func (g *Gate) extendRejectionSeries(offset int64) time.Duration {
+	if previous := g.rejectedAt.Swap(offset); previous == 0 || offset-previous > int64(maxRejectionGap) {
+		g.firstRejectedAt.Store(offset)
+	}
+	return time.Duration(offset - g.firstRejectedAt.Load())
+}
+
+// measureRejectionSeries returns the duration of the series of rejections in progress, or 0.
+func (g *Gate) measureRejectionSeries(now time.Time) time.Duration {
+	last := time.Duration(g.rejectedAt.Load())
+	if last == 0 || now.Sub(g.startTime)-last > maxRejectionGap {
+		return 0
+	}
+	return last - time.Duration(g.firstRejectedAt.Load())
 }
 
 // IsInLastingFlood reports whether source, which has no usual load, was recently rejected in a long series of rejections. It takes no lock.
@@ -115,6 +130,11 @@ func (g *Gate) GetUsualCost(duration time.Duration) int64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return int64(g.history.total.getRate(g.history.clock) * duration.Seconds())
+}
+
+// DiscountSteal returns the part of callCount calls in flight that pauses do not explain. The others need no processor. It takes no lock.
+func (g *Gate) DiscountSteal(callCount int64) int64 {
+	return callCount * int64(minDelayTarget) / int64(max(g.cluster.GetDelays().Steal, minDelayTarget))
 }
 
 // ShrinkWindow follows PressureExcessive. The latency of a call does not show its wait for a processor
@@ -147,7 +167,8 @@ func (g *Gate) ShouldReject(source *Source, now time.Time, pressure Pressure) bo
 	if !g.isRecent(source.floodedAt.Load(), now) {
 		return false
 	}
-	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
+	// Under CPU steal, all calls in the window can end at once, and the queue must replace them.
+	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= max(g.overflowCount.Load(), g.windowCallCount.Load()) && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
 	if !isOverflowing && pressure != PressureExcessive || !g.hasMuchOfTheQueue(source, now) {
 		g.unqueuedCount.Add(1)
 		source.unqueuedCount.Add(1)

@@ -18,6 +18,9 @@ const (
 	// maxBurstDelay replaces maxQueueDelay until the queue overflows, or is expected to. A burst ends by itself, and
 	// the window needs seconds to follow a restart or a fault of all members. It is etcd's request timeout.
 	maxBurstDelay = 7 * time.Second
+	// lastingQueueDelay and one latency replace it once calls have been rejected for that long. A
+	// longer queue would serve no more of them, and the calls after the overload would wait behind it.
+	lastingQueueDelay = 500 * time.Millisecond
 	// maxWaitingCalls bounds the queue. Beyond it the oldest call is rejected.
 	maxWaitingCalls = 1 << 15
 	// These bound Gate.overflowCount.
@@ -27,6 +30,8 @@ const (
 	// After maxStallDuration more it admits all calls, which then share the fate of those in flight.
 	maxStallDuration = 6 * time.Second
 	sweepInterval    = 20 * time.Millisecond
+	// targetPeriod is that of selectTarget.
+	targetPeriod = 200 * time.Millisecond
 	// The history stands still while calls wait, and for contentionHoldTime after one has waited for minContendedWait.
 	minContendedWait   = 100 * time.Millisecond
 	contentionHoldTime = time.Second
@@ -84,6 +89,8 @@ type Gate struct {
 	peakSourceCount atomic.Int64
 	// overflowCount is the length of the queue from which ShouldReject applies. It is written under mutex.
 	overflowCount atomic.Int64
+	// windowCallCount is occupiedCount at the last sweep.
+	windowCallCount atomic.Int64
 	// unqueuedCount is the sum of that of all sources, since the last arrival of a call.
 	unqueuedCount atomic.Int64
 	// rejectedAt is the time of the last rejection, or of the last timeout after a long wait, as an offset from startTime, or 0.
@@ -96,11 +103,12 @@ type Gate struct {
 	// entrantCount is the number of calls that hold entryMutex or wait for it.
 	entrantCount atomic.Int32
 
-	mutex        sync.Mutex
-	window       window
-	occupiedCost int64
-	history      history
-	queue        queue
+	mutex  sync.Mutex
+	window window
+	// occupiedCount calls have occupiedCost of the window.
+	occupiedCost, occupiedCount int64
+	history                     history
+	queue                       queue
 	// arrivals has each *waiter, oldest first.
 	arrivals list.List
 	// activeTime is the time in which calls have waited and the gate has not stalled.
@@ -109,6 +117,9 @@ type Gate struct {
 	isSweeping                              bool
 	// servedCount counts the calls that were admitted from the queue.
 	servedCount int64
+	// usualCost is that of the calls that have bypassed the window since targetSetAt, which is an activeTime.
+	usualCost   int64
+	targetSetAt time.Duration
 }
 
 type arrival struct {
@@ -211,6 +222,7 @@ func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
 		g.leftAt = now
 	}
 	g.occupiedCost += cost
+	g.occupiedCount++
 	g.window.peakCost = max(g.window.peakCost, g.occupiedCost)
 	call.startTime, call.occupiedCost = now, cost
 	return true
@@ -220,6 +232,7 @@ func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
 func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 	if g.history.checkUsual(flow, call.Cost*g.countOffered(call.Source), now, &g.queue) {
 		call.startTime, call.occupiedCost = now, 0
+		g.usualCost += call.Cost
 		g.recordUsualCall(call.Source, now)
 		return nil
 	}
@@ -262,7 +275,7 @@ func (g *Gate) waitForAdmission(ctx context.Context, waiting *waiter) error {
 	if waiting.leaf != nil {
 		// The next calls would be admitted with no time left.
 		if g.activeTime-waiting.activeTime > g.getQueueDelayLimit(maxQueueDelay) {
-			g.rejectedAt.Store(int64(time.Since(g.startTime)))
+			g.extendRejectionSeries(int64(time.Since(g.startTime)))
 		}
 		g.queue.remove(waiting)
 		// clientv3 repeats a write that ends as canceled.
@@ -331,6 +344,7 @@ func (g *Gate) Leave(call *Call, hasSucceeded bool) {
 
 func (g *Gate) release(occupiedCost int64, now time.Time) {
 	g.occupiedCost -= occupiedCost
+	g.occupiedCount -= min(occupiedCost, 1)
 	if occupiedCost > 0 && now.After(g.leftAt) {
 		g.leftAt = now
 	}
@@ -349,18 +363,17 @@ func (g *Gate) sweep() {
 		g.finishAll(now, err)
 	}
 	g.sweptAt = now
+	g.selectTarget()
 	g.peakSourceCount.Store(max(g.waitingSourceCount.Load(), g.peakSourceCount.Load()*31/32))
-	maxDelay := maxBurstDelay
-	if g.isRecent(g.rejectedAt.Load(), now) || g.expectsOverflow() {
-		maxDelay = maxQueueDelay
-	}
+	g.windowCallCount.Store(g.occupiedCount)
+	maxWait := g.selectQueueDelayLimit(now)
 	for g.arrivals.Len() > 0 {
 		oldest := g.arrivals.Front().Value.(*waiter)
 		waitDuration := g.activeTime - oldest.activeTime
 		if waitDuration >= minContendedWait {
 			g.contendedAt = now
 		}
-		if waitDuration <= g.getQueueDelayLimit(maxDelay) {
+		if waitDuration <= maxWait {
 			break
 		}
 		// Expensive calls overflow a short queue, and a rejection before their requests saves the most.
@@ -371,7 +384,22 @@ func (g *Gate) sweep() {
 	g.isSweeping = g.arrivals.Len() > 0
 	if g.isSweeping {
 		time.AfterFunc(sweepInterval, g.sweep)
+	} else {
+		g.window.minTarget, g.usualCost, g.targetSetAt = minDelayTarget, 0, g.activeTime
 	}
+}
+
+// selectTarget trades latency for throughput while the usual load waits in the queue, and thus gains nothing from a short delay behind it.
+func (g *Gate) selectTarget() {
+	duration := g.activeTime - g.targetSetAt
+	if duration < targetPeriod {
+		return
+	}
+	g.window.minTarget = minDelayTarget
+	if 4*float64(g.usualCost) < g.history.total.getRate(g.history.clock)*duration.Seconds() {
+		g.window.minTarget = backlogDelayTarget
+	}
+	g.usualCost, g.targetSetAt = 0, g.activeTime
 }
 
 // expectsOverflow reports whether calls still arrive, and would wait for over maxBurstDelay at the recent rate of admissions.
@@ -383,6 +411,16 @@ func (g *Gate) expectsOverflow() bool {
 	oldest, newest := g.arrivals.Front().Value.(*waiter), g.arrivals.Back().Value.(*waiter)
 	return g.activeTime-newest.activeTime < minContendedWait &&
 		(g.activeTime-oldest.activeTime)*time.Duration(g.arrivals.Len()) > maxBurstDelay*time.Duration(g.servedCount-oldest.servedCount)
+}
+
+func (g *Gate) selectQueueDelayLimit(now time.Time) time.Duration {
+	switch {
+	case g.measureRejectionSeries(now) >= maxQueueDelay:
+		return lastingQueueDelay + max(g.window.target, g.window.latency)
+	case g.isRecent(g.rejectedAt.Load(), now) || g.expectsOverflow():
+		return g.getQueueDelayLimit(maxQueueDelay)
+	}
+	return g.getQueueDelayLimit(maxBurstDelay)
 }
 
 func (g *Gate) getQueueDelayLimit(maxDelay time.Duration) time.Duration {

@@ -11,6 +11,10 @@ const (
 	// minDelayTarget is the queueing delay at which the window is in balance. On slow disks and long links the
 	// target is three quarters of the base latency, because each stage of a commit needs a queue.
 	minDelayTarget = 20 * time.Millisecond
+	// backlogDelayTarget replaces it while the usual load itself waits in the queue. See journal/overload-capacity.md.
+	backlogDelayTarget = 40 * time.Millisecond
+	// minFirstGain bounds the response to one delayed round, which a pause or a slow sync causes with any window.
+	minFirstGain = 0.9
 	// A round lasts for one latency, and at least minRoundDuration.
 	minRoundDuration = 20 * time.Millisecond
 
@@ -75,6 +79,8 @@ type window struct {
 	latency, excess      time.Duration
 	target               time.Duration
 	isDelayed, isProbing bool
+	// minTarget is minDelayTarget or backlogDelayTarget.
+	minTarget time.Duration
 	// stealDelay is the last Delays.Steal, which bounds target from below.
 	stealDelay time.Duration
 
@@ -109,7 +115,7 @@ type highDelay struct {
 }
 
 func newWindow(now time.Time) window {
-	return window{limit: idleWindowCost, target: minDelayTarget, roundStart: now}
+	return window{limit: idleWindowCost, target: minDelayTarget, minTarget: minDelayTarget, roundStart: now}
 }
 
 func (w *window) getLimit() int64 {
@@ -155,9 +161,10 @@ func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
 		}
 	}
 	delay := max(w.latency-base, lag)
+	wasDelayed := w.isDelayed
 	w.isDelayed = delay > w.target
 	if !w.isProbing {
-		w.resize(base, delay)
+		w.resize(base, delay, wasDelayed)
 	}
 	// A queue of large writes is never a base: a member that took it for one would squeeze its peers, which would follow.
 	if lag <= w.target && w.limit <= 2*minWindowCost && w.smallRoundCount >= 2 && !isPaced {
@@ -223,16 +230,19 @@ func (w *window) measureRound(commitLatency time.Duration) (base time.Duration) 
 
 func (w *window) setTarget(base time.Duration) {
 	halvingCount := max(math.Log2(largeWindowCost/float64(w.limit)), 0)
-	w.target = max(minDelayTarget, base*3/4, w.stealDelay) + time.Duration(halvingCount*float64(targetPerHalving))
+	w.target = max(w.minTarget, base*3/4, w.stealDelay) + time.Duration(halvingCount*float64(targetPerHalving))
 }
 
 func (w *window) getIdleLimit(base time.Duration) int64 {
 	return min(max(idleWindowCost*int64(base+w.target)/int64(idleWindowLatency), idleWindowCost), maxIdleWindowCost)
 }
 
-func (w *window) resize(base, delay time.Duration) {
+func (w *window) resize(base, delay time.Duration, wasDelayed bool) {
 	// The square root damps the response, which arrives a round late.
 	gain := math.Sqrt(min(max(float64(base+w.target)/float64(base+delay), 0.1), 2))
+	if !wasDelayed {
+		gain = max(gain, minFirstGain)
+	}
 	limit := min(max(int64(gain*float64(w.limit)), minWindowCost), maxWindowCost)
 	switch {
 	case delay < w.target/4 && w.wasFull && w.isFull:

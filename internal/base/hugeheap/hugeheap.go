@@ -9,6 +9,7 @@ package hugeheap
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
@@ -26,6 +27,16 @@ const (
 	// A collapse blocks the accesses to its region, so a pause of pauseFactor times its duration follows.
 	pauseFactor = 4
 )
+
+// isPostponed is set by Postpone, and cleared by the pass that it ends.
+var isPostponed atomic.Bool
+
+// Postpone ends the current or the next pass, which can take a fifth of a processor. An overloaded member calls it repeatedly.
+func Postpone() {
+	if !isPostponed.Load() {
+		isPostponed.Store(true)
+	}
+}
 
 // region is an aligned part of the heap of regionBytes.
 type region struct {
@@ -76,6 +87,9 @@ func (c *collapser) collapseRegions(ctx context.Context, regions []region) error
 	for _, r := range regions {
 		if c.isHuge[r.address] {
 			continue
+		}
+		if isPostponed.Swap(false) {
+			return nil
 		}
 		startTime := time.Now()
 		if err := c.collapseRegion(r.address); err != nil {

@@ -25,6 +25,10 @@ func TestOnlyNewAndSplitRegionsOfALargeHeapAreCollapsed(t *testing.T) {
 	if actual := runPass(regions[:minRegionCount-1]); len(actual) != 0 {
 		t.Errorf("%d regions of a small heap were collapsed", len(actual))
 	}
+	Postpone()
+	if actual := runPass(regions[:minRegionCount]); len(actual) != 0 {
+		t.Errorf("%d regions were collapsed in a postponed pass", len(actual))
+	}
 	if actual := runPass(regions[:minRegionCount]); len(actual) != minRegionCount {
 		t.Errorf("%d regions were collapsed, expected %d", len(actual), minRegionCount)
 	}

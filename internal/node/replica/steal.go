@@ -15,7 +15,7 @@ const (
 	maxStealPause = 100 * time.Millisecond
 	// A write waits for about 20 wake-ups of threads, and as long again behind the writes that arrived meanwhile.
 	stealFactor   = 40
-	maxStealDelay = 2 * maxStealPause
+	maxStealDelay = 4 * maxStealPause
 )
 
 // stealMeter estimates the latency that a write gains because the machine withholds CPU time.

@@ -29,6 +29,17 @@ func TestStealDelayFollowsThePausesAndDecays(t *testing.T) {
 	}
 }
 
+func TestStealDelayCoversTheLatencyAtThirtyPercent(t *testing.T) {
+	const pause, period, minDelay = 60 * time.Millisecond, 200 * time.Millisecond, 300 * time.Millisecond
+	var meter stealMeter
+	for now := time.Duration(0); now < 5*stealPeriod; now += period {
+		meter.update(now, pause)
+	}
+	if delay := meter.getDelay(); delay < minDelay {
+		t.Errorf("delay=%v, expected at least %v", delay, minDelay)
+	}
+}
+
 func TestQueueThatStealExplainsStartsNoForwarding(t *testing.T) {
 	const stealTickCount = 10
 	m := egressMonitor{stealDelay: stealTickCount * TickInterval}
