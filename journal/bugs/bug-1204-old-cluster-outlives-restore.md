@@ -10,5 +10,10 @@
 - **Tests.** `backup.TestRestoreStopsClusterWhoseMembershipChangedAfterBackup` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`. The model and the simulator have no formation.
 - **Cost.** One small file, written when a peer URL changes, which earlier releases ignore.
 - **Limit.** The new rule compares two machines' clocks, and needs old members that ran this release before the restore. Otherwise only the IDs count.
-- **Open.** Old members that run through the restore, paused or cut off, or that serve before they reach it, keep serving. They have the files and messages of a production beside a drill.
-  `backup.TestRestoreAtURLThatItsBackupLacksStopsPausedCluster` is the expected failure.
+- **Second fix.** Old members that were paused, or that served again before they reached the restore, kept serving. A serving member now also stops if no member of its cluster has served without a gap of 2 s
+  since the restored member joined. Each side measures its own duration, as in `YieldsTo`. Only a cluster that has served through the restore renews its listings.
+  The test is `backup.TestRestoreAtURLThatItsBackupLacksStopsPausedCluster`.
+- **Its cost.** A drill at a URL that production lists stops production if that has such an outage before a member that answers has met the drill. A restart had that effect already, and so has a URL that is in the backup.
+  The resumed members can acknowledge writes until their first survey, which runs once a second.
+- **Open, and a limit.** A cluster that serves through the restore while it is cut off keeps serving. Production beside a drill from which it was cut off has the same files, clocks and messages, and so has the drill.
+  A rule that stops the first stops the second, which was [bug 1550](bug-1550-drill-at-url-that-backup-lacks.md). `backup.TestRestoreAtURLThatItsBackupLacksStopsClusterThatWasCutOff` is the expected failure.

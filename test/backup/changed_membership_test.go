@@ -2,10 +2,14 @@ package backup_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -51,17 +55,43 @@ func TestRestoreStopsClusterWhoseMembershipChangedAfterBackup(t *testing.T) {
 	}
 }
 
-// The resumed members have the files and messages of a production beside a drill whose backup lacks the common peer URL.
-func TestRestoreAtURLThatItsBackupLacksStopsPausedCluster(t *testing.T) {
+// startClusterWithLaterURL returns a running cluster, and a stopped one from its backup at the peer URL of a learner that the backup lacks.
+func startClusterWithLaterURL(t *testing.T) (earlier, restored *harness.Cluster) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1204, "the replaced cluster has acknowledged a write")
-	earlier, restored := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewCluster(t, harness.Options{})
+	earlier, restored = harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewCluster(t, harness.Options{})
 	restoreMembers(t, saveSnapshot(t, earlier), restored.Members)
 	addAbsentLearner(t, earlier, earlier.Members[0], restored.Members[0].PeerURL)
 	putOnAll(t, earlier, "lost")
+	return earlier, restored
+}
+
+func TestRestoreAtURLThatItsBackupLacksStopsPausedCluster(t *testing.T) {
+	earlier, restored := startClusterWithLaterURL(t)
 	resume := pauseMembers(t, earlier.Members...)
 	restored.StartMembers(restored.Members...)
+	// A shorter pause is no outage.
+	time.Sleep(3 * time.Second)
 	resume()
+	harness.WaitUntil(t, "most earlier members exit", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(earlier.Members), (*harness.Member).IsRunning)) >= 2
+	})
+	requireServing(t, restored, restored.Members...)
+}
+
+// The earlier members have the files and messages of a production that is cut off from a drill whose backup lacks the common peer URL.
+func TestRestoreAtURLThatItsBackupLacksStopsClusterThatWasCutOff(t *testing.T) {
+	knownbug.ExpectFailure(t, 1204, "the replaced cluster has acknowledged a write")
+	earlier, restored := startClusterWithLaterURL(t)
+	members, err := earlier.NewClient().MemberList(harness.NewContext(t))
+	harness.RequireNoError(t, err)
+	learnerIDs := []uint64{members.Members[slices.IndexFunc(members.Members, (*pb.Member).GetIsLearner)].ID}
+	for _, member := range earlier.Members {
+		earlier.SetFault(member, harness.Fault{Link: transport.LinkFault{BlockedIn: learnerIDs, BlockedOut: learnerIDs}})
+	}
+	restored.StartMembers(restored.Members...)
+	for _, member := range earlier.Members {
+		earlier.SetFault(member, harness.Fault{})
+	}
 	time.Sleep(5 * time.Second)
 	if acceptsWrite(t, earlier, earlier.Members[0]) {
 		t.Error("the replaced cluster has acknowledged a write")

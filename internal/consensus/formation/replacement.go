@@ -26,7 +26,7 @@ import (
 //	served since before it     has one member                   the later
 //
 // A restore cannot find, and so cannot check, a cluster whose common peer URL its backup lacks. isRestoredAtListedURL
-// therefore stops only a member that is starting, and only while no member of its cluster reports that it serves.
+// therefore stops only a member that starts while its cluster does not serve, and a cluster that has begun to serve after the restore.
 //
 // Invariants:
 //
@@ -103,14 +103,25 @@ type Survey struct {
 	Reinstatement Succession
 }
 
-// FindReplacement returns the description for which Own must stop, or nil.
-func (s Survey) FindReplacement() *Identity {
+// listMembers returns Own and the responses from its cluster.
+func (s Survey) listMembers() []Identity {
 	members := []Identity{s.Own}
 	for _, response := range s.Responses {
 		if response.IsFormed && response.ClusterID == s.Own.ClusterID {
 			members = append(members, response)
 		}
 	}
+	return members
+}
+
+// hasOutageSince reports whether no member has served without a gap since restored joined its cluster. Otherwise that is a drill.
+func (s Survey) hasOutageSince(restored Identity) bool {
+	return !slices.ContainsFunc(s.listMembers(), func(member Identity) bool { return member.ServingDuration >= restored.SuccessionAge })
+}
+
+// FindReplacement returns the description for which Own must stop, or nil.
+func (s Survey) FindReplacement() *Identity {
+	members := s.listMembers()
 	// A member that was down can lack a removal or a reinstatement.
 	cluster := *s.Own.FindNewestResponse(members)
 	cluster.Succession = s.Own.MergeSuccessions(members)
@@ -125,7 +136,8 @@ func (s Survey) FindReplacement() *Identity {
 	}
 	for _, other := range s.Responses {
 		displaced := FindByPeerURLs(cluster.Position.Configuration, other.getPeerURLs())
-		isReplacement := other.Replaces(cluster) || s.IsStarting && !isServing && other.isRestoredAtListedURL(cluster)
+		mayStopByListing := s.IsStarting && !isServing || s.Own.IsServing && s.hasOutageSince(other)
+		isReplacement := other.Replaces(cluster) || mayStopByListing && other.isRestoredAtListedURL(cluster)
 		if !isReplacement || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
 			continue
 		}
@@ -139,10 +151,10 @@ func (s Survey) FindReplacement() *Identity {
 	return nil
 }
 
-// RenewListings returns listings, which are Own's, after it has served beside the clusters of Responses. None of those then stops it by a listing.
+// RenewListings returns listings, which are Own's, after it has served through the restores of the clusters of Responses. None of those then stops it by a listing.
 func (s Survey) RenewListings(listings URLListings) URLListings {
 	for _, other := range s.Responses {
-		if s.Own.IsServing && other.isRestoredAtListedURL(s.Own) {
+		if s.Own.IsServing && !s.hasOutageSince(other) && other.isRestoredAtListedURL(s.Own) {
 			listings = listings.renew(other)
 		}
 	}

@@ -35,7 +35,7 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 			}
 		}
 		servingPeer, renewedPeer := peer, peer
-		servingPeer.IsServing = true
+		servingPeer.IsServing, servingPeer.ServingDuration = true, time.Hour
 		renewedPeer.URLListings = Survey{Own: servingPeer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
 		peer.URLListings = Survey{Own: peer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
 		checkStop("starting", own, peer, true, test.isReplaced)
@@ -44,9 +44,15 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		checkStop("running without a leader", own, peer, false, false)
 		checkStop("running beside a serving peer", own, servingPeer, false, false)
 		servingOwn := own
-		servingOwn.IsServing = true
+		servingOwn.IsServing, servingOwn.ServingDuration = true, time.Hour
 		checkStop("running and serving", servingOwn, peer, false, false)
 		checkStop("running and serving beside a serving peer", servingOwn, servingPeer, false, false)
+		servingOwn.ServingDuration, servingPeer.ServingDuration = later.SuccessionAge/2, later.SuccessionAge/2
+		servingOwn.URLListings = Survey{Own: servingOwn, Responses: []Identity{later}}.RenewListings(own.URLListings)
+		checkStop("serving after an outage", servingOwn, servingPeer, false, test.isReplaced)
+		checkStop("without a leader after an outage", own, servingPeer, false, false)
+		servingPeer.ServingDuration = time.Hour
+		checkStop("serving beside a peer without an outage", servingOwn, servingPeer, false, false)
 		if own.Replaces(later) || own.isRestoredAtListedURL(later) {
 			t.Errorf("%s: the earlier cluster replaces the later one", name)
 		}
