@@ -30,8 +30,10 @@ type supervisor struct {
 	// drainTime is when the current drain began, or zero.
 	drainTime      time.Time
 	lastLeaderTime time.Time
-	// hasEndedStreams is set once the streams that require a leader were ended for its absence, and hasEndedHeldStreams once the held ones were.
-	hasEndedStreams, hasEndedHeldStreams bool
+	// hasEndedStreams is set once the streams that require a leader were ended for its absence.
+	hasEndedStreams bool
+	// hasHeldClients is set by a hold during that absence.
+	hasHeldClients bool
 	// heldGroupCount is that of the last routeState.
 	heldGroupCount int
 	// lockWaitStartTime is when the member last had a route, or ended the watches of locks.
@@ -90,6 +92,9 @@ func (v *supervisor) applyDecision(now time.Time, decision routing.Decision) {
 	if heldGroupCount < v.heldGroupCount || heldGroupCount > 0 && now.Sub(v.mover.selectionTime) >= heldSelectionInterval {
 		v.mover.selectionTime = time.Time{}
 	}
+	if heldGroupCount > 0 && v.heldGroupCount == 0 {
+		s.logger.Warn("holding calls and streams, because the clients' other endpoints do not serve either", "cause", decision.Cause)
+	}
 	v.heldGroupCount = heldGroupCount
 	v.mover.hasDeferredConnections, v.mover.isStarved = s.frontend.HasDeferredConnections(), s.member.GetPriorityGate().IsHeld()
 	v.mover.moveStreams(now, decision, s.frontend.CountDrainedConnections())
@@ -125,16 +130,16 @@ func (v *supervisor) checkLeader(now time.Time) {
 	s := v.server
 	// A member that is still loading does not know whether there is a leader.
 	if view := s.reader.GetView(); view.Leader != 0 || view.ID == 0 {
-		v.lastLeaderTime, v.hasEndedStreams, v.hasEndedHeldStreams = now, false, false
+		v.lastLeaderTime, v.hasEndedStreams, v.hasHeldClients = now, false, false
 	}
 	s.isLeaderless.Store(now.Sub(v.lastLeaderTime) > leaderlessGrace)
-	if now.Sub(v.lastLeaderTime) > leaderlessStreamTimeout && !v.hasEndedStreams {
-		v.hasEndedStreams = true
-		state := s.routes.state.Load()
-		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return serving.RequiresLeader(c.ctx) && !getHold(c, state).isActive() })
+	timeout := leaderlessStreamTimeout
+	v.hasHeldClients = v.hasHeldClients || v.heldGroupCount > 0
+	if v.hasHeldClients {
+		timeout = maxHoldDuration
 	}
-	if now.Sub(v.lastLeaderTime) > maxHoldDuration && !v.hasEndedHeldStreams {
-		v.hasEndedHeldStreams = true
+	if now.Sub(v.lastLeaderTime) > timeout && !v.hasEndedStreams {
+		v.hasEndedStreams = true
 		s.streams.end(rpctypes.ErrGRPCNoLeader, func(c *call) bool { return serving.RequiresLeader(c.ctx) })
 	}
 }
