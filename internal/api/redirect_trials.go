@@ -18,12 +18,17 @@ import (
 const (
 	// sampleDivisor selects the sample.
 	sampleDivisor = 32
-	// A trial has returned after trialReturnCount retries, and has left if that takes trialTimeout.
-	trialReturnCount = 2
-	trialTimeout     = time.Second
-	// A hold starts once minReturnedCount of trialWindow consecutive trials, each on another connection, have returned.
+	// A trial has returned after trialReturnCount retries. It has left if none arrives within minTrialTimeout
+	// plus returnDelayFactor times the recent delay of retries, or within maxTrialTimeout.
+	trialReturnCount  = 2
+	minTrialTimeout   = 700 * time.Millisecond
+	maxTrialTimeout   = 3 * time.Second
+	returnDelayFactor = 4
+	// A hold starts once minReturnedCount of trialWindow consecutive trials, each on another
+	// connection, have returned, or sampledWindow consecutive ones of the sample.
 	trialWindow      = 16
 	minReturnedCount = 14
+	sampledWindow    = 8
 	// holdDelay lets the peers finish their own trials.
 	holdDelay = 50 * time.Millisecond
 	// A hold ends once minLeftCount of the last 8 trials have left.
@@ -32,7 +37,7 @@ const (
 	unsampledPeriod   = time.Second
 	unsampledInterval = 5 * time.Millisecond
 	// maxTrials bounds the trials of a clientGroup, and maxClientGroups the groups of an outage.
-	maxTrials       = 256
+	maxTrials       = 512
 	maxClientGroups = 256
 )
 
@@ -49,6 +54,7 @@ type trial struct {
 	startTime                 time.Time
 	last                      attempt
 	arrivalCount, returnCount int
+	isInSample                bool
 }
 
 func (t *trial) hasReturned() bool { return t.returnCount >= trialReturnCount }
@@ -64,6 +70,8 @@ type clientGroup struct {
 	// firstTime is the start of the first trial, and unsampledCount the number of trials outside the sample.
 	firstTime      time.Time
 	unsampledCount int
+	// returnDelay is the decaying maximum of the times until a trial's retry, which grow on a busy client.
+	returnDelay time.Duration
 	// leftBits has a bit for each of the last trials of this hold, which is set if it has left.
 	leftBits uint8
 }
@@ -86,17 +94,20 @@ func (g *clientGroup) recordAttempt(key trialKey, arrived attempt, isInSample, m
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	index := slices.IndexFunc(g.trials, func(t trial) bool { return t.key == key && arrived.time.Sub(t.startTime) < trialTimeout })
+	index := slices.IndexFunc(g.trials, func(t trial) bool { return t.key == key && arrived.time.Sub(t.last.time) <= maxRetryInterval })
 	if index < 0 {
 		return mayStart && g.startTrial(key, arrived, isInSample)
 	}
 	current := &g.trials[index]
 	current.arrivalCount++
 	if arrived.canFollow(current.last) {
+		if current.returnCount < trialReturnCount {
+			g.returnDelay = max(arrived.time.Sub(current.last.time), g.returnDelay*7/8)
+		}
 		current.returnCount, current.last = current.returnCount+1, arrived
 	}
 	needsRedirect = current.arrivalCount <= trialReturnCount+1
-	if current.returnCount == trialReturnCount && g.holdTime.Load() == nil && g.hasWindowReturned(index) {
+	if current.returnCount == trialReturnCount && g.holdTime.Load() == nil && (g.hasWindowReturned(index) || isInSample && g.hasSampleReturned()) {
 		holdTime := arrived.time.Add(holdDelay)
 		g.holdTime.Store(&holdTime)
 		g.trials, g.leftBits = nil, 0
@@ -121,7 +132,7 @@ func (g *clientGroup) startTrial(key trialKey, arrived attempt, isInSample bool)
 	if !isInSample {
 		g.unsampledCount++
 	}
-	g.trials = append(g.trials, trial{key: key, startTime: arrived.time, last: arrived, arrivalCount: 1})
+	g.trials = append(g.trials, trial{key: key, startTime: arrived.time, last: arrived, arrivalCount: 1, isInSample: isInSample})
 	return true
 }
 
@@ -141,17 +152,31 @@ func (g *clientGroup) hasWindowReturned(index int) bool {
 	return false
 }
 
+// hasSampleReturned ignores the other trials, which a peer keeps if its hold has begun first.
+func (g *clientGroup) hasSampleReturned() bool {
+	returnedCount := 0
+	for i := 0; i < len(g.trials) && returnedCount < sampledWindow; i++ {
+		switch t := &g.trials[i]; {
+		case t.isInSample && t.hasReturned():
+			returnedCount++
+		case t.isInSample:
+			returnedCount = 0
+		}
+	}
+	return returnedCount == sampledWindow
+}
+
 // expireTrials ends the hold if trials have left.
 func (g *clientGroup) expireTrials(now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	keptCount := trialWindow
+	keptCount, timeout := trialWindow, maxTrialTimeout
 	if g.holdTime.Load() != nil {
-		keptCount = 0
+		keptCount, timeout = 0, min(minTrialTimeout+returnDelayFactor*g.returnDelay, maxTrialTimeout)
 	}
-	for ; len(g.trials) > keptCount && now.Sub(g.trials[0].startTime) >= trialTimeout; g.trials = g.trials[1:] {
+	for ; len(g.trials) > keptCount && now.Sub(g.trials[0].startTime) >= timeout; g.trials = g.trials[1:] {
 		g.leftBits <<= 1
-		if !g.trials[0].hasReturned() {
+		if g.trials[0].arrivalCount == 1 {
 			g.leftBits |= 1
 		}
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -15,14 +16,15 @@ type trialClients struct {
 	group       clientGroup
 	now         time.Time
 	requestHash uint64
+	// backoff replaces that of clientv3 unless it is 0.
+	backoff time.Duration
 }
 
-// sendRequest makes a request arrive arrivalCount times, with clientv3's backoff, and returns the results of recordAttempt.
+// sendRequest makes a request arrive arrivalCount times, and returns the results of recordAttempt.
 func (c *trialClients) sendRequest(conn *connection, isInSample bool, arrivalCount int) (redirectCount int) {
-	const backoff = 25 * time.Millisecond
 	c.now, c.requestHash = c.now.Add(10*time.Millisecond), c.requestHash+1
 	for i := range arrivalCount {
-		delay := time.Duration(i) * backoff
+		delay := time.Duration(i) * cmp.Or(c.backoff, 25*time.Millisecond)
 		if c.group.recordAttempt(trialKey{conn, c.requestHash}, attempt{c.now.Add(delay), 5*time.Second - delay}, isInSample, true) {
 			redirectCount++
 		}
@@ -31,7 +33,7 @@ func (c *trialClients) sendRequest(conn *connection, isInSample bool, arrivalCou
 	return redirectCount
 }
 
-func (c *trialClients) isHeld() bool { return c.group.isHeld(c.now.Add(trialTimeout)) }
+func (c *trialClients) isHeld() bool { return c.group.isHeld(c.now.Add(maxTrialTimeout)) }
 
 func startHold(t *testing.T) *trialClients {
 	c := &trialClients{now: time.Now()}
@@ -81,7 +83,7 @@ func TestHoldEndsWhenTrialsLeave(t *testing.T) {
 			t.Fatalf("the hold ended before minLeftCount=%d trials had left", minLeftCount)
 		}
 		c.sendRequest(new(connection), true, 1)
-		c.now = c.now.Add(trialTimeout)
+		c.now = c.now.Add(time.Second)
 		c.group.expireTrials(c.now)
 	}
 	if c.isHeld() {
@@ -89,10 +91,23 @@ func TestHoldEndsWhenTrialsLeave(t *testing.T) {
 	}
 }
 
+func TestHoldOutlastsTheDelayOfBusyClients(t *testing.T) {
+	c := startHold(t)
+	c.backoff = 900 * time.Millisecond
+	c.sendRequest(new(connection), true, 3)
+	for range minLeftCount {
+		c.sendRequest(new(connection), true, 1)
+	}
+	c.group.expireTrials(c.now.Add(2 * c.backoff))
+	if !c.isHeld() {
+		t.Errorf("the hold has ended, although retries take backoff=%v", c.backoff)
+	}
+}
+
 // A peer that is first to hold the clients keeps every request outside the sample.
 func TestHoldFollowsThatOfAPeer(t *testing.T) {
 	c := &trialClients{now: time.Now()}
-	for range 2 * trialWindow {
+	for range sampledWindow {
 		for range sampleDivisor {
 			c.sendRequest(new(connection), false, 1)
 		}

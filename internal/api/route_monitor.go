@@ -27,9 +27,9 @@ type routeConditions struct {
 	mayRedirect, hasNoState, isLeaderless, isStopping bool
 	// forwardTarget is 0 in ModeServe, or if no peer serves.
 	forwardTarget uint64
-	// isCutOff means that the member is blocked, will be if its peers stay silent, or was within rejoinDuration.
+	// isCutOff means that the member is blocked, or will be if its peers stay silent. Until it can serve, that lasts rejoinDuration longer.
 	isCutOff bool
-	// outage is set from isCutOff until ModeServe. heldGroupCount of its groups are held.
+	// outage is set from isCutOff until the member can serve again. heldGroupCount of its groups are held.
 	outage         *outage
 	heldGroupCount int
 }
@@ -66,8 +66,8 @@ type routeMonitor struct {
 	// outageCount counts the returns to ModeServe after wasBlocked, which belongs to run.
 	outageCount atomic.Uint64
 	wasBlocked  bool
-	// lastBlockedTime belongs to run too.
-	lastBlockedTime time.Time
+	// cutOffTime, the start of rejoinDuration, belongs to run too.
+	cutOffTime time.Time
 	// hasServed means that the member's state was current at some time since its start.
 	hasServed atomic.Bool
 	// stopping is canceled by beginStop, when the member drains for its shutdown.
@@ -131,11 +131,12 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 		next.forwardTarget, next.servingPeers = m.member.SelectForwardTarget(false), m.member.ListServingPeers()
 	}
 	current := m.state.Load()
-	if next.isBlocked() {
-		m.lastBlockedTime = time.Now()
+	next.isCutOff = next.isBlocked() || decision.IsQuorumSilent && canServeLocally(decision.Mode)
+	if next.isCutOff {
+		m.cutOffTime = time.Now()
 	}
-	next.isCutOff = !canServeLocally(decision.Mode) && time.Since(m.lastBlockedTime) < rejoinDuration || decision.Cause == routing.CauseSilentQuorum
-	if current.outage != nil && decision.Mode != routing.ModeServe && decision.Cause != routing.CauseDrained {
+	next.isCutOff = next.isCutOff || !canServeLocally(decision.Mode) && time.Since(m.cutOffTime) < rejoinDuration
+	if current.outage != nil && (next.isCutOff || !canServeLocally(decision.Mode)) {
 		next.outage, next.heldGroupCount = current.outage, current.outage.updateHolds(time.Now())
 	} else if next.isCutOff {
 		next.outage = newOutage(time.Now())

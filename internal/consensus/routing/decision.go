@@ -50,6 +50,8 @@ type Decision struct {
 	// MayRedirect is false if the client's next endpoint would probably redirect too. A call
 	// is then served slowly, forwarded or held, whatever Mode is.
 	MayRedirect bool
+	// IsQuorumSilent means that nothing commits and a quorum's probes are late. If that lasts, ModeUnavailable follows.
+	IsQuorumSilent bool
 	// IsDrained means that the member fails readiness, takes no client that has an
 	// alternative, and sends GOAWAY to those that it has, once MoveRate is positive.
 	IsDrained bool

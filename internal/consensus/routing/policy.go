@@ -57,9 +57,6 @@ const (
 	CauseDrained = "drained"
 )
 
-// CauseSilentQuorum is the Decision.Cause that precedes ModeUnavailable on a member that is cut off.
-const CauseSilentQuorum = "no recent probes from a quorum"
-
 // Config configures a Policy.
 type Config struct {
 	ElectionTimeout time.Duration
@@ -187,7 +184,7 @@ func (p *Policy) Update(s *Signals) Output {
 		MustPaceArrivals: budget.mustPaceArrivals, RebalanceRate: p.computeRebalanceRate(s), GoAwayRate: p.goAwayRate,
 		HasResumed: p.isDrained && p.isDrainedForPauses && (s.Now >= p.slow.clientSymptomUntil+recoveryDelay || !p.slow.isSlow()),
 	}
-	decision.IsLightlyLoaded = p.updateLoad(s)
+	decision.IsLightlyLoaded, decision.IsQuorumSilent = p.updateLoad(s), p.isQuorumSilent(s)
 	decision.ExpectsDrain, decision.MayReject = !p.isDrained && budget.mayDrain && p.slow.isRising(s.Now), isDraining && budget.mayReject
 	if p.mode >= ModeRedirectAll && budget.mayMoveStreams || isDraining {
 		decision.MoveRate = budget.moveRate
@@ -294,12 +291,16 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 		return max(lagMode, ModeRedirectCalls), "lagging behind its peers"
 	case s.Now < p.linkUntil:
 		return ModeRedirectCalls, "slow peer links"
-	case s.IsCommitPathStalled && s.QuorumInactivity > MaxQuorumInactivity && !p.slow.hasJustResumed(s.Now):
-		return ModeRedirectCalls, CauseSilentQuorum
+	case p.isQuorumSilent(s):
+		return ModeRedirectCalls, "no recent probes from a quorum"
 	case s.Now < p.lossUntil && s.Self.HealthStatus.HasLoss():
 		return ModeRedirectCalls, CauseLoss
 	}
 	return ModeServe, ""
+}
+
+func (p *Policy) isQuorumSilent(s *Signals) bool {
+	return s.IsCommitPathStalled && s.QuorumInactivity > MaxQuorumInactivity && !p.slow.hasJustResumed(s.Now)
 }
 
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients
