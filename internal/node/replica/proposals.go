@@ -82,6 +82,9 @@ type proposals struct {
 	// progressAt is the last Step in which the commit path was not stalled, and outageAt the
 	// last in which it had been for minOutageDuration. They belong to Step too.
 	progressAt, outageAt time.Duration
+	// backlogAt is the last Step in which a batch from before outageAt was unsent, and commitIndex is that of the previous Step. They belong to Step too.
+	backlogAt   time.Duration
+	commitIndex uint64
 	// resumeIndex is the leader's commit index when this member last found a leader, and
 	// hasLeader says whether it had one in the previous Step. They belong to Step too.
 	resumeIndex uint64
@@ -105,13 +108,13 @@ type proposals struct {
 }
 
 // getQueueDelay returns how long pending has waited under the current leader. An election is not overload,
-// and neither is the silence before it, or the time in which congestion windows grow if all members are far apart.
+// and neither is the silence before it, the backlog of an outage, or the time in which congestion windows grow if all members are far apart.
 func (p *proposals) getQueueDelay(pending *batch) time.Duration {
 	if p.status.Leader == 0 {
 		return 0
 	}
 	growthTime := min(p.serving.signals.GetWindowGrowthTime(), maxQueueAge)
-	return p.now - max(pending.createdAt, p.leaderChangedAt, p.outageAt) - growthTime
+	return p.now - max(pending.createdAt, p.leaderChangedAt, p.outageAt, p.backlogAt) - growthTime
 }
 
 // decayRecentBytes runs at each tick.
@@ -167,13 +170,22 @@ func (p *proposals) acceptExpiry(request proposal) bool {
 	return true
 }
 
-// send sends new batches to the leader, and sent ones again if they may be lost.
-func (p *proposals) send(isImporting bool) {
-	if !p.links.isCommitPathStalled {
+// detectOutage also counts a stall of commits over working links, as when most disks hang.
+func (p *proposals) detectOutage() {
+	if !p.links.isCommitPathStalled && (p.status.CommitIndex != p.commitIndex || p.status.CommitIndex == p.status.LastIndex) {
 		p.progressAt = p.now
 	} else if p.now-p.progressAt >= minOutageDuration {
 		p.outageAt = p.now
 	}
+	p.commitIndex = p.status.CommitIndex
+	if len(p.unsent) > 0 && p.unsent[0].createdAt < p.outageAt {
+		p.backlogAt = p.now
+	}
+}
+
+// send sends new batches to the leader, and sent ones again if they may be lost.
+func (p *proposals) send(isImporting bool) {
+	p.detectOutage()
 	if p.serving.mode == routing.ModeUnavailable || isImporting || p.route.isDiverting() && p.countSent() > 0 {
 		p.failUnsent(func(*batch) bool { return true }, apierror.ErrRedirect)
 	}

@@ -154,6 +154,28 @@ func TestWindowGrowthOnLongPathsShedsNothing(t *testing.T) {
 	}
 }
 
+func TestHungDisksAndTheirBacklogShedNothing(t *testing.T) {
+	const hangDuration, drainDuration = 3 * time.Second, 2 * time.Second
+	r := newFollower(t, discardNetwork{})
+	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
+	p := &r.proposals
+	r.status.LastIndex = r.status.CommitIndex + 1000
+	for ; r.now < hangDuration+drainDuration; r.now += TickInterval {
+		p.accept([]proposal{{command: make(state.Command, maxBatchBytes), done: func(_ state.Result, err error) {
+			if err != nil {
+				t.Fatalf("a write ended with %q at %v", err, r.now)
+			}
+		}}})
+		for i := 0; i < 2 && r.now >= hangDuration; i++ {
+			r.status.CommitIndex++
+			p.complete(p.sent[0].header.Sequence, make([]state.Result, 1))
+		}
+		p.send(r.importState.isActive)
+		p.failExpired()
+		r.outbox.flush()
+	}
+}
+
 func TestExpiryPassesAnOverloadedQueue(t *testing.T) {
 	r := newFollower(t, discardNetwork{})
 	r.serving.mode, r.status.Leader, r.resendsAll = routing.ModeServe, 2, false
