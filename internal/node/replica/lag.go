@@ -8,8 +8,12 @@ import (
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
-// maxLagSamples covers 5 s at one sample a tick.
-const maxLagSamples = 512
+const (
+	// maxLagSamples covers 5 s at one sample a tick.
+	maxLagSamples = 512
+	// maxTransitTime exceeds the lag of a healthy member.
+	maxTransitTime = 100 * time.Millisecond
+)
 
 // lagSample says that most peers had applied index at a running time.
 type lagSample struct {
@@ -40,6 +44,14 @@ func (m *lagMeter) measureLag(runningTime time.Duration, appliedIndex uint64, pe
 		return 0
 	}
 	return runningTime - m.samples[0].time
+}
+
+// discardRecentSamples runs on a member that hears neither a leader, since leaderContactTime, nor a quorum. The entries that were in
+// transit then are no lag. They would keep the member unavailable after a lost quorum, although it receives them at once.
+func (m *lagMeter) discardRecentSamples(leaderContactTime time.Duration) {
+	if len(m.samples) > 0 && m.samples[0].time >= leaderContactTime-maxTransitTime {
+		m.samples = m.samples[:0]
+	}
 }
 
 // discardAbandonedSamples lowers each sample to what the leader has committed. After a recovery,

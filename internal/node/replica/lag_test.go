@@ -21,3 +21,16 @@ func TestAbandonedPeerCausesNoLag(t *testing.T) {
 		t.Errorf("lag at the leader's commit index is %v, expected 0", lag)
 	}
 }
+
+func TestEntriesInTransitAtTheLossOfAQuorumAreNoLag(t *testing.T) {
+	const outageDuration = 3 * time.Second
+	for lagAtOnset, expected := range map[time.Duration]time.Duration{TickInterval: 0, time.Second: time.Second + outageDuration} {
+		r := newFollower(t, discardNetwork{})
+		r.serving.lagMeter.samples = []lagSample{{index: r.applied.Index + 1}}
+		r.status.Leader, r.serving.leaderContactAt, r.serving.quorumProbedAt = 0, lagAtOnset, lagAtOnset
+		r.runningTime = lagAtOnset + outageDuration
+		if r.collectSignals(); r.serving.signals.Lag != expected {
+			t.Errorf("lagAtOnset=%v: lag=%v, expected %v", lagAtOnset, r.serving.signals.Lag, expected)
+		}
+	}
+}

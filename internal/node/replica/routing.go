@@ -95,6 +95,9 @@ func (r *Replica) collectSignals() {
 		s.LeaderInactivity = max(s.LeaderInactivity, r.core.MeasureQuorumInactivity(r.now))
 	}
 	r.serving.lagMeter.discardAbandonedSamples(&r.status, s.Peers)
+	if r.status.Leader == 0 && r.serving.isQuorumUnresponsive() {
+		r.serving.lagMeter.discardRecentSamples(r.serving.leaderContactAt)
+	}
 	s.Lag = r.serving.lagMeter.measureLag(r.runningTime, s.Self.Report.AppliedIndex, s.Peers, quorum)
 	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), r.monitor.MeasureQuorumPendingAge(r.now), s)
 	r.steal.update(s.Now, s.Delay)
