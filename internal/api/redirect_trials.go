@@ -18,9 +18,9 @@ import (
 const (
 	// sampleDivisor selects the sample.
 	sampleDivisor = 32
-	// A trial has returned after trialReturnCount retries. It has left if none arrives within minTrialTimeout
-	// plus returnDelayFactor times the recent delay of retries, or within maxTrialTimeout.
-	trialReturnCount  = 2
+	// Only a shorter timeout proves a retry. A request without one must return twice, each time within maxRepeatInterval.
+	maxRepeatInterval = 200 * time.Millisecond
+	// A trial has left if no retry arrives within minTrialTimeout plus returnDelayFactor times the recent delay of retries, or within maxTrialTimeout.
 	minTrialTimeout   = 700 * time.Millisecond
 	maxTrialTimeout   = 3 * time.Second
 	returnDelayFactor = 4
@@ -57,7 +57,14 @@ type trial struct {
 	isInSample                bool
 }
 
-func (t *trial) hasReturned() bool { return t.returnCount >= trialReturnCount }
+func (t *trial) getRequiredReturns() int {
+	if t.last.timeout == 0 {
+		return 2
+	}
+	return 1
+}
+
+func (t *trial) hasReturned() bool { return t.returnCount >= t.getRequiredReturns() }
 
 // clientGroup has the trials of the clients whose other endpoints are the same peers.
 type clientGroup struct {
@@ -100,14 +107,13 @@ func (g *clientGroup) recordAttempt(key trialKey, arrived attempt, isInSample, m
 	}
 	current := &g.trials[index]
 	current.arrivalCount++
-	if arrived.canFollow(current.last) {
-		if current.returnCount < trialReturnCount {
-			g.returnDelay = max(arrived.time.Sub(current.last.time), g.returnDelay*7/8)
-		}
-		current.returnCount, current.last = current.returnCount+1, arrived
+	needsRedirect = current.arrivalCount <= current.getRequiredReturns()+1
+	delay := arrived.time.Sub(current.last.time)
+	if current.hasReturned() || !arrived.canFollow(current.last) || arrived.timeout == 0 && delay > maxRepeatInterval {
+		return needsRedirect
 	}
-	needsRedirect = current.arrivalCount <= trialReturnCount+1
-	if current.returnCount == trialReturnCount && g.holdTime.Load() == nil && (g.hasWindowReturned(index) || isInSample && g.hasSampleReturned()) {
+	current.returnCount, current.last, g.returnDelay = current.returnCount+1, arrived, max(delay, g.returnDelay*7/8)
+	if current.hasReturned() && g.holdTime.Load() == nil && (g.hasWindowReturned(index) || isInSample && g.hasSampleReturned()) {
 		holdTime := arrived.time.Add(holdDelay)
 		g.holdTime.Store(&holdTime)
 		g.trials, g.leftBits = nil, 0
@@ -190,7 +196,7 @@ type outage struct {
 	startTime time.Time
 
 	mutex sync.Mutex
-	// groups is by the peerSetHash of frontend.Connection.IdentifyClient.
+	// groups is by frontend.ClientIdentity.PeerSetHash.
 	groups map[uint64]*clientGroup
 }
 

@@ -17,7 +17,8 @@ type trialClients struct {
 	now         time.Time
 	requestHash uint64
 	// backoff replaces that of clientv3 unless it is 0.
-	backoff time.Duration
+	backoff      time.Duration
+	hasNoTimeout bool
 }
 
 // sendRequest makes a request arrive arrivalCount times, and returns the results of recordAttempt.
@@ -25,7 +26,11 @@ func (c *trialClients) sendRequest(conn *connection, isInSample bool, arrivalCou
 	c.now, c.requestHash = c.now.Add(10*time.Millisecond), c.requestHash+1
 	for i := range arrivalCount {
 		delay := time.Duration(i) * cmp.Or(c.backoff, 25*time.Millisecond)
-		if c.group.recordAttempt(trialKey{conn, c.requestHash}, attempt{c.now.Add(delay), 5*time.Second - delay}, isInSample, true) {
+		arrived := attempt{c.now.Add(delay), 5*time.Second - delay}
+		if c.hasNoTimeout {
+			arrived.timeout = 0
+		}
+		if c.group.recordAttempt(trialKey{conn, c.requestHash}, arrived, isInSample, true) {
 			redirectCount++
 		}
 	}
@@ -52,8 +57,19 @@ func startHold(t *testing.T) *trialClients {
 func TestHoldNeedsNearlyAllClientsToReturn(t *testing.T) {
 	busy := new(connection)
 	for name, sendRequest := range map[string]func(c *trialClients, index int){
-		"all leave":                func(c *trialClients, _ int) { c.sendRequest(new(connection), true, 1) },
-		"all return once":          func(c *trialClients, _ int) { c.sendRequest(new(connection), true, 2) },
+		"all leave": func(c *trialClients, _ int) { c.sendRequest(new(connection), true, 1) },
+		"all repeat at once": func(c *trialClients, _ int) {
+			c.backoff = time.Millisecond
+			c.sendRequest(new(connection), true, 3)
+		},
+		"all return once without a timeout": func(c *trialClients, _ int) {
+			c.hasNoTimeout = true
+			c.sendRequest(new(connection), true, 2)
+		},
+		"all poll without a timeout": func(c *trialClients, _ int) {
+			c.hasNoTimeout, c.backoff = true, 2*maxRepeatInterval
+			c.sendRequest(new(connection), true, 3)
+		},
 		"a quarter leaves":         func(c *trialClients, index int) { c.sendRequest(new(connection), true, min(1+2*(index%4), 3)) },
 		"only a busy client sends": func(c *trialClients, _ int) { c.sendRequest(busy, true, 3) },
 	} {
@@ -70,8 +86,8 @@ func TestHoldRedirectsOnlyTheSample(t *testing.T) {
 	c := startHold(t)
 	for range 4 * maxTrials {
 		unsampledCount, sampledCount := c.sendRequest(new(connection), false, 1), c.sendRequest(new(connection), true, 5)
-		if unsampledCount != 0 || sampledCount != trialReturnCount+1 || !c.isHeld() {
-			t.Fatalf("unsampledCount=%d, sampledCount=%d and isHeld=%t, expected 0, %d and true", unsampledCount, sampledCount, c.isHeld(), trialReturnCount+1)
+		if unsampledCount != 0 || sampledCount != 2 || !c.isHeld() {
+			t.Fatalf("unsampledCount=%d, sampledCount=%d and isHeld=%t, expected 0, 2 and true", unsampledCount, sampledCount, c.isHeld())
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
+	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 // This file has what a member does with the clients whose trials return (redirect_trials.go). The
@@ -20,7 +21,9 @@ const (
 	maxHoldDuration = 4 * time.Second
 	// A held call is redirected once, retryReserve before its deadline.
 	retryReserve = time.Second
-	// heldWatchMoveRate, per second, spreads the ends of held watch streams after maxWatchWait.
+	// maxKnownWatchHold replaces maxWatchWait for a client whose group is certain, because it shares its identity with no other.
+	maxKnownWatchHold = 20 * time.Second
+	// heldWatchMoveRate, per second, spreads the ends of held watch streams after those times.
 	heldWatchMoveRate = 500
 )
 
@@ -28,8 +31,8 @@ const (
 type outageClient struct {
 	outage *outage
 	// group is nil for a client that is never held.
-	group *clientGroup
-	hash  uint32
+	group    *clientGroup
+	identity frontend.ClientIdentity
 }
 
 // callHold applies the hold of a client's group to one of its calls.
@@ -49,9 +52,8 @@ func getHold(c *call, state *routeState) callHold {
 	if client == nil || client.outage != state.outage {
 		client = &outageClient{outage: state.outage}
 		if c.server.frontend.CountConnections() > routing.MoveBurst && !conn.MayReachOtherServer() {
-			var peerSetHash uint64
-			client.hash, peerSetHash = conn.IdentifyClient()
-			client.group = state.outage.getGroup(peerSetHash)
+			client.identity = conn.IdentifyClient()
+			client.group = state.outage.getGroup(client.identity.PeerSetHash)
 		}
 		conn.outageClient.Store(client)
 	}
@@ -65,7 +67,7 @@ func (h callHold) isActive() bool { return h.group.isHeld(time.Now()) }
 
 // isTrialStream reports whether the call is a watch stream that all members keep rejecting. Its requests differ between attempts.
 func (h callHold) isTrialStream() bool {
-	return h.group != nil && h.call.isWatch() && isSampled(uint64(h.hash))
+	return h.group != nil && h.call.isWatch() && isSampled(uint64(h.identity.Hash))
 }
 
 // recordAttempt follows the arrival of the call, or the end of a watch stream, and reports whether to redirect it as a trial.
@@ -95,7 +97,11 @@ func (h callHold) keepsOpenWatch(now time.Time) bool {
 
 func (h callHold) getWatchTimeout() time.Duration {
 	spread := time.Duration(h.call.server.streams.countWatchStreams()) * time.Second / heldWatchMoveRate
-	return maxWatchWait + time.Duration(float64(spread)*float64(h.hash)/math.MaxUint32)
+	spread = time.Duration(float64(spread) * float64(h.identity.Hash) / math.MaxUint32)
+	if h.identity.IsShared || h.isTrialStream() {
+		return maxWatchWait + spread
+	}
+	return maxKnownWatchHold + spread
 }
 
 // getTimeout returns for how long the call is held, if it has waited since startTime. It returns 0 for a call that waits until its deadline.

@@ -302,3 +302,12 @@ func TestRebalanceRules(t *testing.T) {
 		},
 	})
 }
+
+func TestSilentQuorumIsReportedBesideAnotherCause(t *testing.T) {
+	if decision := runPhases(runTick(setLag(50*millisecond), stallCommits, muteQuorum)).Decision; !decision.IsQuorumSilent {
+		t.Errorf("decision=%+v, expected IsQuorumSilent", decision)
+	}
+	if decision := runPhases(runTick(setLag(50*millisecond), stallCommits)).Decision; decision.IsQuorumSilent {
+		t.Errorf("decision=%+v, although the probes arrive", decision)
+	}
+}
