@@ -21,6 +21,8 @@ const (
 	// diskWindowAppends bounds the window, in units of MaxAppendBytes. A receiver whose applier
 	// is full drops the window, which is then read again, and a long backlog keeps it full.
 	diskWindowAppends = 4
+	// The window also holds one round trip at diskWindowRateFactor times Config.CatchUpBytesPerSecond. A receiver must outpace the commits.
+	diskWindowRateFactor = 2
 )
 
 // DiskLog is the suffix of the written log that can be read back. No method waits for the disk.
@@ -94,10 +96,11 @@ func (d *diskStream) checkProgress(log *raftLog, t *timing, receivedIndex uint64
 	return float64(d.lagEntries) <= entriesPerSecond*max(importDuration, period).Seconds()
 }
 
-// hasWindow reports whether the unacknowledged entries are below windowBytes and the configured limits.
-func (d *diskStream) hasWindow(config *Config, receivedIndex uint64, windowBytes int) bool {
+// hasWindow reports whether the unacknowledged entries are below windowBytes and the limits for roundTrip.
+func (d *diskStream) hasWindow(config *Config, receivedIndex uint64, windowBytes int, roundTrip time.Duration) bool {
 	d.inflight = slices.DeleteFunc(d.inflight, func(batch sentBatch) bool { return batch.lastIndex <= receivedIndex })
-	freeBytes := min(config.MaxInflightBytes, diskWindowAppends*config.MaxAppendBytes, windowBytes)
+	transitBytes := scaleBytes(diskWindowRateFactor*config.CatchUpBytesPerSecond, roundTrip, time.Second)
+	freeBytes := min(config.MaxInflightBytes, diskWindowAppends*config.MaxAppendBytes+transitBytes, windowBytes)
 	for _, batch := range d.inflight {
 		freeBytes -= batch.byteCount
 	}
@@ -186,7 +189,7 @@ func (r *replicator) sendDiskAppend(peer *peer, previousTerm uint64) {
 	stream := &peer.diskStream
 	message := r.newLeaderMessage(MessageAppend, peer)
 	message.Index, message.LogTerm, message.Epoch = stream.sentIndex, previousTerm, peer.epoch
-	if stream.hasWindow(&r.config, peer.receivedIndex, min(peer.freeBufferBytes, r.config.GetWindowLimit(peer.id))) {
+	if stream.hasWindow(&r.config, peer.receivedIndex, min(peer.freeBufferBytes, r.config.GetWindowLimit(peer.id)), peer.link.minRoundTrip) {
 		message.Entries = stream.takeEntries(&r.log, &r.config, peer.id, stream.sentIndex)
 	}
 	if len(message.Entries) == 0 {
@@ -234,7 +237,7 @@ func (f *feedSource) sendDiskFeed(s *subscription) bool {
 		return false
 	}
 	var entries []*Entry
-	if stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes) && f.pacer.getAllowance(s, f.config.MaxAppendBytes) > 0 {
+	if stream.hasWindow(&f.config, s.receivedIndex, s.windowBytes, f.getRoundTrip(s)) && f.pacer.getAllowance(s, f.config.MaxAppendBytes) > 0 {
 		entries = stream.takeEntries(&f.log, &f.config, s.id, s.sentIndex)
 		f.pacer.charge(s, countEntryBytes(entries))
 	}

@@ -98,3 +98,19 @@ func TestFormerLeaderBehindTheLogInMemory(t *testing.T) {
 		})
 	}
 }
+
+// This is a test of bug 1081.
+func TestDiskStreamOutpacesTheCommitsOnALongLink(t *testing.T) {
+	const commitBytesPerSecond = 21 << 20
+	config := Config{}.WithDefaults()
+	for roundTrip, expectedBytes := range map[time.Duration]int{0: 4 << 20, 400 * time.Millisecond: config.MaxInflightBytes} {
+		var stream diskStream
+		byteCount := 0
+		for ; stream.hasWindow(&config, 0, config.MaxInflightBytes, roundTrip); byteCount += config.MaxAppendBytes {
+			stream.inflight = append(stream.inflight, sentBatch{1, config.MaxAppendBytes})
+		}
+		if byteCount != expectedBytes || byteCount < scaleBytes(commitBytesPerSecond, roundTrip, time.Second) {
+			t.Errorf("roundTrip=%v: the window has %d bytes, expected %d", roundTrip, byteCount, expectedBytes)
+		}
+	}
+}

@@ -43,6 +43,8 @@ const (
 	faultProbeWeight     = 0.125
 	maxReadyFaultShare   = 0.1
 	maxCurrentFaultShare = 0.5
+	// windowGrowthRoundTrips is how long a message may wait for the window of a link that was idle or has become longer.
+	windowGrowthRoundTrips = 4
 	// maxTimeoutDoublings bounds the backoff that lets a large entry cross a slow link.
 	maxTimeoutDoublings = 5
 	// joinTimeoutDoublings applies to a learner that serves nobody yet, and whose replay loads each source that it tries.
@@ -273,6 +275,10 @@ func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceC
 // isSourceSilent reports whether the current source has missed its timeout, and neither this learner's own network nor an election is the cause.
 func (s *sourceSelector) isSourceSilent(t *timing) bool {
 	timeout := s.getTimeout(t, sourceInactivityTimeouts)
+	if s.current.isProbing(t) {
+		// The next source's window would have to grow too.
+		timeout += windowGrowthRoundTrips * min(s.current.probe.RoundTrip, t.roundTrip)
+	}
 	hearsVoter := s.voterTime > s.contactTime && t.clock-s.voterTime >= t.config.getMargin(readDelayTimeouts)
 	// No source sends anything from the start of a term until its first commit.
 	awaitsCommit := s.current.probe.Term > s.sourceTerm && s.current.isProbing(t)

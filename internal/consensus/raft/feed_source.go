@@ -87,11 +87,15 @@ func (f *feedSource) removeExpired() {
 
 // getWindowBytes returns the limit of the bytes in transit to s.
 func (f *feedSource) getWindowBytes(s *subscription) int {
-	var roundTrip time.Duration
+	return min(f.pacer.getWindowBytes(&f.config, f.getRoundTrip(s)), s.windowBytes)
+}
+
+// getRoundTrip returns that of the link to s without a queue, or 0.
+func (f *feedSource) getRoundTrip(s *subscription) time.Duration {
 	if peer := f.findPeer(s.id); peer != nil {
-		roundTrip = peer.link.minRoundTrip
+		return peer.link.minRoundTrip
 	}
-	return min(f.pacer.getWindowBytes(&f.config, roundTrip), s.windowBytes)
+	return 0
 }
 
 // takeEntries returns the next committed entries that the window and the pacer allow, and marks them as sent.

@@ -253,3 +253,27 @@ func TestJoiningLearnersShareABoundedRate(t *testing.T) {
 		c.failf("the leader sent %d bytes, expected only the promotions", byteCounts[leader.id])
 	}
 }
+
+// This is a test of bug 1081.
+func TestDistantLearnerKeepsItsSourceWhileTheWindowOfItsLinkGrows(t *testing.T) {
+	const delay = 100 * time.Millisecond
+	c, _ := newRunningCluster(t, 3, 1, Config{})
+	learner := c.addLearners(1)[0]
+	var stallEnd time.Duration
+	c.route = func(message *Message) time.Duration {
+		switch {
+		case message.To == learner.id && message.Type == MessageFeed:
+			return max(stallEnd-c.now, 0) + delay
+		case message.To == learner.id || message.From == learner.id:
+			return delay
+		}
+		return 0
+	}
+	c.runFor(2 * slowPenaltyTimeouts * defaultElectionTimeout)
+	epoch := learner.core.subscriber.epoch
+	stallEnd = c.now + 8*delay
+	c.runFor(2 * time.Second)
+	if changeCount := learner.core.subscriber.epoch - epoch; changeCount != 0 {
+		c.failf("the learner subscribed %d times after a silence of four round trips, expected 0", changeCount)
+	}
+}
