@@ -8,6 +8,11 @@ and a slow zone? The goals are a write p99 under 100 ms, the shared key everywhe
 The second series asks two more questions, for which 44 members that each apply 75,000 writes/s need more CPUs than one machine has.
 Does the [bounded feed](replica-feed-bounds.md) end the collapse of bug 931? And do the small batches of 39 proposers saturate the leader or the appliers?
 
+The third series follows the [changes to the clients' reactions](shared-delay.md) and to the feed. Do 200,000 agents hold, with a delayed zone, no failed write,
+and a write p99 within 100 ms or twice the network's own? If not, what is the highest count that holds? One machine showed the mechanisms with 2,400 agents,
+but its CPUs saturate with nine members that each apply 21 MB/s. The agents need over 100 cores, and each process has 20,000 descriptors,
+so that 36 replicas must remain beside the delayed zone. The smallest set is therefore five voters, 54 replicas and 48 generators.
+
 ## Second series
 
 **No. 200,000 agents collapsed in two runs. 100,000 completed, with a write p99 of 114-295 ms, and failed 13% of their writes beside a slow zone. No count met every goal on these machines.**

@@ -25,6 +25,8 @@ type delayEstimator struct {
 	quantile time.Duration
 	// recent has the last two samples, by which a proxy that makes few calls notices an overload and its end.
 	recent [2]time.Duration
+	// sampleCount counts the samples outside an overload, up to raiseDivisor.
+	sampleCount int
 	// isSampling is set while the call of the next sample runs. One at a time makes a stall count once, however many calls it holds.
 	isSampling bool
 }
@@ -41,8 +43,13 @@ func (e *delayEstimator) getDelay() time.Duration {
 }
 
 func (e *delayEstimator) recordLatency(latency time.Duration) {
-	switch e.recent = [2]time.Duration{latency, e.recent[0]}; {
-	case e.isOverloaded():
+	if e.recent = [2]time.Duration{latency, e.recent[0]}; e.isOverloaded() {
+		return
+	}
+	switch e.sampleCount = min(e.sampleCount+1, raiseDivisor); {
+	case latency > e.quantile && e.sampleCount < raiseDivisor:
+		// The initial quantile is a guess, which small steps would correct only after minutes of a quiet client's calls.
+		e.quantile = min(2*latency-e.quantile, 2*e.quantile, maxDelay)
 	case latency > e.quantile:
 		e.quantile = min(e.quantile+e.quantile/raiseDivisor, maxDelay)
 	case e.quantile > 2*initialWriteDelay && 3*max(e.recent[0], e.recent[1]) < e.quantile:

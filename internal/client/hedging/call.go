@@ -145,6 +145,10 @@ type Step struct {
 // Advance must follow NewCall and each RecordOutcome.
 func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 	delay, age := p.getEstimator(c.kind).getDelay(), now.Sub(c.startTime)
+	if c.subject != nil {
+		// A client may make no read. One takes as long as a write without its sync.
+		delay = max(delay, p.writeDelay.getDelay()-(initialWriteDelay-minDelay)) + p.getMargin()
+	}
 	switch {
 	case c.hasResponse:
 		return Step{Decision: DecisionResponded}
@@ -362,6 +366,9 @@ func (c *Call) isOvertaken(sent sentCopy) bool {
 func (p *Policy) FinishCall(c *Call, now time.Time) {
 	if c.subject != nil {
 		hasQuorum := c.hasResponse && c.lastMember == c.subject
+		if !hasQuorum {
+			p.recordFailedProbe(c, now)
+		}
 		// Moving away from an overloaded member would add handshakes and watches to the load.
 		p.finishProbe(c.subject, hasQuorum || c.shedCount > 0, now)
 		return
@@ -374,6 +381,7 @@ func (p *Policy) FinishCall(c *Call, now time.Time) {
 	}
 	for _, sent := range c.copies {
 		if c.isOvertaken(sent) {
+			p.recordMemberDelay(sent.member, now.Sub(sent.sendTime)-c.responseLatency, now)
 			p.SuspectMember(sent.member, now)
 		}
 	}

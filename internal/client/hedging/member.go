@@ -141,6 +141,7 @@ func (p *Policy) scheduleProbe(m *Member, now time.Time) {
 	if m.hasFailed() {
 		interval = failedProbeInterval
 	}
+	interval += p.GetProbeBackoff()
 	m.probeTime = now.Add(interval/2 + p.drawDuration(interval))
 	p.wakeAt(now)
 }
@@ -158,13 +159,13 @@ func (p *Policy) finishProbe(m *Member, hasPassed bool, now time.Time) {
 // GetStallTimeout returns the time without a response that counts against a member even if no other
 // member is faster, because all connected ones may be hung or cut off. It is the timeout of a probe.
 func (p *Policy) GetStallTimeout() time.Duration {
-	return minStallTimeout + 4*max(p.readDelay.getDelay(), p.writeDelay.getDelay()) + 2*p.ownDelay.getMargin()
+	return minStallTimeout + 4*max(p.readDelay.getDelay(), p.writeDelay.getDelay()) + 2*p.getMargin()
 }
 
 // StartPings returns the members that must be sent a request that needs neither a
-// disk nor a peer, unless a round began within minInterval. RecordPing follows each response.
+// disk nor a peer, unless a round began within minInterval and the backoff, which 0 skips. RecordPing follows each response.
 func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members []*Member) {
-	if now.Sub(p.pingTime) < minInterval {
+	if minInterval > 0 && now.Sub(p.pingTime) < minInterval+p.GetProbeBackoff() {
 		return nil
 	}
 	for _, m := range p.members {
@@ -180,11 +181,12 @@ func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members [
 // RecordPing records the response to a ping.
 func (p *Policy) RecordPing(m *Member, now time.Time) {
 	if m.isUnresponsive && m.hasFailed() {
-		m.probeTime = now.Add(p.drawDuration(probeInterval))
+		m.probeTime = now.Add(p.drawDuration(probeInterval + p.GetProbeBackoff()))
 		p.wakeAt(now)
 	}
 	m.isPingPending, m.isUnresponsive, m.hasBacklog, m.roundTrip = false, false, false, now.Sub(m.pingTime)
 	m.minRoundTrip, m.redirectTime = min(m.minRoundTrip, m.roundTrip), time.Time{}
+	p.recordPingDelay(m, now)
 }
 
 // RecordRedirectedPing follows RecordPing if the response was a redirect, as from a member that is cut off from its peers. Its late calls are

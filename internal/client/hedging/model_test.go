@@ -34,6 +34,8 @@ type modelFault struct {
 	getDelay              func(*model) time.Duration
 	callDelay             time.Duration
 	isDead, isRedirecting bool
+	// isFrozen exempts the socket of a dial from getDelay, because the kernel accepts it.
+	isFrozen bool
 }
 
 // model is a discrete-event model of proxies and members, whose URLs are their indexes.
@@ -50,7 +52,7 @@ type model struct {
 	windowStart                         time.Time
 	callCount, copyCount, rejectedCount int
 	probeCount, pingCount               int
-	firstCopyCounts                     []int
+	firstCopyCounts, handshakeCounts    []int
 }
 
 type modelProxy struct {
@@ -83,6 +85,7 @@ func (w *model) runFor(duration time.Duration) {
 	secondCount := int(duration/time.Second) + 1
 	w.latencies, w.dialCounts, w.windowStart = make([][]time.Duration, secondCount), make([]int, secondCount), w.now
 	w.callCount, w.copyCount, w.rejectedCount, w.probeCount, w.pingCount, w.firstCopyCounts = 0, 0, 0, 0, 0, make([]int, len(w.advertisements))
+	w.handshakeCounts = make([]int, len(w.advertisements))
 	endTime := w.now.Add(duration)
 	for w.events[0].dueTime.Before(endTime) {
 		next := w.events[0]
@@ -139,9 +142,15 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	for _, e := range plan.Dials {
 		p.dialCounts[p.now.Sub(p.windowStart)/time.Second]++
 		identity, roundTrip := Identity{ClusterID: 1, MemberID: uint64(1 + getIndex(e)), Members: p.advertisements, Incarnations: []uint64{1}}, p.drawRoundTrip(e)
-		if p.faults[getIndex(e)].isDead || roundTrip >= never {
+		if timeout := p.GetConnectTimeout(); timeout > 0 && roundTrip > timeout && !p.faults[getIndex(e)].isFrozen {
+			p.schedule(timeout, func() {
+				p.RecordSlowConnect(p.now)
+				p.RecordDialFailure(e, p.now)
+			})
+		} else if p.faults[getIndex(e)].isDead || roundTrip >= never {
 			p.schedule(min(roundTrip, 20*time.Second), func() { p.RecordDialFailure(e, p.now) })
 		} else {
+			p.handshakeCounts[getIndex(e)]++
 			p.schedule(3*roundTrip, func() { p.RecordConnection(e, identity, roundTrip, p.now) })
 		}
 	}

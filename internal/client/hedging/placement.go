@@ -39,6 +39,8 @@ type dialState struct {
 	// dueTime is when the planned dial starts, or zero. callCount calls were made since it was planned.
 	dueTime   time.Time
 	callCount int
+	// backoffShare, from 0 to 1, scales the result of getDialBackoff. It is drawn again for each dial.
+	backoffShare float64
 	// hasStarted is set once the first connections are complete, which are not delayed.
 	hasStarted bool
 }
@@ -91,6 +93,10 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		if p.clusterID == 0 {
 			parallelCount = max(1, targetMembers-len(p.arrivals))
 		}
+		// A saturated network silences members that are healthy.
+		if backoff := p.getDialBackoff(); len(p.members) > 0 && backoff > 0 && !p.isDue(p.SelectMember().pingTime.Add(backoff), now) {
+			return
+		}
 		for p.canDial(parallelCount, now) && p.startDial(p.selectEndpoint(outageBackoff, nil, now), now, plan) {
 		}
 		return
@@ -111,7 +117,7 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		candidate = p.selectEndpoint(deficitBackoff, nil, now)
 	case p.countUsableMembers() < targetMembers:
 		candidate = p.selectEndpoint(holdDown, nil, now)
-	default:
+	case !p.isCongested():
 		worst := slices.MaxFunc(p.members, func(a, b *Member) int { return compareConnectionRanks(a.Endpoint, b.Endpoint) })
 		candidate = p.selectEndpoint(holdDown, worst.Endpoint, now)
 	}
@@ -126,7 +132,7 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 	if d.dueTime.IsZero() || d.dueTime.Sub(now) > spread {
 		d.dueTime, d.callCount = now.Add(fixedDelay+p.drawDuration(spread-fixedDelay)), 0
 	}
-	if !d.hasStarted || isUrgent || d.callCount >= callsPerDial || p.isDue(d.dueTime, now) {
+	if !d.hasStarted || isUrgent || d.callCount >= callsPerDial || p.isDue(d.dueTime.Add(p.getDialBackoff()), now) {
 		p.startDial(candidate, now, plan)
 	}
 }
@@ -182,6 +188,7 @@ func (p *Policy) abandonExcessDials(now time.Time, plan *Plan) {
 func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
 	if e != nil {
 		e.dialTime, p.dialing.dueTime, plan.Dials = now, time.Time{}, append(plan.Dials, e)
+		p.dialing.backoffShare = p.random.Float64()
 		p.Statistics.Dials++
 		if fault := p.findZoneFault(e); fault != nil {
 			p.recordFailure(fault, true, now)
@@ -194,7 +201,11 @@ func (p *Policy) startDial(e *Endpoint, now time.Time, plan *Plan) bool {
 // selectEndpoint returns the best unused endpoint whose backoff has passed, and that outranks rival unless that is nil.
 // Those in their hold-down come last, and take turns.
 func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) (best *Endpoint) {
+	sparesVoters := p.mustSpareVoters()
 	compare := func(a, b *Endpoint) int {
+		if sparesVoters && a.isSpared != b.isSpared && a.isFallback == b.isFallback {
+			return compareBools(a.isSpared, b.isSpared)
+		}
 		isHeldA, isHeldB := now.Before(p.getDialTime(a, holdDown)), now.Before(p.getDialTime(b, holdDown))
 		if isHeldA && isHeldB {
 			return a.lastFailureTime.Compare(b.lastFailureTime)

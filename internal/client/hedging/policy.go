@@ -55,6 +55,9 @@ type Policy struct {
 	readDelay, writeDelay delayEstimator
 	budget                budget
 	ownDelay              ownDelay
+	// quietInterval is 0 before RecordQuietInterval.
+	quietInterval time.Duration
+	sharedDelay   sharedDelay
 }
 
 // New returns a Policy for the given URLs. Proxies need different seeds.
@@ -86,6 +89,7 @@ func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	dueTime := p.wakeTime
 	p.wakeTime = time.Time{}
 	p.recordOwnDelay(dueTime, now)
+	p.decaySharedDelay(now)
 	p.checkPings(now)
 	p.updateZoneFaults()
 	p.admitArrivals(now, &plan)

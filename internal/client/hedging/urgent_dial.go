@@ -31,7 +31,6 @@ type urgentDials struct {
 	isDue              bool
 	nextTime, callTime time.Time
 	meanCallGap        time.Duration
-	isInSmallFleet     bool
 }
 
 func (u *urgentDials) recordCall(now time.Time) {
@@ -41,7 +40,7 @@ func (u *urgentDials) recordCall(now time.Time) {
 
 // RecordQuietInterval takes the limit that IdleProbe.Advance does, which grows with the member's streams.
 func (p *Policy) RecordQuietInterval(interval time.Duration) {
-	p.urgent.isInSmallFleet = interval <= maxSmallFleetInterval
+	p.quietInterval = interval
 }
 
 // checkStrandedCall dials if c is very late, and each member has been slow or has redirected since c began.
@@ -70,7 +69,8 @@ func (p *Policy) checkStrandedStreams(now time.Time) {
 func (p *Policy) dialUnlessAny(now time.Time, seemsHealthy func(*Member) bool) {
 	u := &p.urgent
 	isBusy := max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
-	if !isBusy && !u.isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
+	isInSmallFleet := p.quietInterval > 0 && p.quietInterval <= maxSmallFleetInterval
+	if !isBusy && !isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
 		return
 	}
 	for _, m := range p.members {

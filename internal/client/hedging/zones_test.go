@@ -31,12 +31,7 @@ func (w *model) setZoneFault(fault modelFault) {
 	}
 }
 
-func (w *model) countDials() (dialCount int) {
-	for _, count := range w.dialCounts {
-		dialCount += count
-	}
-	return dialCount
-}
+func (w *model) countDials() int { return sumCounts(w.dialCounts) }
 
 func (w *model) countClientsInSlowZone() (clientCount int) {
 	for _, p := range w.proxies {

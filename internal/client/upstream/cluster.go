@@ -124,7 +124,7 @@ func (c *Cluster) maintain() {
 	for _, e := range plan.Dials {
 		ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 		c.dials[e] = cancel
-		go c.connect(ctx, e)
+		go c.connect(ctx, e, c.policy.GetConnectTimeout())
 	}
 	for _, e := range plan.Abandoned {
 		c.dials[e]()

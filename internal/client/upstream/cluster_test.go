@@ -22,10 +22,10 @@ import (
 // fakeMember answers MemberList and requestid.SuccessionMethod, and any other method with Unimplemented unless isHung.
 type fakeMember struct {
 	pb.UnimplementedClusterServer
-	listed     *pb.Member
-	membership *atomic.Pointer[[]*fakeMember]
-	server     *grpc.Server
-	isHung     atomic.Bool
+	listed                *pb.Member
+	membership            *atomic.Pointer[[]*fakeMember]
+	server                *grpc.Server
+	isHung, holdsRenewals atomic.Bool
 }
 
 func (m *fakeMember) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
@@ -46,10 +46,11 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 		}
 		m := &fakeMember{listed: &pb.Member{ID: id + 1, ClientURLs: []string{"http://" + listener.Addr().String()}}, membership: &membership}
 		m.server = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-			if m.isHung.Load() {
+			method, _ := grpc.MethodFromServerStream(stream)
+			if m.isHung.Load() || m.holdsRenewals.Load() && method == pb.Lease_LeaseKeepAlive_FullMethodName {
 				<-stream.Context().Done()
 			}
-			if method, _ := grpc.MethodFromServerStream(stream); method == requestid.SuccessionMethod {
+			if method == requestid.SuccessionMethod {
 				var notRestored emptypb.Empty
 				notRestored.ProtoReflect().SetUnknown(requestid.AppendIncarnations(make([]byte, 9), []uint64{1}))
 				return stream.SendMsg(&notRestored)
@@ -141,4 +142,34 @@ func TestReplacementOfALostMemberIsFoundBeforeTheNextRefresh(t *testing.T) {
 		_, _ = cluster.Call(t.Context(), Request{Method: pb.KV_Range_FullMethodName})
 		return slices.Contains(cluster.GetStatistics().Endpoints, members[2].listed.ClientURLs[0])
 	})
+}
+
+func TestPingsForAnUnansweredRenewalBackOff(t *testing.T) {
+	t.Parallel()
+	cluster, members := startFakeCluster(t)
+	for _, m := range members {
+		m.holdsRenewals.Store(true)
+	}
+	const duration, maxPingCount = 3 * time.Second, 30
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	stream, err := openRoute(t, cluster, "").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Lease_LeaseKeepAlive_FullMethodName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = stream.SendMsg(&pb.LeaseKeepAliveRequest{ID: 1})
+	_ = stream.RecvMsg(&pb.LeaseKeepAliveResponse{})
+	if count := cluster.GetStatistics().Pings; count == 0 || count > maxPingCount {
+		t.Errorf("%d pings within %v, expected 1 to %d", count, duration, maxPingCount)
+	}
+}
+
+func TestSlowSocketEndsADialWithAConnectTimeout(t *testing.T) {
+	cluster := Cluster{config: Config{Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}}}
+	if _, err := cluster.dial(t.Context(), endpoint{"http", "member:2379"}, time.Millisecond); !errors.Is(err, errSlowConnect) {
+		t.Errorf("err=%v, expected %v", err, errSlowConnect)
+	}
 }

@@ -25,9 +25,14 @@ const (
 	deadTimeout = 20 * time.Second
 	// streamResponseTimeout starts pings if no data follows a stream's request, at most once per streamPingInterval.
 	streamResponseTimeout, streamPingInterval = 25 * time.Millisecond, 100 * time.Millisecond
+	// maxStreamPingInterval ends the doubling of the time between the pings for one response.
+	maxStreamPingInterval = 400 * time.Millisecond
 )
 
-var errDead = errors.New("the member has not answered for " + deadTimeout.String())
+var (
+	errDead        = errors.New("the member has not answered for " + deadTimeout.String())
+	errSlowConnect = errors.New("the endpoint is as slow as the connected members, so the network may be saturated")
+)
 
 // link is the connection of a hedging.Member.
 type link struct {
@@ -67,8 +72,8 @@ func (c *Cluster) findLink(m *hedging.Member) *link {
 	return nil
 }
 
-func (c *Cluster) connect(ctx context.Context, e *hedging.Endpoint) {
-	connection, identity, roundTrip, err := c.dialMember(ctx, e.URL)
+func (c *Cluster) connect(ctx context.Context, e *hedging.Endpoint, connectTimeout time.Duration) {
+	connection, identity, roundTrip, err := c.dialMember(ctx, e.URL, connectTimeout)
 	c.update(func(now time.Time) {
 		isAbandoned := errors.Is(ctx.Err(), context.Canceled)
 		c.dials[e]()
@@ -80,6 +85,9 @@ func (c *Cluster) connect(ctx context.Context, e *hedging.Endpoint) {
 		}
 		if connection != nil {
 			connection.Close(err)
+		}
+		if errors.Is(err, errSlowConnect) {
+			c.policy.RecordSlowConnect(now)
 		}
 		c.policy.RecordDialFailure(e, now)
 		if isAbandoned {
@@ -94,10 +102,11 @@ func (c *Cluster) connect(ctx context.Context, e *hedging.Endpoint) {
 }
 
 // dialMember returns a connection to url, its identity, and the time that the request for that took.
-func (c *Cluster) dialMember(ctx context.Context, url string) (*grpcclient.Connection, hedging.Identity, time.Duration, error) {
+// connectTimeout, unless it is 0, bounds the wait for the socket.
+func (c *Cluster) dialMember(ctx context.Context, url string, connectTimeout time.Duration) (*grpcclient.Connection, hedging.Identity, time.Duration, error) {
 	// The policy has only URLs that were parsed before.
 	target, _ := parseEndpoint(url, false)
-	connection, err := c.dial(ctx, target)
+	connection, err := c.dial(ctx, target, connectTimeout)
 	if err != nil {
 		return nil, hedging.Identity{}, 0, err
 	}
@@ -110,7 +119,7 @@ func (c *Cluster) dialMember(ctx context.Context, url string) (*grpcclient.Conne
 	return connection, identity, time.Since(requestTime), nil
 }
 
-func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connection, error) {
+func (c *Cluster) dial(ctx context.Context, target endpoint, connectTimeout time.Duration) (*grpcclient.Connection, error) {
 	network, settings := "tcp", grpcclient.Config{Authority: target.address, Handshake: c.config.Handshake}
 	if target.isUnix() {
 		network, settings.Authority = "unix", target.getHost()
@@ -122,8 +131,12 @@ func (c *Cluster) dial(ctx context.Context, target endpoint) (*grpcclient.Connec
 			settings.TLS.RootCAs = c.config.GetAuthorities()
 		}
 	}
-	conn, err := c.config.Dial(ctx, network, target.address)
-	if err != nil {
+	connectContext, cancel := context.WithTimeout(ctx, cmp.Or(connectTimeout, dialTimeout))
+	defer cancel()
+	conn, err := c.config.Dial(connectContext, network, target.address)
+	if deadline, _ := connectContext.Deadline(); err != nil && connectTimeout > 0 && !time.Now().Before(deadline) {
+		return nil, errSlowConnect
+	} else if err != nil {
 		return nil, err
 	}
 	return grpcclient.Connect(ctx, conn, settings)

@@ -75,7 +75,7 @@ func (l *link) dialOverflow(ctx context.Context) (*grpcclient.Connection, error)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	for range maxOverflowDials {
-		connection, identity, _, err := l.cluster.dialMember(ctx, l.member.Endpoint.URL)
+		connection, identity, _, err := l.cluster.dialMember(ctx, l.member.Endpoint.URL, 0)
 		if err != nil || l.member.HasIdentity(identity) {
 			return connection, err
 		}

@@ -121,10 +121,12 @@ func (s *clientStream) RecvMsg(message any) error {
 			}
 			s.stream.AcceptMessage(event.LargeBytes)
 		case s.awaitsData || s.pendingResponseCount.Load() > 0:
+			// A fleet's renewals all wait in an outage, so the pings back off as those of a call do.
+			interval := min(max(waitDuration, streamPingInterval), maxStreamPingInterval)
 			select {
 			case <-s.received:
-			case <-time.After(streamPingInterval):
-				waitDuration += streamPingInterval
+			case <-time.After(interval):
+				waitDuration += interval
 				s.link.expectResponse()
 				s.link.suspectIfStalled(waitDuration)
 			}

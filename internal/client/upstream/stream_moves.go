@@ -71,7 +71,7 @@ func (l *link) checkIdle() {
 		}
 		quietInterval := time.Duration(l.idleTimeout.Load())
 		c.policy.RecordQuietInterval(quietInterval)
-		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), quietInterval)
+		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), quietInterval+c.policy.GetProbeBackoff())
 		if shouldPing && !l.isProbing.Swap(true) {
 			go l.probe()
 		} else if shouldPing {

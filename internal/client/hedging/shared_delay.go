@@ -1,0 +1,147 @@
+package hedging
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A delay that different members share is not their fault. Its cause is an overload, or the client's own machine, and
+// probes, stream moves and dials add to both. See journal/shared-delay.md. The invariants are:
+//
+//   - The delays of one member, or of one zone, never raise the estimate. So a client leaves those as fast as without it.
+//   - Delays that do not overlap at most double the estimate. So faults that hit the members in turn raise it little.
+//   - Its limit grows with the streams of a member. The reactions of a few clients cause no overload.
+//   - It delays no copy of a call, which is the cheapest reaction.
+
+const (
+	// minSharedDelay is the lowest sample and the lowest estimate. A shorter delay is within the fixed timeouts.
+	minSharedDelay, maxSharedDelay = 20 * time.Millisecond, time.Second
+	// defaultQuietInterval applies to a client without a watch, which is not told the member's streams.
+	defaultQuietInterval = 500 * time.Millisecond
+	// sharedDelayHalfLife is also the time for which a sample awaits that of another member. A quiet client has few.
+	sharedDelayHalfLife = 10 * time.Second
+	// These multiples of the estimate are added to a timeout, to the time between two pings or probes, and to the spread of the dials.
+	sharedTimeoutFactor, sharedIntervalFactor, sharedDialFactor = 2, 8, 32
+)
+
+// sharedDelay estimates the delay that different members have had recently.
+type sharedDelay struct {
+	estimate  time.Duration
+	decayTime time.Time
+	// The member at endpoint had the latest sample, at sampleTime. peak is its highest since another member's.
+	endpoint   *Endpoint
+	peak       time.Duration
+	sampleTime time.Time
+}
+
+// getMargin returns what is added to each timeout after which a member fails a probe or loses its streams.
+func (p *Policy) getMargin() time.Duration {
+	return p.ownDelay.getMargin() + sharedTimeoutFactor*p.sharedDelay.estimate
+}
+
+// GetProbeBackoff returns what is added to the time between two pings or probes.
+func (p *Policy) GetProbeBackoff() time.Duration {
+	return sharedIntervalFactor * p.sharedDelay.estimate
+}
+
+// getDialBackoff returns the added delay of the next dial.
+func (p *Policy) getDialBackoff() time.Duration {
+	return time.Duration(p.dialing.backoffShare * sharedDialFactor * float64(p.sharedDelay.estimate))
+}
+
+// isCongested suspends the dials and stream moves that only return to a preferred member.
+func (p *Policy) isCongested() bool { return p.sharedDelay.estimate >= longInactivity }
+
+// mustSpareVoters reports whether the replicas may only be overloaded, so that their clients would cost the voters their quorum.
+// If all members are silent, the first dial tests that.
+func (p *Policy) mustSpareVoters() bool {
+	if p.sharedDelay.estimate > 0 && p.IsReady() {
+		return true
+	}
+	isDialed := func(e *Endpoint) bool { return !e.dialTime.IsZero() }
+	return p.GetConnectTimeout() > 0 && p.SelectMember().isUnresponsive && !slices.ContainsFunc(p.endpoints, isDialed)
+}
+
+// GetConnectTimeout returns the time within which a dial that starts now must have its socket, or 0 for no limit. RecordSlowConnect follows a miss.
+//
+// Two faulty members look like a saturated network. The socket of a third tells them apart with a tenth of the packets of a connection.
+func (p *Policy) GetConnectTimeout() time.Duration {
+	if p.quietInterval <= maxSmallFleetInterval || len(p.members) == 0 || p.hasUnsuspectedMember() {
+		return 0
+	}
+	farthest := slices.MaxFunc(p.members, func(a, b *Member) int { return cmp.Compare(a.minRoundTrip, b.minRoundTrip) })
+	return longInactivity + 2*farthest.minRoundTrip + p.getMargin()
+}
+
+// RecordSlowConnect precedes the RecordDialFailure of a dial that has missed the result of GetConnectTimeout.
+func (p *Policy) RecordSlowConnect(now time.Time) { p.raiseSharedDelay(maxSharedDelay, now) }
+
+// mayShareFault reports whether one fault explains delays at a and b. A zone does so only beside a member of another one.
+func (p *Policy) mayShareFault(a, b *Endpoint) bool {
+	return a == b || a.zone == b.zone && slices.ContainsFunc(p.members, func(m *Member) bool { return m.Endpoint.zone != a.zone })
+}
+
+// recordPingDelay samples the response of m, and the pings that the other members have not answered meanwhile.
+func (p *Policy) recordPingDelay(m *Member, now time.Time) {
+	if m.roundTrip-m.minRoundTrip < minSharedDelay {
+		return
+	}
+	for _, other := range p.members {
+		if other.isPingPending {
+			p.recordMemberDelay(other, now.Sub(other.pingTime)-other.minRoundTrip, now)
+		}
+	}
+	p.recordMemberDelay(m, m.roundTrip-m.minRoundTrip, now)
+}
+
+// recordFailedProbe samples by how much the other member was faster. If neither responded, the members may lack a quorum that
+// a third one has. The estimate then grows only with repeated failures.
+func (p *Policy) recordFailedProbe(c *Call, now time.Time) {
+	if age := now.Sub(c.startTime); c.hasResponse {
+		p.recordMemberDelay(c.subject, age-c.responseLatency, now)
+	} else if !c.subject.isPingPending {
+		p.recordMemberDelay(c.subject, min(age, max(2*p.sharedDelay.estimate, minSharedDelay)), now)
+	}
+}
+
+// recordMemberDelay samples a response of m that has been overdue for delay.
+func (p *Policy) recordMemberDelay(m *Member, delay time.Duration, now time.Time) {
+	if delay < minSharedDelay {
+		return
+	}
+	d := &p.sharedDelay
+	switch age := now.Sub(d.sampleTime); {
+	case age > sharedDelayHalfLife:
+	case p.mayShareFault(d.endpoint, m.Endpoint):
+		delay = max(delay, d.peak)
+	default:
+		p.raiseSharedDelay(min(delay, d.peak, max(delay-age, 2*d.estimate, minSharedDelay)), now)
+	}
+	d.endpoint, d.peak, d.sampleTime = m.Endpoint, delay, now
+}
+
+func (p *Policy) raiseSharedDelay(delay time.Duration, now time.Time) {
+	d := &p.sharedDelay
+	delay = min(delay, cmp.Or(p.quietInterval, defaultQuietInterval)/2, maxSharedDelay)
+	if delay < max(d.estimate, minSharedDelay) {
+		return
+	}
+	if delay >= max(2*d.estimate, longInactivity) {
+		// The members have failed by timeouts that were too short.
+		for _, m := range p.members {
+			m.penalty = min(m.penalty, suspectPenalty)
+		}
+	}
+	d.estimate, d.decayTime = delay, now.Add(sharedDelayHalfLife)
+	p.wakeAt(now)
+}
+
+func (p *Policy) decaySharedDelay(now time.Time) {
+	for d := &p.sharedDelay; d.estimate > 0 && p.isDue(d.decayTime, now); {
+		d.estimate, d.decayTime = d.estimate/2, d.decayTime.Add(sharedDelayHalfLife)
+		if d.estimate < minSharedDelay {
+			d.estimate = 0
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package hedging
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// fleetQuietInterval is that of a member with 5,600 streams.
+const fleetQuietInterval = 2800 * time.Millisecond
+
+func (w *model) setFleetSize() *model {
+	for _, p := range w.proxies {
+		p.RecordQuietInterval(fleetQuietInterval)
+	}
+	return w
+}
+
+// This is the test of bug 1080.
+func TestFleetAddsLittleToASaturatedNetwork(t *testing.T) {
+	w := newZoneModel(slowZone).setFleetSize()
+	saturation := modelFault{getDelay: func(w *model) time.Duration { return 150*time.Millisecond + drawLossDelay(w) }}
+	for index := tierVoterCount; index < len(w.faults); index++ {
+		w.setFault(index, saturation)
+	}
+	w.runFor(time.Minute)
+	voterCount, replicaCount := sumCounts(w.handshakeCounts[:tierVoterCount]), sumCounts(w.handshakeCounts[tierVoterCount:])
+	t.Logf("%v; %d handshakes of voters and %d of replicas", w, voterCount, replicaCount)
+	if voterCount > 0 || 4*replicaCount > zoneClientCount || 2*w.probeCount > w.callCount || w.pingCount > w.callCount {
+		t.Errorf("%d clients add too many handshakes, probes or pings", zoneClientCount)
+	}
+	for index := range w.faults {
+		w.setFault(index, modelFault{})
+	}
+	w.runFor(3 * time.Minute)
+	if count := w.countClientsInSlowZone(); count != zoneClientCount {
+		t.Errorf("%d clients use their zone after the overload, expected %d", count, zoneClientCount)
+	}
+}
+
+func sumCounts(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+func TestFaultOfOneMemberOrZoneIsNoSharedDelay(t *testing.T) {
+	for name, fault := range followerFaults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			member, zone := newModel(sidecarCount/4, sidecarInterval, allURLs...).setFleetSize(), newZoneModel(slowZone).setFleetSize()
+			member.runFor(30 * time.Second)
+			member.setFault(0, fault)
+			zone.setZoneFault(fault)
+			for _, w := range []*model{member, zone} {
+				w.runFor(10 * time.Second)
+				if slices.ContainsFunc(w.proxies, func(p *modelProxy) bool { return p.sharedDelay.estimate > 0 }) {
+					t.Errorf("a client of %d members has a shared delay", len(w.faults))
+				}
+			}
+		})
+	}
+}
+
+func TestFleetLeavesTwoFrozenMembersWithinTwoSeconds(t *testing.T) {
+	w := newModel(sidecarCount, sidecarInterval, allURLs...).setFleetSize()
+	w.runFor(5 * time.Second)
+	frozen := newDelay(never)
+	frozen.isFrozen = true
+	w.setFault(0, frozen)
+	w.setFault(1, frozen)
+	w.runFor(30 * time.Second)
+	if latency := slices.Max(slices.Concat(w.latencies...)); latency > 2*time.Second {
+		t.Errorf("a call took %v", latency)
+	}
+}
+
+func TestMembersThatPauseInTurnRaiseTheSharedDelayLittle(t *testing.T) {
+	p, _ := connectTwoOfThree()
+	p.RecordQuietInterval(fleetQuietInterval)
+	members, now := p.ListMembers(), startTime
+	for turn := range 3 {
+		p.StartPings(0, now)
+		p.RecordPing(members[turn%2], now)
+		p.RecordPing(members[1-turn%2], now.Add(time.Second))
+		now = now.Add(2 * time.Second)
+	}
+	if estimate := p.sharedDelay.estimate; estimate != 2*minSharedDelay {
+		t.Errorf("estimate=%v, expected %v", estimate, 2*minSharedDelay)
+	}
+}
+
+func TestQuietClientLearnsTheLatencyOfItsClusterFromFewCalls(t *testing.T) {
+	estimator := delayEstimator{quantile: initialWriteDelay}
+	for _, latency := range []time.Duration{18, 25, 20, 35} {
+		estimator.recordLatency(latency * time.Millisecond)
+	}
+	if delay := estimator.getDelay(); delay < 35*time.Millisecond {
+		t.Errorf("delay=%v, expected at least the 35ms of the slowest call", delay)
+	}
+}
