@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,10 @@ second's p99 is at most 100 ms or twice that of --write-rate alone with the same
 		RunE: func(command *cobra.Command, _ []string) error {
 			sweep.Timing = o.timing
 			return runAndReport(o, command, scenario.FormatSweepTable, func(ctx context.Context, target scenario.Target, addResult func(scenario.SweepResult) error) error {
+				// The members need none of the generator's CPUs.
+				if len(o.testbed.MemberCPUs) > 0 {
+					runtime.GOMAXPROCS(runtime.NumCPU())
+				}
 				result, err := sweep.Run(ctx, target)
 				return errors.Join(err, addResult(result))
 			})
@@ -34,7 +39,7 @@ second's p99 is at most 100 ms or twice that of --write-rate alone with the same
 	}
 	flags := command.Flags()
 	o.registerLocalCluster(flags)
-	flags.Float64SliceVar(&sweep.Rates, "rates", nil, "writes per second of each overload")
+	flags.Float64SliceVar(&sweep.Rates, "rates", nil, "writes per second of each overload; steal reduces them by its percentage")
 	flags.UintSliceVar(&sweep.StealPercents, "steal", []uint{0, 30}, "percentages of the time for which each member is stopped, as by the fault cpu-steal")
 	flags.DurationVar(&sweep.RecoveryDuration, "recovery-duration", 3*time.Second, "length of the measurement after each overload")
 	o.register(flags)

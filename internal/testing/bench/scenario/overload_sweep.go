@@ -27,8 +27,9 @@ type OverloadSweep struct {
 	// Timing.Duration is the length of each overload.
 	Timing
 	RecoveryDuration time.Duration
-	Rates            []float64
-	StealPercents    []uint
+	// Rates are reduced by each of StealPercents, as the capacity is at least.
+	Rates         []float64
+	StealPercents []uint
 }
 
 // SweepResult is the outcome of an OverloadSweep.
@@ -65,7 +66,7 @@ func (o OverloadSweep) Run(ctx context.Context, target Target) (SweepResult, err
 				return err
 			}
 			for _, rate := range o.Rates {
-				step, err := o.runStep(ctx, session, rate, percent)
+				step, err := o.runStep(ctx, session, rate*float64(100-percent)/100, percent)
 				if err != nil {
 					return err
 				}
