@@ -25,10 +25,11 @@ const (
 	maxReadinessDelay = 75 * time.Second
 	// reconnectionPollInterval is the period of both waits.
 	reconnectionPollInterval = 100 * time.Millisecond
-	// A peer of release 0.5.0 neither delays its stop nor reports reconnections. If it has minFleetConnections,
-	// readiness waits until this member's connections have not grown for arrivalGap, or for maxStopDelay.
+	// minFleetConnections justifies a delay that the connection counts cannot show to be necessary.
 	minFleetConnections = 64
-	arrivalGap          = 2 * time.Second
+	// A peer of release 0.5.0 neither delays its stop nor reports reconnections. If it has a fleet,
+	// readiness waits until this member's connections have not grown for arrivalGap, or for maxStopDelay.
+	arrivalGap = 2 * time.Second
 )
 
 // reconnectionRequest takes the place of the version in a request of transport.ServiceConnectionCounts. Integers are little-endian.
@@ -37,19 +38,21 @@ const (
 //	response: stranded_count:u32    (of the clients whose return to that member a stop could not await)
 const reconnectionRequest = 0x80
 
-// WaitForReconnections precedes Drain. It fails the readiness probe, and serves normally for up to maxStopDelay,
-// while clients of this member have yet to reconnect to a restarted peer.
-func (s *Server) WaitForReconnections() {
+// DelayStop precedes Drain. It fails the readiness probe, and serves normally for up to maxStopDelay, while clients of this
+// member have yet to reconnect to a restarted peer, or a balancer would send a fleet's new connections to the closed listener.
+func (s *Server) DelayStop() {
 	s.routes.beginStop()
 	ctx, cancel := context.WithTimeout(context.Background(), maxStopDelay)
 	defer cancel()
-	startTime, initialCount := time.Now(), s.countPendingReconnections(ctx)
-	if initialCount == 0 {
+	startTime, balancerDelay, pendingCount := time.Now(), s.frontend.GetBalancerDelay(minFleetConnections), s.countPendingReconnections(ctx)
+	mustWait := func() bool {
+		return s.member.Err() == nil && (pendingCount > 0 || time.Since(startTime) < balancerDelay && len(s.member.ListServingPeers()) > 0)
+	}
+	if !mustWait() {
 		return
 	}
-	s.logger.Info("delaying the stop until clients have reconnected to a restarted peer", "connections", initialCount)
-	pendingCount := initialCount
-	for pendingCount > 0 && s.member.Err() == nil && wait.Sleep(ctx, reconnectionPollInterval) == nil {
+	s.logger.Info("delaying the stop until clients can reach another member", "pending_connections", pendingCount, "balancer_delay", balancerDelay.String())
+	for mustWait() && wait.Sleep(ctx, reconnectionPollInterval) == nil {
 		pendingCount = s.countPendingReconnections(ctx)
 	}
 	s.logger.Info("continuing the stop", "delay", time.Since(startTime).String(), "pending_connections", pendingCount)

@@ -79,3 +79,28 @@ func TestReadinessAwaitsClientsAfterALongOutage(t *testing.T) {
 	connection.ResetConnectBackoff()
 	cluster.WaitForMembers(first)
 }
+
+// A balancer sends new connections to a member until several health checks have failed.
+func TestStoppingMemberAcceptsTheFleetOfABalancer(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	stopping := cluster.Members[0]
+	connectThroughBalancer := func() {
+		client, err := load.NewClient([]string{stopping.ClientURL}, nil, grpc.WithAuthority("balancer.test:2379"))
+		harness.RequireNoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		_, err = client.Get(harness.NewContext(t), "key")
+		harness.RequireNoError(t, err)
+	}
+	for range 64 {
+		connectThroughBalancer()
+	}
+	terminated := make(chan error, 1)
+	go func() { terminated <- stopping.Terminate(harness.Timeout) }()
+	harness.WaitUntil(t, "the readiness probe fails", func() bool {
+		_, err := stopping.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
+		return err != nil
+	})
+	connectThroughBalancer()
+	harness.RequireNoError(t, <-terminated)
+}

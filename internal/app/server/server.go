@@ -225,7 +225,7 @@ func (r *runner) runMember(ctx context.Context) error {
 	case <-ctx.Done():
 		r.apiOptions.Logger.Info("stopping: handing off leadership and draining clients")
 		running.Resign(context.Background())
-		server.WaitForReconnections()
+		server.DelayStop()
 		timeout = drainTimeout
 	}
 	if member.IsRecoverable(running.Err()) {

@@ -45,6 +45,20 @@ func isEndpointOfOneServer(endpoints []string, authority string) bool {
 	return index >= 0 && !slices.Contains(endpoints[index+1:], authority)
 }
 
+// GetBalancerDelay returns the time after which a balancer avoids this server once its readiness probe fails.
+// It returns 0 unless minConnectionCount connections seem to come through a balancer.
+func (f *Frontend) GetBalancerDelay(minConnectionCount int) time.Duration {
+	endpoints := f.config.ListEndpoints()
+	balanced := slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
+		// A client that reaches peers under other names uses an alias of this server.
+		return !conn.mayReachOtherServer(endpoints) || conn.countByCertificate().peer > 0 && conn.countByAuthority().peer == 0
+	})
+	if len(balanced) < minConnectionCount {
+		return 0
+	}
+	return healthCheckDelay
+}
+
 // drainIndirectConnections drains them in rounds. A client that would only return stays, because
 // a reconnection over a faulty link costs more than that. So a round needs a listener that may
 // reject connections, or a balancer whose health check has failed, and a last round that had an effect.

@@ -97,14 +97,17 @@ func TestClientsAreAwaitedOnlyDuringTheirBackoff(t *testing.T) {
 func TestClientOfABalancerIsMovableAndNotAwaited(t *testing.T) {
 	f := newDrainFixture(t, false)
 	f.connect(f.drained)
-	if count := len(f.drained.ListMovableConnections()); count != 0 {
-		t.Errorf("%d connections of a client with one endpoint are movable, expected 0", count)
+	if count, delay := len(f.drained.ListMovableConnections()), f.drained.GetBalancerDelay(1); count != 0 || delay != 0 {
+		t.Errorf("a client with one endpoint has %d movable connections and delays a stop by %v, expected neither", count, delay)
 	}
 
 	f = newDrainFixture(t, false)
 	f.callUntilServed(f.newBalancedClient(f.drained), f.drained, "")
 	f.callUntilServed(f.newBalancedClient(f.peer), f.peer, "")
 	fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
+	if f.drained.GetBalancerDelay(1) != healthCheckDelay || f.drained.GetBalancerDelay(2) != 0 {
+		t.Error("GetBalancerDelay does not count exactly one connection")
+	}
 	fetchConnectionCounts(t, f.drained.connectionCounts, newConnectionCounts(""))
 	if movableCount, pendingCount := len(f.drained.ListMovableConnections()), f.drained.CountReconnections(1).PendingCount; movableCount != 1 || pendingCount != 0 {
 		t.Errorf("%d connections are movable and %d pending, expected 1 and 0", movableCount, pendingCount)
