@@ -6,5 +6,5 @@
 - **Cost.** An importer's checkpoint has two more bytes if its last chunk is from cluster version 5. Earlier releases cannot join such a cluster anyway.
 - **Remains.** Cluster version 3 has no gaps. In version 4, a checkpoint cannot record the chunk's version, so an importer that restarts from one after its last chunk needs the old proof too.
   `raft.TestRecoveryListProvesAncestryAcrossHandoff` is the expected failure. Accepting any later previous term would bring back wrong answers in version 3.
-- **Tests.** `snapshot.TestImportAcrossElectionsAndLosslessRecoveryDiscardsNoKeys`, `sim.TestImportAcrossPowerLossDiscardsNoKeys` and `faults.TestImportAcrossPlannedRebootRepeatsNoKeys`.
-  Without the fix, the last one's replica received 36 MB for a store of 17 MB.
+- **Tests.** `snapshot.TestImportAcrossElectionsAndLosslessRecoveryDiscardsNoKeys` and `faults.TestImportAcrossPlannedRebootRepeatsNoKeys`.
+  Without the fix, the last one's replica received 36 MB for a store of 17 MB. `sim.TestImportAcrossPowerLossDiscardsNoKeys` has a planned reboot too, but its seeds pass without the fix.

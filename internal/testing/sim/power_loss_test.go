@@ -42,7 +42,7 @@ func TestRebootsBesideSlowVoterNeedNoOperator(t *testing.T) {
 	}
 }
 
-// Bugs 1600 and 1720: the election after a power loss skips terms, and abandons no entry.
+// Bug 1600: the election after a power loss skips terms, and abandons no entry.
 func TestImportAcrossPowerLossDiscardsNoKeys(t *testing.T) {
 	for _, trigger := range []string{"before the import", "during the import", "leader and importer", "planned reboot"} {
 		for seed := uint64(1); seed <= 3; seed++ {
