@@ -54,7 +54,7 @@ const (
 	// live index in one critical section.
 	maxLockedWatchers = 2048
 	// maxDefaultProbeWorkers keep Hub.mutex busy.
-	maxDefaultProbeWorkers = 2
+	maxDefaultProbeWorkers = 4
 )
 
 // Source is the part of *mvcc.Store that a Hub uses.
@@ -95,7 +95,7 @@ type Config struct {
 	MaxExcessCost int
 	// ReplayWorkers is the number of goroutines of RunReplay.
 	ReplayWorkers int
-	// ProbeWorkers is the number of its goroutines that insert new watches with a past revision. One more probes the store for them.
+	// ProbeWorkers is the number of its goroutines that insert new watches with a past revision. Half as many probe the store for them.
 	ProbeWorkers int
 }
 
@@ -193,8 +193,9 @@ func NewHub(config Config) *Hub {
 	config.MaxExcessCost = cmp.Or(config.MaxExcessCost, DefaultMaxExcessCost)
 	h := &Hub{config: config, replayNeeded: make(chan struct{}, 1)}
 	for stage := range probeStageCount {
-		h.probes.queues[stage].signal = make(chan struct{}, 1)
+		h.probes.queues[stage].signal, h.probes.queues[stage].backlogSignal = make(chan struct{}, 1), make(chan struct{}, 1)
 	}
+	h.probes.recentKeys.Store(new(recentKeys))
 	h.idleRecords = resume.NewRecords(config.ProcessID, config.MaxWatcherBytes/recordShareDivisor/resume.RecordBytes)
 	h.live.buckets, h.chunks.reads = &h.buckets, newStepSemaphore(func() {})
 	h.advanceRevision(config.Source.Revision())

@@ -50,10 +50,11 @@ func (s *Stream) SetUser(name string) {
 
 // findFirstRevision returns the revision from which to serve request. That is its start revision, unless an idle record
 // covers a compacted one. isCompacted means that the watch must end, and lookup, unless zero, is the record that would prevent it.
-func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted bool, lookup resume.Lookup) {
+// recorded is the part of the found record from the start of lookup on, or zero.
+func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted bool, lookup resume.Lookup, recorded resume.Interval) {
 	revision, compactRevision := request.StartRevision, s.hub.config.Source.CompactRevision()
 	if revision <= 0 || revision >= compactRevision {
-		return revision, false, lookup
+		return revision, false, lookup, recorded
 	}
 	// A watch that continues an earlier one may read compacted history, as that one could.
 	isResumed := resume.IsMarked(request)
@@ -68,26 +69,31 @@ func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int
 		lookup.Interval = resume.Interval{From: max(revision, idleRevision), Through: compactRevision - 1}
 		if throughRevision, isFound := s.hub.idleRecords.Find(lookup.Key, lookup.Interval.From); isFound {
 			revision, isResumed = min(throughRevision, compactRevision-1)+1, true
+			recorded = resume.Interval{From: lookup.Interval.From, Through: throughRevision}
 		}
 	}
-	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), lookup
+	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), lookup, recorded
 }
 
 // FindMissingIdleRecord returns the record of a peer without which the watch of request would end as compacted.
 func (s *Stream) FindMissingIdleRecord(request *pb.WatchCreateRequest) (lookup resume.Lookup, isMissing bool) {
-	_, isCompacted, lookup := s.findFirstRevision(request)
+	_, isCompacted, lookup, _ := s.findFirstRevision(request)
 	return lookup, isCompacted && lookup != resume.Lookup{}
 }
 
-// beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision.
+// beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision. recorded is from findFirstRevision.
 // It reports whether a relay must learn that w has no earlier event. It requires the locks of TryCreate.
-func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, createdRevision int64) (isIdleCreation bool) {
+func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, createdRevision int64, recorded resume.Interval) (isIdleCreation bool) {
 	idleRevision, isRelayed := resume.GetIdleRevision(request)
 	switch {
 	case !isRelayed && !s.progress.isClientV3:
 	case w.startRevision != 0:
 		w.idleRevision = cmp.Or(max(idleRevision, 0), w.startRevision)
-		if w.idleRevision < s.hub.config.Source.CompactRevision() {
+		// The holders have this record, and need not exchange and save it again.
+		if recorded.From <= w.idleRevision {
+			w.recordedRevision = recorded.Through
+		}
+		if max(w.idleRevision, w.recordedRevision+1) < s.hub.config.Source.CompactRevision() {
 			s.hub.isRecordingDue.Store(true)
 		}
 	case s.hub.mayChangeRange(GetRange(request), createdRevision):

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -131,4 +132,28 @@ func TestRecordsAheadOfACompactionKeepThoseInUse(t *testing.T) {
 	source.compact(8)
 	source.write(testValue, "c")
 	expectResponses(t, openStream("c", 6), "0@9 created", "0@9 PUT:c@9")
+}
+
+// The record ends at revision 7. The resumption needs a new one only after a later compaction.
+func TestResumedWatchIsNotRecordedAgain(t *testing.T) {
+	source, first := newTestStream(Config{})
+	hub := first.hub
+	first.MarkClientV3()
+	first.Create(newRequest("a", 2))
+	writeAndCompact := func(compactRevision int64) (recordCount uint64) {
+		source.write(testValue, "b")
+		source.write(testValue, "b")
+		source.write(testValue, "b")
+		runSteps(t, hub)
+		source.compact(compactRevision)
+		hub.RecordIdleWatches()
+		return hub.GetIdleRecords().GetChangeCounts().Own
+	}
+	writeAndCompact(0)
+	writeAndCompact(4)
+	first.Close()
+	newClientV3StreamOf(hub).Create(newRequest("a", 2))
+	if counts, expected := []uint64{writeAndCompact(4), writeAndCompact(8), writeAndCompact(9)}, []uint64{1, 1, 2}; !slices.Equal(counts, expected) {
+		t.Errorf("the counts of records are %v, expected %v", counts, expected)
+	}
 }

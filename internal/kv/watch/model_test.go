@@ -300,7 +300,6 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 			counts["dispatched to unverified"] += unverifiedCount - countUnverified(hub)
 		case choice < 90 && options.interruptsProbes:
 			hub.runInsertionStep()
-			counts["sorted changes"] += hub.probes.recentKeys.changeCount
 		case choice < 110:
 			if _, err := hub.Replay(t.Context()); err != nil && !isPeerDown {
 				t.Fatal(err)

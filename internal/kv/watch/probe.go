@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/processors"
@@ -27,8 +28,10 @@ import (
 const (
 	// maxProbedWatchers keeps Hub.mutex for about 0.3 ms.
 	maxProbedWatchers = 8 * mvcc.PrefetchGroupKeys
-	// The recent keys are sorted once the watchers that wait for a probe exceed this fraction of Config.MaxStepChanges.
+	// The recent keys are sorted once the watchers that wait for a probe reach this fraction of Config.MaxStepChanges.
 	sortingBacklogDivisor = 8
+	// probePause follows a probe during which the backlog has grown. It leaves the processors to the creations, which delay events.
+	probePause = 10 * time.Millisecond
 )
 
 // probeStage is what a new watcher with a past revision waits for.
@@ -43,7 +46,8 @@ const (
 // probeQueue has the streams whose Stream.probeLists is not empty for one stage.
 type probeQueue struct {
 	replayQueue
-	signal chan struct{}
+	// signal wakes the first goroutine of the stage, and backlogSignal another one.
+	signal, backlogSignal chan struct{}
 }
 
 // probeState is the part of a Hub for new watchers with a past revision.
@@ -53,7 +57,7 @@ type probeState struct {
 	backlogCount atomic.Int64
 	// changeLog is guarded by Hub.mutex.
 	changeLog  changeLog
-	recentKeys recentKeys
+	recentKeys atomic.Pointer[recentKeys]
 }
 
 // probedWatcher is a watcher of a probeBatch. It may have ended since it joined.
@@ -145,57 +149,95 @@ func visitProbed(watchers []probedWatcher, state watcherState, visit func(*probe
 	}
 }
 
-// runStage calls step after each signal of stage, until ctx ends.
-func (h *Hub) runStage(ctx context.Context, stage probeStage, step func() (didWork bool)) {
-	for ctx.Err() == nil {
-		if step() {
-			runtime.Gosched() // The scheduler would preempt a backlog only after 10 ms.
-		} else {
-			wait.ForSignal(ctx, h.probes.queues[stage].signal)
+// startStage starts workerCount goroutines that call step until ctx ends.
+func (h *Hub) startStage(ctx context.Context, workers *sync.WaitGroup, stage probeStage, workerCount int, step func() (count int)) {
+	queue := &h.probes.queues[stage]
+	for index := range workerCount {
+		signal := queue.signal
+		if index > 0 {
+			signal = queue.backlogSignal
 		}
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				count := step()
+				if count == 0 {
+					wait.ForSignal(ctx, signal)
+					continue
+				}
+				if count == maxProbedWatchers {
+					processors.PrepareBurst()
+					wait.Notify(queue.backlogSignal)
+				}
+				runtime.Gosched() // The scheduler would preempt a backlog only after 10 ms.
+			}
+		})
 	}
 }
 
-// runInsertionStep adds up to maxProbedWatchers new watchers to the live index, and reports whether there was any.
-func (h *Hub) runInsertionStep() (didWork bool) {
+// runInsertionStep takes up to maxProbedWatchers new watchers to the live index or to replay, and returns their number.
+func (h *Hub) runInsertionStep() int {
 	batch, count := h.takeProbeBatch(stageInsertion)
 	defer batch.release(h)
-	if count == maxProbedWatchers {
-		processors.PrepareBurst()
-		wait.Notify(h.probes.queues[stageInsertion].signal)
+	switch {
+	case len(batch.watchers) == 0:
+	case int(h.probes.backlogCount.Load())+count < h.config.MaxStepChanges/sortingBacklogDivisor:
+		h.runWithLiveIndex(func() { h.insertUnverified(batch.watchers) })
+	default:
+		h.insertBehindBacklog(batch.watchers)
 	}
-	if len(batch.watchers) == 0 {
-		return count > 0
-	}
-	if backlogCount := h.insertUnverified(batch.watchers); backlogCount > int64(h.config.MaxStepChanges/sortingBacklogDivisor) {
-		h.markRecentlyChanged(batch.watchers)
-		h.replayChanged(batch.watchers)
-	}
-	return true
+	return count
 }
 
-// insertUnverified returns the number of watchers that wait for a probe afterwards.
-func (h *Hub) insertUnverified(watchers []probedWatcher) (backlogCount int64) {
+// insertBehindBacklog is insertUnverified for watchers whose probes would come late. Those with a recent change go to replay.
+func (h *Hub) insertBehindBacklog(watchers []probedWatcher) {
+	recent := h.probes.recentKeys.Load()
+	for _, run := range recent.runs {
+		run.markChanged(watchers)
+	}
+	var entries string
+	var endOffset int64
+	h.runWithLiveIndex(func() {
+		h.insertUnverified(watchers)
+		entries, endOffset = h.probes.changeLog.copyFrom(recent.logOffset), h.probes.changeLog.endOffset
+	})
+	latest := sortEntries(entries)
+	latest.markChanged(watchers)
+	h.replayChanged(watchers)
+	if len(entries) >= minRunBytes && h.probes.recentKeys.Load() == recent {
+		h.probes.recentKeys.CompareAndSwap(recent, recent.addRun(latest, len(entries), endOffset))
+	}
+}
+
+// runWithLiveIndex calls change under Hub.mutex, for which it waits like a request.
+func (h *Hub) runWithLiveIndex(change func()) {
 	h.requestMutex.Lock()
 	defer h.requestMutex.Unlock()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	change()
+}
+
+// insertUnverified passes the watchers with isChanged to replay, and clears that field. The caller holds mutex.
+func (h *Hub) insertUnverified(watchers []probedWatcher) {
 	var addedCount int64
 	for group := range slices.Chunk(watchers, mvcc.PrefetchGroupKeys) {
 		h.prefetchInsertions(group)
 		visitProbed(group, stateLagging, func(probed *probedWatcher, w *watcher) {
-			// A held watcher may start after the dispatcher.
-			if w.nextRevision > h.revision.Load() {
-				probed.stream.promoteWatcher(w)
-				return
+			switch s := probed.stream; {
+			case w.nextRevision > h.revision.Load(): // A held watcher may start after the dispatcher.
+				s.promoteWatcher(w)
+			case probed.isChanged:
+				s.addWaiting(w)
+			default:
+				h.insertLive(w, probed.keys)
+				w.state = stateUnverified
+				s.addToStage(stageProbe, w)
+				addedCount++
 			}
-			h.insertLive(w, probed.keys)
-			w.state = stateUnverified
-			probed.stream.addToStage(stageProbe, w)
-			addedCount++
+			probed.isChanged = false
 		})
 	}
-	return h.probes.backlogCount.Add(addedCount)
+	h.probes.backlogCount.Add(addedCount)
 }
 
 // replayChanged passes the unverified watchers that have isChanged to replay.
@@ -203,19 +245,27 @@ func (h *Hub) replayChanged(watchers []probedWatcher) {
 	if !slices.ContainsFunc(watchers, func(probed probedWatcher) bool { return probed.isChanged }) {
 		return
 	}
-	h.requestMutex.Lock()
-	defer h.requestMutex.Unlock()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	visitProbed(watchers, stateUnverified, func(probed *probedWatcher, w *watcher) {
-		if probed.isChanged {
-			probed.stream.demote(w, w.nextRevision)
-		}
+	h.runWithLiveIndex(func() {
+		visitProbed(watchers, stateUnverified, func(probed *probedWatcher, w *watcher) {
+			if probed.isChanged {
+				probed.stream.demote(w, w.nextRevision)
+			}
+		})
 	})
 }
 
-// runProbeStep makes up to maxProbedWatchers unverified watchers live or passes them to replay, and reports whether there was any.
-func (h *Hub) runProbeStep() (didWork bool) {
+// runPacedProbeStep is runProbeStep with a probePause during a burst of creations.
+func (h *Hub) runPacedProbeStep() int {
+	backlogCount := h.probes.backlogCount.Load()
+	count := h.runProbeStep()
+	if count == maxProbedWatchers && h.probes.backlogCount.Load() >= backlogCount {
+		time.Sleep(probePause)
+	}
+	return count
+}
+
+// runProbeStep makes up to maxProbedWatchers unverified watchers live or passes them to replay, and returns their number.
+func (h *Hub) runProbeStep() int {
 	batch, count := h.takeProbeBatch(stageProbe)
 	defer batch.release(h)
 	h.probes.backlogCount.Add(int64(-count))
@@ -237,5 +287,5 @@ func (h *Hub) runProbeStep() (didWork bool) {
 		}
 	})
 	h.replayChanged(batch.watchers)
-	return count > 0
+	return count
 }

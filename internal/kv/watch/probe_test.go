@@ -30,7 +30,7 @@ func TestInterruptedProbesMatchLinearScan(t *testing.T) {
 			t.Fatalf("seed=%d", seed)
 		}
 	}
-	for _, name := range []string{"events", "dispatched to unverified", "canceled unverified", "sorted changes"} {
+	for _, name := range []string{"events", "dispatched to unverified", "canceled unverified"} {
 		if counts[name] < 20 {
 			t.Errorf("only %d cases of %q were checked", counts[name], name)
 		}
@@ -96,6 +96,11 @@ func TestProbePromotesOnlyWatchersWithoutADispatchedChange(t *testing.T) {
 
 // No probe runs, as if the backlog took long. One change precedes the resumption, and one follows it.
 func TestChangedWatchersDoNotWaitForTheProbesOfOthers(t *testing.T) {
+	t.Run("unsorted keys", func(t *testing.T) { checkChangedWatchersComeFirst(t, 0) })
+	t.Run("sorted run", func(t *testing.T) { checkChangedWatchersComeFirst(t, 1000) })
+}
+
+func checkChangedWatchersComeFirst(t *testing.T, otherChangeCount int) {
 	const watchCount, missedIndex, laterIndex = 20 * maxProbedWatchers, 19 * maxProbedWatchers, 18 * maxProbedWatchers
 	store := newStore(t)
 	hub := NewHub(Config{Source: store})
@@ -109,11 +114,14 @@ func TestChangedWatchersDoNotWaitForTheProbesOfOthers(t *testing.T) {
 	startRevision := store.Revision() + 1
 	writeAndDispatch(missedIndex)
 	expected[missedIndex] = store.Revision()
+	for i := range otherChangeCount {
+		writeAndDispatch(watchCount + i)
+	}
 	stream := hub.NewStream(nil)
 	for i := range watchCount {
 		stream.Create(&pb.WatchCreateRequest{Key: formatObjectKey(i), RangeEnd: formatObjectKey(i + 1), StartRevision: startRevision})
 	}
-	for hub.runInsertionStep() {
+	for hub.runInsertionStep() > 0 {
 	}
 	if count := countUnverified(hub); count != watchCount-1 {
 		t.Errorf("%d watchers are unverified, expected %d", count, watchCount-1)
@@ -145,7 +153,7 @@ func TestRecentKeysMatchLinearScan(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%07d", index) }
 	var log changeLog
-	var recent recentKeys
+	recent := new(recentKeys)
 	lastRevisions, changedCount := map[int]int64{}, 0
 	// The first round exceeds the log, which then has its last two generations.
 	for round, changeCount := 0, 3*logGenerationLength; round < 100; round, changeCount = round+1, random.IntN(1<<random.IntN(13)) {
@@ -157,15 +165,15 @@ func TestRecentKeysMatchLinearScan(t *testing.T) {
 				lastRevisions[index] = log.stepRevision
 			}
 		}
-		recent.addEntries(log.copyFrom(recent.logOffset))
-		recent.logOffset = log.endOffset
+		entries := log.copyFrom(recent.logOffset)
+		recent = recent.addRun(sortEntries(entries), len(entries), log.endOffset)
 		for range 100 {
 			first, length, revision := random.IntN(keyCount), random.IntN(20), 1+random.Int64N(log.stepRevision)
 			keys, expected := keyrange.Range{Key: formatKey(first)}, lastRevisions[first] >= revision
 			for i := 1; i < length; i++ {
 				keys.End, expected = formatKey(first+length), expected || lastRevisions[first+i] >= revision
 			}
-			if actual := recent.hasChange(keys, revision); actual != expected {
+			if actual := slices.ContainsFunc(recent.runs, func(run sortedRun) bool { return run.hasChange(keys, revision) }); actual != expected {
 				t.Fatalf("round=%d: hasChange(%q, %d)=%t", round, keys, revision, actual)
 			} else if actual {
 				changedCount++

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"sync"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 )
@@ -20,10 +19,12 @@ const (
 	maxLoggedKeyBytes   = 255
 	// logHeaderBytes precede each key: an upper bound of its revision (8), and its length (1).
 	logHeaderBytes = 9
-	// maxSortedChanges bounds recentKeys, which then starts again from the log.
-	maxSortedChanges = 4 * logGenerationLength
+	// maxSortedBytes is twice the largest log. Beyond it, recentKeys starts again from the log.
+	maxSortedBytes = 4 * logGenerationLength * (logHeaderBytes + maxLoggedKeyBytes)
 	// Each sorted run is more than runLengthFactor times as long as the next.
 	runLengthFactor = 8
+	// Each batch sorts the entries after the last run again, until they have minRunBytes.
+	minRunBytes = 8 << 10
 	// maxExaminedKeys is the number of recent keys from which a range counts as changed. A probe would give up on it too.
 	maxExaminedKeys = 32
 )
@@ -74,35 +75,29 @@ func compareChanges(a, b recentChange) int {
 	return cmp.Compare(b.revision, a.revision)
 }
 
-// recentKeys has the changes of a changeLog up to logOffset, in sorted runs. Its mutex precedes Hub.mutex.
-type recentKeys struct {
-	mutex       sync.Mutex
-	runs        [][]recentChange
-	changeCount int
-	logOffset   int64
+// sortedRun has the latest change of each of its keys, in key order. It is immutable.
+type sortedRun []recentChange
+
+func compactChanges(changes []recentChange) sortedRun {
+	return slices.CompactFunc(changes, func(a, b recentChange) bool { return a.key == b.key })
 }
 
-// addEntries adds a result of changeLog.copyFrom.
-func (r *recentKeys) addEntries(entries string) {
-	var run []recentChange
+// sortEntries takes a result of changeLog.copyFrom.
+func sortEntries(entries string) sortedRun {
+	var changes []recentChange
 	for len(entries) > 0 {
 		end := logHeaderBytes + int(entries[logHeaderBytes-1])
-		run = append(run, recentChange{entries[logHeaderBytes:end], int64(binary.LittleEndian.Uint64([]byte(entries[:8])))})
+		if changes == nil {
+			changes = make([]recentChange, 0, min(len(entries)/end, 2*logGenerationLength))
+		}
+		changes = append(changes, recentChange{entries[logHeaderBytes:end], int64(binary.LittleEndian.Uint64([]byte(entries[:8])))})
 		entries = entries[end:]
 	}
-	if len(run) == 0 {
-		return
-	}
-	r.changeCount += len(run)
-	slices.SortFunc(run, compareChanges)
-	for len(r.runs) > 0 && len(r.runs[len(r.runs)-1]) <= runLengthFactor*len(run) {
-		run = mergeRuns(r.runs[len(r.runs)-1], run)
-		r.runs = slices.Delete(r.runs, len(r.runs)-1, len(r.runs))
-	}
-	r.runs = append(r.runs, slices.CompactFunc(run, func(a, b recentChange) bool { return a.key == b.key }))
+	slices.SortFunc(changes, compareChanges)
+	return compactChanges(changes)
 }
 
-func mergeRuns(a, b []recentChange) []recentChange {
+func mergeRuns(a, b sortedRun) sortedRun {
 	merged := make([]recentChange, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
 		if compareChanges(a[0], b[0]) > 0 {
@@ -110,56 +105,56 @@ func mergeRuns(a, b []recentChange) []recentChange {
 		}
 		merged, a = append(merged, a[0]), a[1:]
 	}
-	return append(append(merged, a...), b...)
+	return compactChanges(append(append(merged, a...), b...))
 }
 
 // hasChange reports whether keys probably has a change at or after revision.
-func (r *recentKeys) hasChange(keys keyrange.Range, revision int64) bool {
-	for _, run := range r.runs {
-		low, high := 0, len(run)
-		for low < high {
-			if middle := (low + high) / 2; run[middle].key < string(keys.Key) {
-				low = middle + 1
-			} else {
-				high = middle
-			}
+func (r sortedRun) hasChange(keys keyrange.Range, revision int64) bool {
+	low, high := 0, len(r)
+	for low < high {
+		if middle := (low + high) / 2; r[middle].key < string(keys.Key) {
+			low = middle + 1
+		} else {
+			high = middle
 		}
-		for i := low; i < len(run) && keys.Contains([]byte(run[i].key)); i++ {
-			if run[i].revision >= revision || i-low == maxExaminedKeys {
-				return true
-			}
+	}
+	for i := low; i < len(r) && keys.Contains([]byte(r[i].key)); i++ {
+		if r[i].revision >= revision || i-low == maxExaminedKeys {
+			return true
 		}
 	}
 	return false
 }
 
-// reset requires mutex.
-func (r *recentKeys) reset() { r.runs, r.changeCount, r.logOffset = nil, 0, 0 }
-
-// markRecentlyChanged sets isChanged in watchers, which must be in the live index already.
-func (h *Hub) markRecentlyChanged(watchers []probedWatcher) {
-	recent := &h.probes.recentKeys
-	recent.mutex.Lock()
-	defer recent.mutex.Unlock()
-	if recent.changeCount > maxSortedChanges {
-		recent.reset()
-	}
-	h.mutex.Lock()
-	entries := h.probes.changeLog.copyFrom(recent.logOffset)
-	recent.logOffset = h.probes.changeLog.endOffset
-	h.mutex.Unlock()
-	recent.addEntries(entries)
+func (r sortedRun) markChanged(watchers []probedWatcher) {
 	for i := range watchers {
-		watchers[i].isChanged = recent.hasChange(watchers[i].keys, watchers[i].nextRevision)
+		watchers[i].isChanged = watchers[i].isChanged || r.hasChange(watchers[i].keys, watchers[i].nextRevision)
 	}
+}
+
+// recentKeys has the changes of a changeLog up to logOffset. It is immutable.
+type recentKeys struct {
+	runs      []sortedRun
+	logOffset int64
+	// byteCount is the size of the log entries that runs retains.
+	byteCount int
+}
+
+// addRun returns r with run, which is sorted from byteCount bytes of the log up to logOffset.
+func (r *recentKeys) addRun(run sortedRun, byteCount int, logOffset int64) *recentKeys {
+	if r.byteCount+byteCount > maxSortedBytes {
+		return new(recentKeys)
+	}
+	runs := r.runs
+	for ; len(runs) > 0 && len(runs[len(runs)-1]) <= runLengthFactor*len(run); runs = runs[:len(runs)-1] {
+		run = mergeRuns(runs[len(runs)-1], run)
+	}
+	return &recentKeys{runs: append(slices.Clip(runs), run), logOffset: logOffset, byteCount: r.byteCount + byteCount}
 }
 
 // releaseRecentKeys frees the sorted keys unless watchers wait for a probe.
 func (h *Hub) releaseRecentKeys() {
-	recent := &h.probes.recentKeys
-	recent.mutex.Lock()
-	defer recent.mutex.Unlock()
 	if h.probes.backlogCount.Load() == 0 {
-		recent.reset()
+		h.probes.recentKeys.Store(new(recentKeys))
 	}
 }

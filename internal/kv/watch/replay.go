@@ -106,10 +106,8 @@ func (h *Hub) RunReplay(ctx context.Context) {
 			h.releaseIdle()
 		}
 	})
-	for range h.config.ProbeWorkers {
-		workers.Go(func() { h.runStage(ctx, stageInsertion, h.runInsertionStep) })
-	}
-	workers.Go(func() { h.runStage(ctx, stageProbe, h.runProbeStep) })
+	h.startStage(ctx, &workers, stageInsertion, h.config.ProbeWorkers, h.runInsertionStep)
+	h.startStage(ctx, &workers, stageProbe, (h.config.ProbeWorkers+1)/2, h.runPacedProbeStep)
 	steps := newStepSemaphore(h.requestReplay)
 	for range h.config.ReplayWorkers {
 		workers.Go(func() {
@@ -135,8 +133,8 @@ func (h *Hub) RunReplay(ctx context.Context) {
 func (h *Hub) Replay(ctx context.Context) (didWork bool, err error) {
 	// The probes of one batch go first, so that its changed watchers stay together.
 	hasProbed := false
-	for _, step := range []func() bool{h.runInsertionStep, h.runProbeStep} {
-		for i := 0; i < maxLockedWatchers/maxProbedWatchers && step(); i++ {
+	for _, step := range []func() int{h.runInsertionStep, h.runProbeStep} {
+		for i := 0; i < maxLockedWatchers/maxProbedWatchers && step() > 0; i++ {
 			hasProbed = true
 		}
 	}

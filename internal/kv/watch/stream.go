@@ -135,7 +135,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	if !hasMemory {
 		return false
 	}
-	firstRevision, isCompacted, _ := s.findFirstRevision(request)
+	firstRevision, isCompacted, _, recorded := s.findFirstRevision(request)
 	// A watch that resumes does not enter the live index yet.
 	if firstRevision > 0 && firstRevision <= h.revision.Load() {
 		s.mutex.Lock()
@@ -164,7 +164,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	w.usesReserve = usesReserve
 	s.addWatcherBytes(getWatcherBytes(keys), usesReserve)
 	h.watcherCount.Add(1)
-	isIdleCreation := s.beginIdleInterval(w, request, revision)
+	isIdleCreation := s.beginIdleInterval(w, request, revision, recorded)
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision, isIdleCreation: isIdleCreation})
 	s.progress.observeCreation(w, revision)
 

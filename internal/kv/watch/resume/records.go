@@ -49,7 +49,7 @@ type Records struct {
 	// importMutex keeps the imports from all peers, which follow each compaction, on one processor.
 	importMutex sync.Mutex
 
-	mutex sync.Mutex
+	mutex sync.RWMutex
 	table table
 	// epoch ends when a peer begins to fetch its changes.
 	epoch           uint32
@@ -74,8 +74,8 @@ func (r *Records) GetChangeCounts() ChangeCounts {
 
 // Find returns the last revision of the recorded interval of key, if that contains revision.
 func (r *Records) Find(key Key, revision int64) (throughRevision int64, isFound bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
 	position := r.table.findSlot(key)
 	if position == 0 {
 		return 0, false
