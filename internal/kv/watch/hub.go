@@ -163,7 +163,8 @@ type Hub struct {
 	replayNeeded        chan struct{}
 	hasReleasedRevision atomic.Bool
 
-	probes probeState
+	probes       probeState
+	revisionSize revisionSizeMeter
 
 	idleRecords *resume.Records
 	// RecordIdleWatches has work if isRecordingDue is set, or recordedCompaction is not the compact revision.
@@ -236,7 +237,9 @@ func (h *Hub) DispatchStep() DispatchResult {
 		return DispatchResult{}
 	}
 	revision := h.revision.Load()
-	return DispatchResult{HasAdvanced: true, Load: h.cost.finishStep(revision == to), RevisionCount: h.config.Source.RevisionGaps().CountRevisions(from-1, revision)}
+	revisionCount := h.config.Source.RevisionGaps().CountRevisions(from-1, revision)
+	h.revisionSize.addRevisions(revisionCount, int64(h.config.MaxStepChanges))
+	return DispatchResult{HasAdvanced: true, Load: h.cost.finishStep(revision == to), RevisionCount: revisionCount}
 }
 
 // dispatchRevisions passes the first revisions of [from, to], or demotes watchers that prevent it. The caller holds mutex.

@@ -59,6 +59,7 @@ func (l *changeLog) copyFrom(offset int64) string {
 // selectAndLogKey is the dispatcher's mvcc.ChangeQuery.Select.
 func (h *Hub) selectAndLogKey(key []byte) (isSelected, needsPrevious bool) {
 	h.probes.changeLog.appendKey(key)
+	h.revisionSize.changeCount++
 	return h.storage.selector.selectKey(key)
 }
 

@@ -80,6 +80,33 @@ func TestResumedWatchesVisitOnlyTheirOwnChanges(t *testing.T) {
 	}
 }
 
+// The watch is only 300 revisions behind, but those have 30,000 changes, and its range has more than 300 keys.
+func TestWatchBehindLargeRevisionsVisitsOnlyItsOwnChanges(t *testing.T) {
+	const revisionCount, putCount, watchedCount = 300, 100, 400
+	source := &countingSource{Store: newStore(t)}
+	hub := NewHub(Config{Source: source})
+	hub.NewStream(nil).Create(newRequest("live", 0))
+	for revision := range revisionCount {
+		txn := new(pb.TxnRequest)
+		for i := range putCount {
+			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: formatObjectKey(revision*putCount + i)}}})
+		}
+		if _, err := source.ApplyTxn(mvcc.AppendTxn(nil, txn), 0, mvcc.ApplyOptions{}); err != nil {
+			t.Fatal(err)
+		}
+		hub.Dispatch()
+	}
+	stream, eventCount := hub.NewStream(nil), 0
+	source.changeCount = 0
+	stream.Create(&pb.WatchCreateRequest{Key: formatObjectKey(0), RangeEnd: formatObjectKey(watchedCount), StartRevision: 2})
+	for _, response := range receiveAll(t, stream) {
+		eventCount += len(response.Events)
+	}
+	if eventCount != watchedCount || source.changeCount != watchedCount {
+		t.Errorf("eventCount=%d and changeCount=%d, expected %d", eventCount, source.changeCount, watchedCount)
+	}
+}
+
 // overtakenSource calls afterRead after each read, as if the reader had been descheduled.
 type overtakenSource struct {
 	*countingSource

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -15,13 +16,33 @@ import (
 
 const (
 	// maxSeekOverhead bounds the keys that the seeks of a batch visit, as a multiple
-	// of the revisions that one scan for all its readers would read.
+	// of the changes that one scan for all its readers would read.
 	maxSeekOverhead = 16
 	// maxStepSeekKeys bounds those keys for any lag.
 	maxStepSeekKeys = 1 << 21
 	// maxPagesAfterSeek bounds the pages of the scan that completes the seeks of a step.
 	maxPagesAfterSeek = 8
+	// maxChangesPerRevision keeps one large revision from determining the estimate for long.
+	maxChangesPerRevision = 128
 )
+
+// revisionSizeMeter estimates the changes of a recent revision, which a scan must read and a seek need not.
+type revisionSizeMeter struct {
+	// changeCount and revisionCount are the current sample. Hub.mutex guards them.
+	changeCount, revisionCount int64
+	lastMean                   atomic.Int64
+}
+
+// addRevisions follows the dispatch of revisionCount revisions, whose changes are in changeCount already.
+func (m *revisionSizeMeter) addRevisions(revisionCount, sampleChangeCount int64) {
+	m.revisionCount += revisionCount
+	if m.changeCount >= sampleChangeCount && m.revisionCount > 0 {
+		m.lastMean.Store(min(m.changeCount/m.revisionCount, maxChangesPerRevision))
+		m.changeCount, m.revisionCount = 0, 0
+	}
+}
+
+func (m *revisionSizeMeter) getMean() int64 { return max(m.lastMean.Load(), 1) }
 
 // seekStep brings a batch of readers close to the dispatcher.
 type seekStep struct {
@@ -38,7 +59,7 @@ type seekStep struct {
 // them to their streams. It reports whether it had to return none for lack of time.
 func (c *scan) replayBatch(ctx context.Context, storage *stepStorage) (isComplete bool, err error) {
 	h := c.hub
-	recentRevision := h.config.Source.RevisionGaps().AddRevisions(h.revision.Load(), 1-int64(h.config.MaxStepChanges))
+	recentRevision := h.config.Source.RevisionGaps().AddRevisions(h.revision.Load(), 1-int64(h.config.MaxStepChanges)/h.revisionSize.getMean())
 	step := seekStep{scan: c, storage: storage, batchSize: c.readerCount, recentRevision: recentRevision}
 	for groups := range slices.Chunk(slices.Clone(c.groups), mvcc.PrefetchGroupKeys) {
 		step.skipUnchanged(groups)
@@ -124,7 +145,7 @@ func (k *seekStep) seekFrom(g *group, from int64) {
 	if k.needsPrevious(g) {
 		query.Select = selectWithPrevious
 	}
-	lag := h.config.Source.RevisionGaps().CountRevisions(from, to)
+	lag := h.config.Source.RevisionGaps().CountRevisions(from, to) * h.revisionSize.getMean()
 	keyShare := min(maxSeekOverhead*lag, maxStepSeekKeys) * int64(len(g.readers)) / int64(k.batchSize)
 	query.Ranges, query.MaxRangeKeys = []keyrange.Range{k.getRange(g)}, max(min(lag, keyShare), 1)
 	page, err := h.readChanges(query)
