@@ -188,13 +188,24 @@ func (h *Hub) runInsertionStep() int {
 	return count
 }
 
+// InsertBacklog takes an insertion step if many watchers of s wait for one. Goroutines that create watches
+// call it, because they would otherwise take the processors from the few that insert them.
+func (s *Stream) InsertBacklog() {
+	s.mutex.Lock()
+	count := s.probeLists[stageInsertion].getLength()
+	s.mutex.Unlock()
+	if count >= maxStreamShare {
+		s.hub.runInsertionStep()
+	}
+}
+
 // insertBehindBacklog is insertUnverified for watchers whose probes would come late. Those with a recent change go to replay.
 func (h *Hub) insertBehindBacklog(watchers []probedWatcher) {
 	recent := h.probes.recentKeys.Load()
 	for _, run := range recent.runs {
 		run.markChanged(watchers)
 	}
-	var entries string
+	var entries []byte
 	var endOffset int64
 	h.runWithLiveIndex(func() {
 		h.insertUnverified(watchers)
@@ -204,7 +215,7 @@ func (h *Hub) insertBehindBacklog(watchers []probedWatcher) {
 	latest.markChanged(watchers)
 	h.replayChanged(watchers)
 	if len(entries) >= minRunBytes && h.probes.recentKeys.Load() == recent {
-		h.probes.recentKeys.CompareAndSwap(recent, recent.addRun(latest, len(entries), endOffset))
+		h.probes.recentKeys.CompareAndSwap(recent, recent.addRun(latest, endOffset))
 	}
 }
 

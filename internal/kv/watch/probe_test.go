@@ -151,7 +151,7 @@ func checkChangedWatchersComeFirst(t *testing.T, otherChangeCount int) {
 func TestRecentKeysMatchLinearScan(t *testing.T) {
 	const keyCount = 1_000_000
 	random := rand.New(rand.NewPCG(1, 1))
-	formatKey := func(index int) []byte { return fmt.Appendf(nil, "%07d", index) }
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "key/%03d/within/%04d", index/10_000, index%10_000) }
 	var log changeLog
 	recent := new(recentKeys)
 	lastRevisions, changedCount := map[int]int64{}, 0
@@ -165,22 +165,21 @@ func TestRecentKeysMatchLinearScan(t *testing.T) {
 				lastRevisions[index] = log.stepRevision
 			}
 		}
-		entries := log.copyFrom(recent.logOffset)
-		recent = recent.addRun(sortEntries(entries), len(entries), log.endOffset)
+		recent = recent.addRun(sortEntries(log.copyFrom(recent.logOffset)), log.endOffset)
 		for range 100 {
 			first, length, revision := random.IntN(keyCount), random.IntN(20), 1+random.Int64N(log.stepRevision)
 			keys, expected := keyrange.Range{Key: formatKey(first)}, lastRevisions[first] >= revision
 			for i := 1; i < length; i++ {
 				keys.End, expected = formatKey(first+length), expected || lastRevisions[first+i] >= revision
 			}
-			if actual := slices.ContainsFunc(recent.runs, func(run sortedRun) bool { return run.hasChange(keys, revision) }); actual != expected {
+			if actual := slices.ContainsFunc(recent.runs, func(run *sortedRun) bool { return run.hasChange(keys, revision) }); actual != expected {
 				t.Fatalf("round=%d: hasChange(%q, %d)=%t", round, keys, revision, actual)
 			} else if actual {
 				changedCount++
 			}
 		}
 	}
-	if changedCount < 1000 || len(recent.runs) > 6 {
-		t.Errorf("changedCount=%d with %d runs, expected at least 1000 and at most 6", changedCount, len(recent.runs))
+	if changedCount < 1000 || len(recent.runs) > 10 {
+		t.Errorf("changedCount=%d with %d runs, expected at least 1000 and at most 10", changedCount, len(recent.runs))
 	}
 }

@@ -1,10 +1,9 @@
 package watch
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"steadykv.example/steadykv/internal/base/keyrange"
 )
@@ -16,17 +15,18 @@ import (
 const (
 	// The log has from one to two times logGenerationLength changes, which is 0.4 to 0.9 s at 75,000 writes/s.
 	logGenerationLength = 1 << 15
-	maxLoggedKeyBytes   = 255
+	maxLoggedKeyBytes   = 200
 	// logHeaderBytes precede each key: an upper bound of its revision (8), and its length (1).
 	logHeaderBytes = 9
-	// maxSortedBytes is twice the largest log. Beyond it, recentKeys starts again from the log.
-	maxSortedBytes = 4 * logGenerationLength * (logHeaderBytes + maxLoggedKeyBytes)
+	// maxSortedBytes exceeds the largest log. Beyond it, recentKeys starts again from the log.
+	maxSortedBytes = 1 << 24
+	offsetMask     = maxSortedBytes - 1
 	// Each sorted run is more than runLengthFactor times as long as the next.
-	runLengthFactor = 8
+	runLengthFactor = 3
 	// Each batch sorts the entries after the last run again, until they have minRunBytes.
 	minRunBytes = 8 << 10
-	// maxExaminedKeys is the number of recent keys from which a range counts as changed. A probe would give up on it too.
-	maxExaminedKeys = 32
+	// maxExaminedChanges is the number of recent changes from which a range counts as changed, whatever their revisions.
+	maxExaminedChanges = 32
 )
 
 // changeLog has the keys of the latest dispatched changes.
@@ -50,10 +50,10 @@ func (l *changeLog) appendKey(key []byte) {
 }
 
 // copyFrom returns what remains of the entries after offset, which is 0 or an earlier endOffset.
-func (l *changeLog) copyFrom(offset int64) string {
+func (l *changeLog) copyFrom(offset int64) []byte {
 	byteCount := int(min(l.endOffset-offset, int64(len(l.older)+len(l.newer))))
 	olderBytes := max(byteCount-len(l.newer), 0)
-	return string(l.older[len(l.older)-olderBytes:]) + string(l.newer[len(l.newer)-(byteCount-olderBytes):])
+	return slices.Concat(l.older[len(l.older)-olderBytes:], l.newer[len(l.newer)-(byteCount-olderBytes):])
 }
 
 // selectAndLogKey is the dispatcher's mvcc.ChangeQuery.Select.
@@ -63,71 +63,86 @@ func (h *Hub) selectAndLogKey(key []byte) (isSelected, needsPrevious bool) {
 	return h.storage.selector.selectKey(key)
 }
 
-type recentChange struct {
-	key      string
-	revision int64
+// sortedRun is a part of a changeLog in key order. It is immutable.
+type sortedRun struct {
+	entries []byte
+	// prefix starts every key.
+	prefix []byte
+	// Each of items has the offset of an entry within offsetMask, and the abbreviation of its key in the higher bits.
+	// So most comparisons read no entry, which matters because the first resumed watchers wait for the sort.
+	items []uint64
 }
 
-// compareChanges puts the latest change of a key first.
-func compareChanges(a, b recentChange) int {
-	if order := strings.Compare(a.key, b.key); order != 0 {
-		return order
+// sortEntries takes over a result of changeLog.copyFrom.
+func sortEntries(entries []byte) *sortedRun {
+	r := &sortedRun{entries: entries, items: make([]uint64, 0, len(entries)/(4*logHeaderBytes))}
+	for offset := 0; offset < len(entries); offset += logHeaderBytes + len(r.getKey(uint64(offset))) {
+		r.items = append(r.items, uint64(offset))
 	}
-	return cmp.Compare(b.revision, a.revision)
+	if len(r.items) > 0 {
+		r.prefix = r.sortItems(r.items)
+	}
+	return r
 }
 
-// sortedRun has the latest change of each of its keys, in key order. It is immutable.
-type sortedRun []recentChange
-
-func compactChanges(changes []recentChange) sortedRun {
-	return slices.CompactFunc(changes, func(a, b recentChange) bool { return a.key == b.key })
+func (r *sortedRun) getKey(item uint64) []byte {
+	entry := r.entries[item&offsetMask:]
+	return entry[logHeaderBytes:][:entry[logHeaderBytes-1]]
 }
 
-// sortEntries takes a result of changeLog.copyFrom.
-func sortEntries(entries string) sortedRun {
-	var changes []recentChange
-	for len(entries) > 0 {
-		end := logHeaderBytes + int(entries[logHeaderBytes-1])
-		if changes == nil {
-			changes = make([]recentChange, 0, min(len(entries)/end, 2*logGenerationLength))
+// sortItems abbreviates items after their common prefix, which it returns. It may leave keys
+// unordered whose bytes after that prefix begin with zeros, which only loses a hint.
+func (r *sortedRun) sortItems(items []uint64) (prefix []byte) {
+	prefix = r.getKey(items[0])
+	for _, item := range items {
+		for !bytes.HasPrefix(r.getKey(item), prefix) {
+			prefix = prefix[:len(prefix)-1]
 		}
-		changes = append(changes, recentChange{entries[logHeaderBytes:end], int64(binary.LittleEndian.Uint64([]byte(entries[:8])))})
-		entries = entries[end:]
 	}
-	slices.SortFunc(changes, compareChanges)
-	return compactChanges(changes)
-}
-
-func mergeRuns(a, b sortedRun) sortedRun {
-	merged := make([]recentChange, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if compareChanges(a[0], b[0]) > 0 {
-			a, b = b, a
+	for i, item := range items {
+		items[i] = abbreviateKey(prefix, r.getKey(item))&^offsetMask | item&offsetMask
+	}
+	slices.Sort(items)
+	for rest := items; len(rest) > 0; {
+		abbreviation, count := rest[0]&^offsetMask, 1
+		for count < len(rest) && rest[count]&^offsetMask == abbreviation {
+			count++
 		}
-		merged, a = append(merged, a[0]), a[1:]
+		if count > 1 && count < len(items) {
+			r.sortItems(rest[:count])
+			for i := range count {
+				rest[i] = abbreviation | rest[i]&offsetMask
+			}
+		}
+		rest = rest[count:]
 	}
-	return compactChanges(append(append(merged, a...), b...))
+	return prefix
 }
 
 // hasChange reports whether keys probably has a change at or after revision.
-func (r sortedRun) hasChange(keys keyrange.Range, revision int64) bool {
-	low, high := 0, len(r)
+func (r *sortedRun) hasChange(keys keyrange.Range, revision int64) bool {
+	first := abbreviateKey(r.prefix, keys.Key) &^ offsetMask
+	low, high := 0, len(r.items)
 	for low < high {
-		if middle := (low + high) / 2; r[middle].key < string(keys.Key) {
+		middle := (low + high) / 2
+		if item := r.items[middle]; item < first || item&^offsetMask == first && bytes.Compare(r.getKey(item), keys.Key) < 0 {
 			low = middle + 1
 		} else {
 			high = middle
 		}
 	}
-	for i := low; i < len(r) && keys.Contains([]byte(r[i].key)); i++ {
-		if r[i].revision >= revision || i-low == maxExaminedKeys {
+	for i, item := range r.items[low:] {
+		if !keys.Contains(r.getKey(item)) {
+			break
+		}
+		if i == maxExaminedChanges || int64(binary.LittleEndian.Uint64(r.entries[item&offsetMask:])) >= revision {
 			return true
 		}
 	}
 	return false
 }
 
-func (r sortedRun) markChanged(watchers []probedWatcher) {
+func (r *sortedRun) markChanged(watchers []probedWatcher) {
 	for i := range watchers {
 		watchers[i].isChanged = watchers[i].isChanged || r.hasChange(watchers[i].keys, watchers[i].nextRevision)
 	}
@@ -135,22 +150,28 @@ func (r sortedRun) markChanged(watchers []probedWatcher) {
 
 // recentKeys has the changes of a changeLog up to logOffset. It is immutable.
 type recentKeys struct {
-	runs      []sortedRun
+	runs      []*sortedRun
 	logOffset int64
-	// byteCount is the size of the log entries that runs retains.
-	byteCount int
+	// firstOffset is that of the first entry of runs.
+	firstOffset int64
 }
 
-// addRun returns r with run, which is sorted from byteCount bytes of the log up to logOffset.
-func (r *recentKeys) addRun(run sortedRun, byteCount int, logOffset int64) *recentKeys {
-	if r.byteCount+byteCount > maxSortedBytes {
+// addRun returns r with run, which ends at logOffset. It drops runs that the log has left behind.
+func (r *recentKeys) addRun(run *sortedRun, logOffset int64) *recentKeys {
+	if firstOffset := logOffset - int64(len(run.entries)); firstOffset > r.logOffset {
+		return &recentKeys{[]*sortedRun{run}, logOffset, firstOffset}
+	}
+	if logOffset-r.firstOffset > maxSortedBytes {
 		return new(recentKeys)
 	}
-	runs := r.runs
-	for ; len(runs) > 0 && len(runs[len(runs)-1]) <= runLengthFactor*len(run); runs = runs[:len(runs)-1] {
-		run = mergeRuns(runs[len(runs)-1], run)
+	runs, entries := r.runs, run.entries
+	for ; len(runs) > 0 && len(runs[len(runs)-1].entries) <= runLengthFactor*len(entries); runs = runs[:len(runs)-1] {
+		entries = slices.Concat(runs[len(runs)-1].entries, entries)
 	}
-	return &recentKeys{runs: append(slices.Clip(runs), run), logOffset: logOffset, byteCount: r.byteCount + byteCount}
+	if len(runs) < len(r.runs) {
+		run = sortEntries(entries)
+	}
+	return &recentKeys{append(slices.Clip(runs), run), logOffset, r.firstOffset}
 }
 
 // releaseRecentKeys frees the sorted keys unless watchers wait for a probe.

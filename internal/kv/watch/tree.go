@@ -40,10 +40,14 @@ type rangeNode struct {
 	entries       [maxNodeEntries]rangeEntry
 }
 
-// abbreviateKey returns the 8 bytes of key after the node's prefix. It is
-// monotonic for all keys, with or without that prefix.
 func (n *rangeNode) abbreviateKey(key []byte) uint64 {
-	prefix, head := n.prefix[:n.prefixLength], key[:min(len(key), n.prefixLength)]
+	return abbreviateKey(n.prefix[:n.prefixLength], key)
+}
+
+// abbreviateKey returns the 8 bytes of key after prefix. It is
+// monotonic for all keys, with or without that prefix.
+func abbreviateKey(prefix, key []byte) uint64 {
+	head := key[:min(len(key), len(prefix))]
 	if string(head) != string(prefix) {
 		if string(head) < string(prefix) {
 			return 0
