@@ -30,6 +30,8 @@ const (
 	maxProbedWatchers = 8 * mvcc.PrefetchGroupKeys
 	// The recent keys are sorted once the watchers that wait for a probe reach this fraction of Config.MaxStepChanges.
 	sortingBacklogDivisor = 8
+	// maxHelperSortBytes of the log take about 0.2 ms to sort.
+	maxHelperSortBytes = 64 << 10
 	// probePause follows a probe during which the backlog has grown. It leaves the processors to the creations, which delay events.
 	probePause = 10 * time.Millisecond
 )
@@ -56,8 +58,10 @@ type probeState struct {
 	// backlogCount is the number of references that wait for stageProbe.
 	backlogCount atomic.Int64
 	// changeLog is guarded by Hub.mutex.
-	changeLog  changeLog
-	recentKeys atomic.Pointer[recentKeys]
+	changeLog changeLog
+	// logEndOffset is changeLog.endOffset after the last step of the dispatcher.
+	logEndOffset atomic.Int64
+	recentKeys   atomic.Pointer[recentKeys]
 }
 
 // probedWatcher is a watcher of a probeBatch. It may have ended since it joined.
@@ -94,6 +98,9 @@ func (h *Hub) takeProbeBatch(stage probeStage) (batch *probeBatch, count int) {
 			break
 		}
 		count += s.moveToBatch(stage, batch, min(maxProbedWatchers-count, maxStreamShare))
+	}
+	if count == maxProbedWatchers {
+		processors.PrepareBurst()
 	}
 	return batch, count
 }
@@ -165,7 +172,6 @@ func (h *Hub) startStage(ctx context.Context, workers *sync.WaitGroup, stage pro
 					continue
 				}
 				if count == maxProbedWatchers {
-					processors.PrepareBurst()
 					wait.Notify(queue.backlogSignal)
 				}
 				runtime.Gosched() // The scheduler would preempt a backlog only after 10 ms.
@@ -194,7 +200,8 @@ func (s *Stream) InsertBacklog() {
 	s.mutex.Lock()
 	count := s.probeLists[stageInsertion].getLength()
 	s.mutex.Unlock()
-	if count >= maxStreamShare {
+	// Each caller would repeat the first sort.
+	if probes := &s.hub.probes; count >= maxStreamShare && probes.logEndOffset.Load()-probes.recentKeys.Load().logOffset < maxHelperSortBytes {
 		s.hub.runInsertionStep()
 	}
 }
