@@ -294,7 +294,7 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	return nil
 }
 
-// payForRequest inserts the resumed watches and waits for the requestLimiter after each group of requests. It fails if the call ends meanwhile.
+// payForRequest waits for the requestLimiter after each group of requests. It fails if the call ends meanwhile.
 func (w *watchSession) payForRequest(request *pb.WatchRequest) error {
 	tokenCount := w.service.resumptionProcessors
 	if request.GetCreateRequest().GetStartRevision() > 0 {
@@ -305,7 +305,6 @@ func (w *watchSession) payForRequest(request *pb.WatchRequest) error {
 	if w.requestCount < watchRequestGroupSize {
 		return nil
 	}
-	w.stream.InsertBacklog()
 	now := time.Now()
 	delay := w.service.requestLimiter.ReserveN(now, w.unpaidTokens).DelayFrom(now)
 	w.requestCount, w.unpaidTokens = 0, 0

@@ -254,7 +254,6 @@ func (h *Hub) dispatchRevisions(from, to int64) (hasAdvanced bool) {
 	query := h.buildQuery(&h.storage, h.selectAndLogKey, from, to)
 	query.IsTail, query.Prefetch = true, h.prefetchWatchers
 	page, err := h.readChanges(query)
-	h.probes.logEndOffset.Store(h.probes.changeLog.endOffset)
 	if err == nil {
 		h.storage.selector.truncatePage(&page)
 		if h.isEvictionDue() && h.evictWatchers(h.tallyPage(&page), h.countChanges(&page)) {

@@ -30,8 +30,6 @@ const (
 	maxProbedWatchers = 8 * mvcc.PrefetchGroupKeys
 	// The recent keys are sorted once the watchers that wait for a probe reach this fraction of Config.MaxStepChanges.
 	sortingBacklogDivisor = 8
-	// maxHelperSortBytes of the log take about 0.2 ms to sort.
-	maxHelperSortBytes = 64 << 10
 	// probePause follows a probe during which the backlog has grown. It leaves the processors to the creations, which delay events.
 	probePause = 10 * time.Millisecond
 )
@@ -58,10 +56,8 @@ type probeState struct {
 	// backlogCount is the number of references that wait for stageProbe.
 	backlogCount atomic.Int64
 	// changeLog is guarded by Hub.mutex.
-	changeLog changeLog
-	// logEndOffset is changeLog.endOffset after the last step of the dispatcher.
-	logEndOffset atomic.Int64
-	recentKeys   atomic.Pointer[recentKeys]
+	changeLog  changeLog
+	recentKeys atomic.Pointer[recentKeys]
 }
 
 // probedWatcher is a watcher of a probeBatch. It may have ended since it joined.
@@ -192,18 +188,6 @@ func (h *Hub) runInsertionStep() int {
 		h.insertBehindBacklog(batch.watchers)
 	}
 	return count
-}
-
-// InsertBacklog takes an insertion step if many watchers of s wait for one. Goroutines that create watches
-// call it, because they would otherwise take the processors from the few that insert them.
-func (s *Stream) InsertBacklog() {
-	s.mutex.Lock()
-	count := s.probeLists[stageInsertion].getLength()
-	s.mutex.Unlock()
-	// Each caller would repeat the first sort.
-	if probes := &s.hub.probes; count >= maxStreamShare && probes.logEndOffset.Load()-probes.recentKeys.Load().logOffset < maxHelperSortBytes {
-		s.hub.runInsertionStep()
-	}
 }
 
 // insertBehindBacklog is insertUnverified for watchers whose probes would come late. Those with a recent change go to replay.
