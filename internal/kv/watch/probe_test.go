@@ -1,12 +1,15 @@
 package watch
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -181,5 +184,83 @@ func TestRecentKeysMatchLinearScan(t *testing.T) {
 	}
 	if changedCount < 1000 || len(recent.runs) > 10 {
 		t.Errorf("changedCount=%d with %d runs, expected at least 1000 and at most 10", changedCount, len(recent.runs))
+	}
+}
+
+// All stages run on their goroutines beside a writer. Each stream also requests progress, which must follow all earlier events.
+func TestConcurrentResumptionMatchesWrites(t *testing.T) {
+	const streamCount, watchCount, keysPerWatch, earlyWriteCount, writeCount = 8, 8000, 3, 3000, 9000
+	for seed := range uint64(3) {
+		random, store := rand.New(rand.NewPCG(seed, 0)), newStore(t)
+		hub := NewHub(Config{Source: store, ProbeWorkers: 4})
+		hub.NewStream(nil).Create(newRequest("live", 0))
+		keyIndexes, startRevisions := make([]int, writeCount), make([]int64, watchCount)
+		for id := range startRevisions {
+			startRevisions[id] = 2 + random.Int64N(earlyWriteCount)
+		}
+		expected := make([][]int64, watchCount)
+		for i := range keyIndexes {
+			keyIndexes[i] = random.IntN(watchCount * keysPerWatch * 2)
+			if id, revision := keyIndexes[i]/keysPerWatch, int64(i+2); id < watchCount && revision >= startRevisions[id] {
+				expected[id] = append(expected[id], revision)
+			}
+		}
+		writeKeys := func(indexes []int) {
+			for _, index := range indexes {
+				putObject(t, store, index, testValue)
+				hub.Dispatch()
+			}
+		}
+		writeKeys(keyIndexes[:earlyWriteCount])
+		ctx, cancel := context.WithCancel(t.Context())
+		var background, foreground sync.WaitGroup
+		background.Go(func() { hub.RunReplay(ctx) })
+		foreground.Go(func() { writeKeys(keyIndexes[earlyWriteCount:]) })
+		for firstID := range streamCount {
+			foreground.Go(func() {
+				stream, pending := hub.NewStream(nil), map[int64][]int64{}
+				for id := firstID; id < watchCount; id += streamCount {
+					pending[int64(id+1)] = expected[id]
+					stream.Create(&pb.WatchCreateRequest{
+						WatchId: int64(id + 1), Key: formatObjectKey(id * keysPerWatch), RangeEnd: formatObjectKey((id + 1) * keysPerWatch), StartRevision: startRevisions[id],
+					})
+				}
+				receivePending(t, stream, pending, writeCount+1)
+			})
+		}
+		foreground.Wait()
+		cancel()
+		background.Wait()
+	}
+}
+
+// receivePending takes the revisions of pending, by watch ID, until the stream has progress at lastRevision.
+func receivePending(t *testing.T, stream *Stream, pending map[int64][]int64, lastRevision int64) {
+	stream.RequestProgress()
+	for response := new(pb.WatchResponse); !t.Failed(); {
+		if !receiveNext(t, stream, response) {
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		for _, event := range response.Events {
+			revisions := pending[response.WatchId]
+			if len(revisions) == 0 || revisions[0] != event.Kv.ModRevision {
+				t.Errorf("watch %d has an event at revision %d, expected %v", response.WatchId, event.Kv.ModRevision, revisions)
+				return
+			}
+			pending[response.WatchId] = revisions[1:]
+		}
+		if response.WatchId != noWatchID {
+			continue
+		}
+		for id, revisions := range pending {
+			if len(revisions) > 0 && revisions[0] <= response.Header.Revision {
+				t.Errorf("progress at revision %d precedes the events %v of watch %d", response.Header.Revision, revisions, id)
+			}
+		}
+		if response.Header.Revision == lastRevision {
+			return
+		}
+		stream.RequestProgress()
 	}
 }
