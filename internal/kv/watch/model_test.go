@@ -291,6 +291,9 @@ func runModel(t *testing.T, seed uint64, options modelOptions, counts map[string
 		if options.holdsWatches {
 			client.holdOrRelease(random)
 		}
+		if seed%3 != 0 { // The log is only a hint, and would hide the mistakes of probes.
+			hub.probes.changeLog = changeLog{}
+		}
 		switch choice := random.IntN(200); {
 		case choice < 40:
 			writeRandom(random, source)
