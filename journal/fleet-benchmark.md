@@ -62,3 +62,18 @@ A second earlier run without effective priority had a p99 of 1,343 ms and a sche
 
 The generator shares the CPUs with the members. With 40,000 agents and no effective priority, it saturated together with them in the
 `loss-spike`, `overload` and `connect` windows, so those runs cannot say which side collapsed first.
+
+## The generator's share of a disruption
+
+Each window reports its handshakes, dials, retries, redirects and packets, and the CPU time of both sides during its trigger. Handshakes and retries are counted in the agents.
+Dials and packets are the kernel's counts, so they include some dozens of the benchmark's own requests. Recovery now covers watches, and ends at the last slow request instead of a whole second.
+
+The schedule lag was 2.6-5 s in `connect` and `quorum-loss`, although the CPUs were only 76-81% busy. That was the mean of the window: during the lag they were 92-97% busy.
+A profile shows no lock, logger or parser that serializes; see [the reconnection's table](fleet-reconnection.md). Two things were the generator's own:
+
+- **Late calls.** A scheduler started 16 workers for each pass through the run queue. While calls are blocked, each needs a new worker, so the load fell when it should have piled up.
+  A fleet no longer has that bound, which makes the load harder. With 2,400 agents on 5 CPUs, the lag of `connect` fell from 3.2-3.6 s to 1.0-2.1 s. At full size it is still 2-5 s,
+  because one pass through the run queue takes that long. Limiting the agents' concurrency would shorten it, but would also soften the burst.
+- **Memory.** With 2 million keys, a worker died in `rolling-restart` in three of three runs. Workers do not collect until they have 40% of the machine's memory, 50 of 125 GB,
+  and that longest window comes closest: with 200,000 keys they grew from 25 GB to 44 GB. The target load needs about 70 GB by itself, and a worker is the largest process, which the kernel kills first.
+  Before each window, workers now limit their growth to half of the available memory. The cause is inferred from these sizes; no run with 2 million keys has checked it.

@@ -21,6 +21,8 @@ In five runs each, the reproduction lost none of 30 leases without auth, and 2 o
 
 **Cost.** With pauses of 495 in 500 ms, 91-125 of about 3,000 puts of clients with all endpoints took over 100 ms, against 16-96. Two of ten runs failed some puts, with and without the fix.
 
-Not tried: an endpoint check of keepalive streams while the member is healthy. The fleet's cases have had no attempt.
+Not tried: an endpoint check of keepalive streams while the member is healthy.
+
+**All agents connecting at once** still fails calls on one machine, whose CPUs the generator saturates. Handshakes are faster, and the streams are even; see [the measurements](../fleet-reconnection.md).
 
 **Test.** `TestDrainHoldsNoClientWithOneEndpoint` is an expected failure.
