@@ -36,9 +36,8 @@ const (
 	// For unsampledPeriod, any request can be a trial, one per unsampledInterval after the first trialWindow.
 	unsampledPeriod   = time.Second
 	unsampledInterval = 5 * time.Millisecond
-	// maxTrials bounds the trials of a clientGroup, and maxClientGroups the groups of an outage.
-	maxTrials       = 512
-	maxClientGroups = 256
+	// maxTrials bounds the trials of a clientGroup.
+	maxTrials = 512
 )
 
 func isSampled(hash uint64) bool { return hash%sampleDivisor == 0 }
@@ -189,40 +188,4 @@ func (g *clientGroup) expireTrials(now time.Time) {
 	if bits.OnesCount8(g.leftBits) >= minLeftCount {
 		g.holdTime.Store(nil)
 	}
-}
-
-// outage lasts from a member's loss of its quorum until it serves again.
-type outage struct {
-	startTime time.Time
-
-	mutex sync.Mutex
-	// groups is by frontend.ClientIdentity.PeerSetHash.
-	groups map[uint64]*clientGroup
-}
-
-func newOutage(now time.Time) *outage {
-	return &outage{startTime: now, groups: make(map[uint64]*clientGroup)}
-}
-
-// getGroup returns nil beyond maxClientGroups.
-func (o *outage) getGroup(peerSetHash uint64) *clientGroup {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if o.groups[peerSetHash] == nil && len(o.groups) < maxClientGroups {
-		o.groups[peerSetHash] = new(clientGroup)
-	}
-	return o.groups[peerSetHash]
-}
-
-// updateHolds returns the number of groups that are held.
-func (o *outage) updateHolds(now time.Time) (heldCount int) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, group := range o.groups {
-		group.expireTrials(now)
-		if group.isHeld(now) {
-			heldCount++
-		}
-	}
-	return heldCount
 }

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -161,5 +163,29 @@ func TestBacklogResumesTheOldestCallsFirst(t *testing.T) {
 		if index := <-resumed; index != expected {
 			t.Fatalf("call %d resumed, expected call %d", index, expected)
 		}
+	}
+}
+
+func TestOutageOutlastsAMomentOfService(t *testing.T) {
+	var detector outageDetector
+	now, unavailable := time.Now(), routing.Decision{Mode: routing.ModeUnavailable}
+	_, first := detector.update(now, unavailable, true)
+	if isCutOff, _ := detector.update(now.Add(10*time.Millisecond), routing.Decision{}, false); isCutOff {
+		t.Error("a member that serves is cut off")
+	}
+	if isCutOff, current := detector.update(now.Add(500*time.Millisecond), unavailable, false); !isCutOff || current != first {
+		t.Errorf("isCutOff=%t and outage=%p on a member that rejoins late, expected true and %p", isCutOff, current, first)
+	}
+	if isCutOff, current := detector.update(now.Add(rejoinDuration), unavailable, false); isCutOff || current != nil {
+		t.Errorf("isCutOff=%t and outage=%p after rejoinDuration, expected false and nil", isCutOff, current)
+	}
+}
+
+func TestRedirectedBacklogIsPaced(t *testing.T) {
+	startTime, ended := time.Now(), make(chan time.Time, 1)
+	resumed := routeWait{endTurn: func() { ended <- time.Now() }}
+	resumed.leaveBacklog(apierror.ErrRedirect)
+	if duration := (<-ended).Sub(startTime); duration < redirectedTurnDuration {
+		t.Errorf("the turn of a redirected call ended after %v, expected at least %v", duration, redirectedTurnDuration)
 	}
 }

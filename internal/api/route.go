@@ -34,7 +34,7 @@ const (
 
 // route redirects, serves or forwards the call, and waits while it can do none of these.
 // A handler or peer that returns apierror.ErrRedirect has changed and sent nothing.
-func (c *call) route() error {
+func (c *call) route() (err error) {
 	if c.method.fullName == pb.KV_Range_FullMethodName && c.connection != nil && c.connection.CheckEndpoints(c.request.buffer.ReadOnlyData(), c.Reject) {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (c *call) route() error {
 	if c.redirectOnArrival() {
 		return c.getRedirectError()
 	}
-	defer wait.leaveBacklog()
+	defer func() { wait.leaveBacklog(err) }()
 	for {
 		state := s.routes.state.Load()
 		hold := getHold(c, state)
@@ -62,10 +62,12 @@ func (c *call) route() error {
 		decision, _ := s.member.GetDecision()
 		// A watch that has begun to wait on a blocked member does so until getStreamWaitTimeout.
 		isWaiting := c.isWatch() && !wait.startTime.IsZero() && state.isBlocked() && c.isRetriedByClient()
-		if !isWaiting && c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision, state)) {
+		// The peers have backlogs of their own, and those cause lag.
+		isResumed := wait.endTurn != nil && decision.Mode == routing.ModeRedirectCalls && !decision.IsDrained
+		if !isWaiting && !isResumed && c.isBetterServedElsewhere(decision) && c.shouldRedirect(c.estimateServeCost(decision, state)) {
 			return c.getRedirectError()
 		}
-		err := c.response(decision.Mode)
+		err = c.response(decision.Mode)
 		if !errors.Is(err, apierror.ErrRedirect) || c.isForwarded() {
 			return err
 		}
@@ -241,11 +243,16 @@ type routeWait struct {
 	endTurn func()
 }
 
-func (w *routeWait) leaveBacklog() {
-	if w.endTurn != nil {
+// leaveBacklog takes the result of the call, or nil if it waits again.
+func (w *routeWait) leaveBacklog(err error) {
+	switch {
+	case w.endTurn == nil:
+	case errors.Is(err, apierror.ErrRedirect):
+		time.AfterFunc(redirectedTurnDuration, w.endTurn)
+	default:
 		w.endTurn()
-		w.endTurn = nil
 	}
+	w.endTurn = nil
 }
 
 // waitForChange returns nil when c, which found no route after state was loaded, should try again.
@@ -258,7 +265,7 @@ func (w *routeWait) waitForChange(c *call, state *routeState) error {
 	if w.startTime.IsZero() {
 		w.startTime = time.Now()
 	}
-	w.leaveBacklog()
+	w.leaveBacklog(nil)
 	if c.isLoad() && getCallMemory(c.ctx).isWorking {
 		// The call uses no CPU time while it waits.
 		c.server.overload.callCount.Add(-1)

@@ -12,6 +12,8 @@ const (
 	maxResumedCalls = 512
 	// maxResumedDuration ends the turn of a call that waits for its client or for memory.
 	maxResumedDuration = time.Second
+	// redirectedTurnDuration paces a backlog that goes to the peers, where it is new load.
+	redirectedTurnDuration = 50 * time.Millisecond
 )
 
 // callBacklog resumes the calls that have waited through an outage, oldest first, as fast as the earlier ones end.

@@ -14,12 +14,8 @@ import (
 	"steadykv.example/steadykv/internal/node/member"
 )
 
-const (
-	// peerPollInterval is how often the forwarding target is selected outside ModeServe.
-	peerPollInterval = 20 * time.Millisecond
-	// rejoinDuration exceeds the time between the first and the last member that serves after a lost quorum.
-	rejoinDuration = 300 * time.Millisecond
-)
+// peerPollInterval is how often the forwarding target is selected outside ModeServe.
+const peerPollInterval = 20 * time.Millisecond
 
 // routeConditions is what a waiting call depends on.
 type routeConditions struct {
@@ -29,7 +25,7 @@ type routeConditions struct {
 	forwardTarget uint64
 	// isCutOff means that the member is blocked, or will be if its peers stay silent. Until it can serve, that lasts rejoinDuration longer.
 	isCutOff bool
-	// outage is set from isCutOff until the member can serve again. heldGroupCount of its groups are held.
+	// outage is not nil while isCutOff is set. heldGroupCount of its groups are held.
 	outage         *outage
 	heldGroupCount int
 }
@@ -66,8 +62,8 @@ type routeMonitor struct {
 	// outageCount counts the returns to ModeServe after wasBlocked, which belongs to run.
 	outageCount atomic.Uint64
 	wasBlocked  bool
-	// cutOffTime, the start of rejoinDuration, belongs to run too.
-	cutOffTime time.Time
+	// outages belongs to run too.
+	outages outageDetector
 	// hasServed means that the member's state was current at some time since its start.
 	hasServed atomic.Bool
 	// stopping is canceled by beginStop, when the member drains for its shutdown.
@@ -103,7 +99,7 @@ func (m *routeMonitor) run(ctx context.Context) {
 		decision, changed := m.member.GetDecision()
 		m.publishState(decision)
 		var pollTimeout <-chan time.Time
-		if decision.Mode != routing.ModeServe {
+		if decision.Mode != routing.ModeServe || m.state.Load().outage != nil {
 			pollTimeout = time.After(peerPollInterval)
 		}
 		select {
@@ -130,16 +126,8 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 	} else {
 		next.forwardTarget, next.servingPeers = m.member.SelectForwardTarget(false), m.member.ListServingPeers()
 	}
-	current := m.state.Load()
-	next.isCutOff = next.isBlocked() || decision.IsQuorumSilent && canServeLocally(decision.Mode)
-	if next.isCutOff {
-		m.cutOffTime = time.Now()
-	}
-	next.isCutOff = next.isCutOff || !canServeLocally(decision.Mode) && time.Since(m.cutOffTime) < rejoinDuration
-	if current.outage != nil && (next.isCutOff || !canServeLocally(decision.Mode)) {
-		next.outage, next.heldGroupCount = current.outage, current.outage.updateHolds(time.Now())
-	} else if next.isCutOff {
-		next.outage = newOutage(time.Now())
+	if next.isCutOff, next.outage = m.outages.update(time.Now(), decision, next.isBlocked()); next.outage != nil {
+		next.heldGroupCount = next.outage.updateHolds(time.Now())
 	}
 	m.wasBlocked = m.wasBlocked || next.isBlocked()
 	if m.wasBlocked && decision.Mode == routing.ModeServe {
@@ -151,7 +139,7 @@ func (m *routeMonitor) publishState(decision routing.Decision) {
 		status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
 	m.health.SetServingStatus("", status)
-	if next.routeConditions != current.routeConditions || !slices.Equal(next.servingPeers, current.servingPeers) {
+	if current := m.state.Load(); next.routeConditions != current.routeConditions || !slices.Equal(next.servingPeers, current.servingPeers) {
 		next.blockedTime = current.blockedTime
 		if next.isBlocked() && !current.isBlocked() {
 			next.blockedTime = time.Now()
