@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,9 @@ const (
 // callBacklog resumes the calls that have waited through an outage, oldest first, as fast as the earlier ones end.
 // All at once they would pass for an overload, and be shed. maxWaitingCalls bounds it. The zero value is empty.
 type callBacklog struct {
+	// totalCount counts the calls of waitForTurn.
+	totalCount atomic.Uint64
+
 	mutex        sync.Mutex
 	resumedCount int
 	waiters      backlogHeap
@@ -33,6 +37,7 @@ type backlogWaiter struct {
 
 // waitForTurn returns the function that ends the turn of a call that has waited since startTime, or the error of ctx.
 func (b *callBacklog) waitForTurn(ctx context.Context, startTime time.Time) (endTurn func(), err error) {
+	b.totalCount.Add(1)
 	waiter := &backlogWaiter{startTime: startTime, hasTurn: make(chan struct{})}
 	b.mutex.Lock()
 	heap.Push(&b.waiters, waiter)

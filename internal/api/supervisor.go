@@ -115,6 +115,8 @@ func (s *Server) selectCheckTurn(decision routing.Decision) (index, memberCount 
 func (v *supervisor) reportClients(now time.Time) {
 	s := v.server
 	arrivals := routing.Arrivals{RequestCount: s.counters.shed.Load(), RedirectCount: s.counters.redirected.Load(), ConnectionCount: s.frontend.CountAddedConnections()}
+	// A backlog is a surge, so the lag that it causes moves no stream.
+	arrivals.RequestCount += s.routes.backlog.totalCount.Load()
 	for _, m := range s.methods {
 		arrivals.RequestCount += m.counters.ReceivedMessages.Load()
 	}
