@@ -29,7 +29,7 @@ func (p *processProof) checkConnection(incarnations []uint64, isGiven bool) bool
 }
 
 // canCheckURLs reports whether a URL that was not given can be shown to lead to the current cluster.
-func (p *Policy) canCheckURLs() bool { return len(p.proof.incarnations) > 0 }
+func (p *processProof) canCheckURLs() bool { return len(p.incarnations) > 0 }
 
 // needsGivenEndpoint reports whether all known processes may have ended, as in a power loss. Each other URL would then cost a dial in vain.
 func (p *Policy) needsGivenEndpoint() bool { return p.proof.hasFailed && len(p.members) == 0 }

@@ -91,13 +91,6 @@ func (p *Policy) recordFailure(s *failureSeries, isRepeated bool, now time.Time)
 	s.lastFailureTime, s.jitter = now, 0.5+p.random.Float64()/2
 }
 
-func (p *Policy) findEndpoint(url string) *Endpoint {
-	if index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return e.URL == url }); index >= 0 {
-		return p.endpoints[index]
-	}
-	return nil
-}
-
 func (p *Policy) addEndpoint(url string) *Endpoint {
 	digest := xxhash.NewWithSeed(p.seed)
 	_, _ = digest.WriteString(url)
@@ -124,7 +117,7 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 		urls := slices.DeleteFunc(slices.Clone(member.URLs), func(url string) bool {
 			return slices.ContainsFunc(members, func(other Advertisement) bool {
 				return other.MemberID != member.MemberID && slices.Contains(other.URLs, url)
-			}) || !p.canCheckURLs() && !p.isGivenURL(url)
+			}) || !p.proof.canCheckURLs() && !p.endpoints.isGivenURL(url)
 		})
 		if len(urls) == 0 {
 			continue
@@ -138,27 +131,15 @@ func (p *Policy) learnEndpoints(members []Advertisement) {
 		e.isAdvertised, e.memberID, e.zone, e.isReplica = true, member.MemberID, member.Zone, member.IsReplica
 	}
 	// A single URL that no member advertises as its own may be a balancer's, which can lead to two members.
-	if first := p.endpoints[0]; p.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
+	if first := p.endpoints[0]; p.endpoints.countGivenEndpoints() == 1 && !first.isAdvertised && len(members) > 1 {
 		p.endpoints = slices.Insert(p.endpoints, 1, &Endpoint{URL: first.URL, weight: first.weight + 1, isGiven: true, isLocal: first.isLocal})
 	}
-}
-
-func (p *Policy) isGivenURL(url string) bool {
-	e := p.findEndpoint(url)
-	return e != nil && e.isGiven
-}
-
-func (p *Policy) countGivenEndpoints() int {
-	if index := slices.IndexFunc(p.endpoints, func(e *Endpoint) bool { return !e.isGiven }); index >= 0 {
-		return index
-	}
-	return len(p.endpoints)
 }
 
 // rankEndpoints prefers the advertised endpoints, or the given ones while no other seems to be reachable.
 func (p *Policy) rankEndpoints(now time.Time) {
 	unreachableCount := 0
-	for _, e := range p.endpoints[p.countGivenEndpoints():] {
+	for _, e := range p.endpoints[p.endpoints.countGivenEndpoints():] {
 		if e.hasConnected {
 			unreachableCount = 0
 			break

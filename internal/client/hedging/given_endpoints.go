@@ -10,7 +10,7 @@ import (
 func (p *Policy) SetEndpoints(urls []string, now time.Time) (retired []*Member) {
 	previous := p.endpoints
 	isCurrent := func(url string) bool {
-		e := p.findEndpoint(url)
+		e := p.endpoints.findEndpoint(url)
 		return e != nil && (p.clusterID == 0 || e.isAdvertised || e.hasConnected)
 	}
 	if !slices.ContainsFunc(urls, isCurrent) {
@@ -22,7 +22,7 @@ func (p *Policy) SetEndpoints(urls []string, now time.Time) (retired []*Member) 
 	}
 	p.endpoints = nil
 	for _, url := range urls {
-		if p.findEndpoint(url) != nil {
+		if p.endpoints.findEndpoint(url) != nil {
 			continue
 		}
 		if index := slices.IndexFunc(previous, func(e *Endpoint) bool { return e.URL == url }); index >= 0 {

@@ -70,7 +70,7 @@ func (p *Policy) RecordDialFailure(e *Endpoint, now time.Time) {
 // The first is the one that most given endpoints report, so that one wrong endpoint misleads no proxy. Only a cluster for which
 // mayFollow holds replaces it: if none of its members answers and a majority of the given endpoints agree, or as the result of findRestoredCluster.
 func (p *Policy) selectCluster(now time.Time) uint64 {
-	given := p.endpoints[:p.countGivenEndpoints()]
+	given := p.endpoints[:p.endpoints.countGivenEndpoints()]
 	var leadingID uint64
 	leadingCount, responseCount, awaitedCount, isComplete := 0, 0, 0, true
 	for _, e := range given {
@@ -186,7 +186,7 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 		e.clusterID = 0 // It must not keep selectCluster from following a restore.
 		p.RemoveMember(m, errUnrelatedProcess, now)
 		return false
-	case p.isMemberConnected(m.identity.MemberID):
+	case p.members.isMemberConnected(m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)
 		return false
 	case e.hasFailed() && p.countUsableMembers() >= targetMembers, p.findZoneFault(e) != nil:
@@ -198,8 +198,4 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 	p.learnEndpoints(m.identity.Members)
 	m.Endpoint.hasConnected, m.identity.Members, m.identity.Incarnations, p.members = true, nil, nil, append(p.members, m)
 	return true
-}
-
-func (p *Policy) isMemberConnected(id uint64) bool {
-	return slices.ContainsFunc(p.members, func(m *Member) bool { return m.identity.MemberID == id })
 }

@@ -117,7 +117,7 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 		candidate = p.selectEndpoint(deficitBackoff, nil, now)
 	case p.countUsableMembers() < targetMembers:
 		candidate = p.selectEndpoint(holdDown, nil, now)
-	case !p.isCongested():
+	case !p.sharedDelay.isCongested():
 		worst := slices.MaxFunc(p.members, func(a, b *Member) int { return compareConnectionRanks(a.Endpoint, b.Endpoint) })
 		candidate = p.selectEndpoint(holdDown, worst.Endpoint, now)
 	}
@@ -214,7 +214,7 @@ func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) 
 			compareRoles(a, b), p.getTurnTime(a).Compare(p.getTurnTime(b)), compareConnectionRanks(a, b))
 	}
 	for _, e := range p.endpoints {
-		isUsed := e.isInUse() || e.isAdvertised && p.isMemberConnected(e.memberID)
+		isUsed := e.isInUse() || e.isAdvertised && p.members.isMemberConnected(e.memberID)
 		if !isUsed && (rival == nil || compareConnectionRanks(e, rival) < 0) && p.isDue(p.getDialTime(e, bounds), now) && (best == nil || compare(e, best) < 0) {
 			best = e
 		}

@@ -28,8 +28,7 @@ type Policy struct {
 	seed     uint64
 	wakeTime time.Time
 
-	// endpoints starts with the given ones.
-	endpoints []*Endpoint
+	endpoints endpointList
 	// isLocal is nil before PreferLocalMember.
 	isLocal func(url string) bool
 	// zone is empty before PreferZone.
@@ -37,7 +36,7 @@ type Policy struct {
 	// zoneFaults has the dials into each faulty zone. It is nil before the first fault.
 	zoneFaults map[string]*failureSeries
 	// members are the connections in use, at most maxMembers. arrivals await Maintain.
-	members, arrivals []*Member
+	members, arrivals memberList
 	// clusterID is 0 until the first member is admitted.
 	clusterID   uint64
 	hasUniqueID bool

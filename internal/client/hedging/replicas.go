@@ -23,7 +23,7 @@ func (p *Policy) rankRolesAndZones() (replicaCount int) {
 // countFaultsBeside returns the suspect members and the unanswered dials that have the zone and the role of e, and so may share its fate.
 // It returns 0 while a member is not suspect. Otherwise a client would try each replica of a failed zone before any other.
 func (p *Policy) countFaultsBeside(e *Endpoint) (count int) {
-	if len(p.members) == 0 && p.clusterID == 0 || p.hasUnsuspectedMember() {
+	if len(p.members) == 0 && p.clusterID == 0 || p.members.hasUnsuspectedMember() {
 		return 0
 	}
 	for _, other := range p.endpoints {

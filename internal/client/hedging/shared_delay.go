@@ -51,7 +51,7 @@ func (p *Policy) getDialBackoff() time.Duration {
 }
 
 // isCongested suspends the dials and stream moves that only return to a preferred member.
-func (p *Policy) isCongested() bool { return p.sharedDelay.estimate >= longInactivity }
+func (d *sharedDelay) isCongested() bool { return d.estimate >= longInactivity }
 
 // mustSpareVoters reports whether the replicas may only be overloaded, so that their clients would cost the voters their quorum.
 // If all members are silent, the first dial tests that.
@@ -67,7 +67,7 @@ func (p *Policy) mustSpareVoters() bool {
 //
 // Two faulty members look like a saturated network. The socket of a third tells them apart with a tenth of the packets of a connection.
 func (p *Policy) GetConnectTimeout() time.Duration {
-	if p.quietInterval <= maxSmallFleetInterval || len(p.members) == 0 || p.hasUnsuspectedMember() {
+	if p.quietInterval <= maxSmallFleetInterval || len(p.members) == 0 || p.members.hasUnsuspectedMember() {
 		return 0
 	}
 	farthest := slices.MaxFunc(p.members, func(a, b *Member) int { return cmp.Compare(a.minRoundTrip, b.minRoundTrip) })
@@ -76,11 +76,6 @@ func (p *Policy) GetConnectTimeout() time.Duration {
 
 // RecordSlowConnect precedes the RecordDialFailure of a dial that has missed the result of GetConnectTimeout.
 func (p *Policy) RecordSlowConnect(now time.Time) { p.raiseSharedDelay(maxSharedDelay, now) }
-
-// mayShareFault reports whether one fault explains delays at a and b. A zone does so only beside a member of another one.
-func (p *Policy) mayShareFault(a, b *Endpoint) bool {
-	return a == b || a.zone == b.zone && slices.ContainsFunc(p.members, func(m *Member) bool { return m.Endpoint.zone != a.zone })
-}
 
 // recordPingDelay samples the response of m, and the pings that the other members have not answered meanwhile.
 func (p *Policy) recordPingDelay(m *Member, now time.Time) {
@@ -113,7 +108,7 @@ func (p *Policy) recordMemberDelay(m *Member, delay time.Duration, now time.Time
 	d := &p.sharedDelay
 	switch age := now.Sub(d.sampleTime); {
 	case age > sharedDelayHalfLife:
-	case p.mayShareFault(d.endpoint, m.Endpoint):
+	case p.members.mayShareFault(d.endpoint, m.Endpoint):
 		delay = max(delay, d.peak)
 	default:
 		p.raiseSharedDelay(min(delay, d.peak, max(delay-age, 2*d.estimate, minSharedDelay)), now)

@@ -11,7 +11,7 @@ func (p *Policy) MustMoveStreams(m *Member) bool {
 // A move costs more than a call, so a member that is only suspect keeps them.
 func (p *Policy) ShouldMoveStreams(m *Member) bool {
 	best := p.SelectMember()
-	return p.MustMoveStreams(m) || best.penalty == 0 && !p.isCongested() && compareRanks(best.Endpoint, m.Endpoint) < 0
+	return p.MustMoveStreams(m) || best.penalty == 0 && !p.sharedDelay.isCongested() && compareRanks(best.Endpoint, m.Endpoint) < 0
 }
 
 // CheckStreamInactivity reports whether m has been unresponsive for as long as a call would wait, and also for

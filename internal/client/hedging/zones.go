@@ -2,7 +2,6 @@ package hedging
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -60,14 +59,10 @@ func (p *Policy) updateZoneFaults() {
 
 // findZoneFault returns the dials into the zone of e if that is faulty and a member of another one is not suspect, and otherwise nil.
 func (p *Policy) findZoneFault(e *Endpoint) *failureSeries {
-	if len(p.zoneFaults) == 0 || !p.hasUnsuspectedMember() {
+	if len(p.zoneFaults) == 0 || !p.members.hasUnsuspectedMember() {
 		return nil
 	}
 	return p.zoneFaults[e.zone]
-}
-
-func (p *Policy) hasUnsuspectedMember() bool {
-	return slices.ContainsFunc(p.members, func(m *Member) bool { return !m.IsSuspect() })
 }
 
 // getDialTime returns when the backoffs of e and of its zone end.
