@@ -58,6 +58,8 @@ type Delays struct {
 	Sync time.Duration
 	// Steal is the delay that the recent pauses of the process explain. A smaller window would not lower it.
 	Steal time.Duration
+	// TierSize is the number of members for a replica, and 0 for a voter.
+	TierSize int
 }
 
 // Call is a request and its passage through a Gate.

@@ -40,6 +40,7 @@ type testCluster struct {
 	// Each call passes the stages of arrivalPauses before its gate, and those of resultPauses after the bottleneck.
 	arrivalPauses, resultPauses []pauseSchedule
 	stealDelay                  time.Duration
+	tierSize                    int
 	// sources is nil unless calls are rejected before their requests are read. earlyRejectionCount counts those.
 	sources             map[testConnection]*Source
 	earlyRejectionCount int
@@ -53,7 +54,7 @@ type testConnection struct {
 // GetDelays explains neither jitter nor syncWait.
 func (c *testCluster) GetDelays() (delays Delays) {
 	c.update(func() {
-		delays.Commit, delays.Steal = c.baseLatency, c.stealDelay
+		delays.Commit, delays.Steal, delays.TierSize = c.baseLatency, c.stealDelay, c.tierSize
 		if c.syncWait > 0 {
 			delays.Sync = c.baseLatency
 		}

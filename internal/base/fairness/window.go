@@ -83,6 +83,9 @@ type window struct {
 	minTarget time.Duration
 	// stealDelay is the last Delays.Steal, which bounds target from below.
 	stealDelay time.Duration
+	// tierLimit bounds getLimit from below. A replica waits for its sources, which relay the writes of all members. The more
+	// those are, the less of that delay is due to its own calls, so that a smaller window would only reject them.
+	tierLimit int64
 
 	roundStart time.Time
 	lagSum     latencySum
@@ -120,9 +123,9 @@ func newWindow(now time.Time) window {
 
 func (w *window) getLimit() int64 {
 	if w.isProbing {
-		return w.limit / 4
+		return max(w.limit/4, w.tierLimit)
 	}
-	return w.limit
+	return max(w.limit, w.tierLimit)
 }
 
 // addSample records a call that has succeeded, and reports whether it ends the round.
@@ -142,7 +145,7 @@ func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Du
 // endRound reports whether the delay keeps rising although the window is at its minimum.
 func (w *window) endRound(now time.Time, delays Delays) (isOverrun bool) {
 	commitLatency := delays.Commit
-	w.stealDelay = delays.Steal
+	w.stealDelay, w.tierLimit = delays.Steal, min(int64(delays.TierSize)*minWindowCost, largeWindowCost)
 	base, lag := w.measureRound(commitLatency), w.lagSum.total/time.Duration(w.lagSum.count)
 	w.pacingInterval -= w.pacingInterval / 16
 	// A round's samples were admitted in the previous one, behind the calls of the one before.

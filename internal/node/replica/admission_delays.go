@@ -20,6 +20,8 @@ type trailingMeter struct {
 	lag, commitLatency, syncDuration atomic.Int64
 	// upstreamSteal is the last result of measureUpstreamSteal.
 	upstreamSteal atomic.Int64
+	// tierSize is fairness.Delays.TierSize.
+	tierSize atomic.Int64
 }
 
 func servesWithoutFault(member *health.MemberStatus) bool {
@@ -79,6 +81,13 @@ func measureUpstreamSteal(peers []health.MemberStatus, sourceID, leaderID uint64
 	return min(delay, maxStealDelay)
 }
 
+func (r *Replica) getTierSize() int {
+	if !r.isFed() {
+		return 0
+	}
+	return len(r.peers.Members)
+}
+
 // getStealDelay takes no lock. A learner reports it, so that its subscribers know the steal of their whole path.
 func (r *Replica) getStealDelay() time.Duration {
 	return max(r.steal.getDelay(), time.Duration(r.serving.trailing.upstreamSteal.Load()))
@@ -89,6 +98,6 @@ func (r *Replica) GetDelays() fairness.Delays {
 	m := &r.serving.trailing
 	return fairness.Delays{
 		Lag: time.Duration(m.lag.Load()), Commit: time.Duration(m.commitLatency.Load()), Sync: time.Duration(m.syncDuration.Load()),
-		Steal: r.getStealDelay(),
+		Steal: r.getStealDelay(), TierSize: int(m.tierSize.Load()),
 	}
 }

@@ -102,6 +102,7 @@ func (r *Replica) collectSignals() {
 	r.serving.trailing.update(r.runningTime, r.monitor.MeasureQuorumSyncDuration(r.now), r.monitor.MeasureQuorumPendingAge(r.now), s)
 	r.steal.update(s.Now, s.Delay)
 	r.serving.trailing.upstreamSteal.Store(int64(measureUpstreamSteal(s.Peers, r.status.FeedSource, r.status.Leader)))
+	r.serving.trailing.tierSize.Store(int64(r.getTierSize()))
 	s.LeaderUnacknowledgedAge = 0
 	if r.status.Leader != 0 {
 		s.LeaderUnacknowledgedAge = max(0, r.links.getUnacknowledgedAge(r.getUpstream())-2*r.monitor.GetRoundTrip(r.getUpstream()))
