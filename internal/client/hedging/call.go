@@ -85,8 +85,9 @@ type Call struct {
 	kind      Kind
 	startTime time.Time
 	// subject is the member being probed, or nil.
-	subject *Member
-	copies  [MaxCopies]sentCopy
+	subject              *Member
+	isSubjectRedirecting bool
+	copies               [MaxCopies]sentCopy
 	// sendTime is that of the latest copy.
 	sendTime                         time.Time
 	sentCount, endedCount, shedCount int
@@ -323,7 +324,8 @@ func (p *Policy) RecordOutcome(c *Call, index int, outcome Outcome, now time.Tim
 	case OutcomeResponse:
 		p.recordResponse(c, ended, now)
 	case OutcomeRedirect:
-		p.SuspectMember(ended.member, now)
+		c.isSubjectRedirecting = c.isSubjectRedirecting || ended.member == c.subject
+		p.RecordRedirect(ended.member, now)
 	case OutcomeShed:
 		c.shedCount++
 	case OutcomeRejection:
@@ -367,6 +369,7 @@ func (p *Policy) FinishCall(c *Call, now time.Time) {
 	if c.subject != nil {
 		hasQuorum := c.hasResponse && c.lastMember == c.subject
 		if !hasQuorum {
+			c.subject.hasOnlyRedirected = c.subject.hasOnlyRedirected && c.isSubjectRedirecting
 			p.recordFailedProbe(c, now)
 		}
 		// Moving away from an overloaded member would add handshakes and watches to the load.

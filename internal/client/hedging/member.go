@@ -39,6 +39,8 @@ type Member struct {
 	// penaltyTime is when penalty was last raised, and probeTime when the next probe is due.
 	penaltyTime, probeTime time.Time
 	isProbed               bool
+	// hasOnlyRedirected is set while all of penalty is due to redirects. isProbePaced is set if that has delayed probeTime.
+	hasOnlyRedirected, isProbePaced bool
 
 	// pingTime is when the latest ping was sent, and roundTrip how long the latest answer took.
 	pingTime                      time.Time
@@ -122,7 +124,7 @@ func (p *Policy) countUsableMembers() (count int) {
 
 // SuspectMember keeps calls away from m, if another member is better, until it has passed its probes.
 func (p *Policy) SuspectMember(m *Member, now time.Time) {
-	p.setPenalty(m, max(m.penalty, suspectPenalty), now)
+	p.suspectMemberFor(m, false, now)
 }
 
 func (p *Policy) setPenalty(m *Member, penalty int, now time.Time) {
@@ -141,6 +143,10 @@ func (p *Policy) scheduleProbe(m *Member, now time.Time) {
 	if m.hasFailed() {
 		interval = failedProbeInterval
 	}
+	m.isProbePaced = m.isPacedAfterRedirect(p.quietInterval) && p.members.hasUnsuspectedMember()
+	if m.isProbePaced {
+		interval = max(interval, p.quietInterval)
+	}
 	interval += p.GetProbeBackoff()
 	m.probeTime = now.Add(interval/2 + p.drawDuration(interval))
 	p.wakeAt(now)
@@ -148,10 +154,13 @@ func (p *Policy) scheduleProbe(m *Member, now time.Time) {
 
 func (p *Policy) finishProbe(m *Member, hasPassed bool, now time.Time) {
 	m.isProbed = false
-	if hasPassed {
-		p.setPenalty(m, m.penalty-1, now)
-	} else {
+	switch {
+	case !hasPassed:
 		p.setPenalty(m, m.penalty+suspectPenalty, now)
+	case m.isPacedAfterRedirect(p.quietInterval):
+		p.setPenalty(m, max(m.penalty-suspectPenalty, 0), now)
+	default:
+		p.setPenalty(m, m.penalty-1, now)
 	}
 	p.scheduleProbe(m, now)
 }
@@ -217,7 +226,7 @@ func (p *Policy) checkPings(now time.Time) {
 			p.checkInactivity(m, longInactivity, now)
 		}
 		if m.isPingPending && p.isDue(m.pingTime.Add(p.GetStallTimeout()), now) {
-			m.isUnresponsive, m.penalty = true, failedPenalty
+			m.isUnresponsive, m.penalty, m.hasOnlyRedirected = true, failedPenalty, false
 		}
 	}
 }

@@ -99,7 +99,11 @@ func (r *Route) ShouldMove(err error) (shouldMove bool) {
 		}
 		shouldMove = !isLeaderless || r.acceptsRedirect || c.leaderSearch.isActive(now)
 		c.routeFailureTime = now
-		c.policy.SuspectMember(r.link.member, now)
+		if isLeaderless {
+			c.policy.SuspectMember(r.link.member, now)
+		} else {
+			c.policy.RecordRedirect(r.link.member, now)
+		}
 	})
 	return shouldMove
 }
