@@ -72,3 +72,11 @@ func (b *budget) recordCall()   { b.credit = min(b.credit+1, maxCredit) }
 func (b *budget) chargeCopy()   { b.credit = max(b.credit-copyCost, minCredit) }
 func (b *budget) hasCopy() bool { return b.credit >= copyCost }
 func (b *budget) hasDebt() bool { return b.credit < 0 }
+
+// minResponseTimeout is the lowest result of GetResponseTimeout.
+const minResponseTimeout = 25 * time.Millisecond
+
+// GetResponseTimeout returns the silence after a stream's request from which the members are pinged. A renewal takes nearly as long as a write.
+func (p *Policy) GetResponseTimeout() time.Duration {
+	return min(max(p.writeDelay.getDelay(), minResponseTimeout), longInactivity)
+}

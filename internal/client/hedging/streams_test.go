@@ -32,3 +32,15 @@ func TestStreamsLeaveAnUnresponsiveMemberWithItsCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalIsLateOnlyAfterTheLatencyOfAWrite(t *testing.T) {
+	for latency, expected := range map[time.Duration]time.Duration{5 * time.Millisecond: minResponseTimeout, 30 * time.Millisecond: 30 * time.Millisecond, time.Second: longInactivity} {
+		p := New(allURLs, 1, startTime)
+		for range 20 {
+			p.writeDelay.recordLatency(latency)
+		}
+		if timeout := p.GetResponseTimeout(); timeout < expected || timeout > 3*expected/2 && latency != expected {
+			t.Errorf("latency=%v: timeout=%v, expected %v", latency, timeout, expected)
+		}
+	}
+}

@@ -36,6 +36,8 @@ type Cluster struct {
 	fence           hedging.Fence
 	seenRevision    atomic.Int64
 	streamMoveCount atomic.Uint64
+	// responseTimeout is the latest result of hedging.Policy.GetResponseTimeout.
+	responseTimeout atomic.Int64
 	pingCount       atomic.Uint64
 
 	// mutex guards the fields below. It is released by unlock.
@@ -92,6 +94,7 @@ func (c *Cluster) update(change func(now time.Time)) {
 }
 
 func (c *Cluster) unlock() {
+	c.responseTimeout.Store(int64(c.policy.GetResponseTimeout()))
 	if wakeTime := c.policy.GetWakeTime(); !wakeTime.Equal(c.maintenanceTime) && !wakeTime.IsZero() && c.ctx.Err() == nil {
 		c.maintenanceTime = wakeTime
 		// After Reset of a pending timer, the runtime scans all timers of its processor, which a large program has many of.

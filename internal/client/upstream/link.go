@@ -23,8 +23,8 @@ const (
 	dialTimeout = 20 * time.Second
 	// deadTimeout closes a connection on which nothing is answered.
 	deadTimeout = 20 * time.Second
-	// streamResponseTimeout starts pings if no data follows a stream's request, at most once per streamPingInterval.
-	streamResponseTimeout, streamPingInterval = 25 * time.Millisecond, 100 * time.Millisecond
+	// streamPingInterval is the shortest time between the pings that a stream's late responses cause.
+	streamPingInterval = 100 * time.Millisecond
 	// maxStreamPingInterval ends the doubling of the time between the pings for one response.
 	maxStreamPingInterval = 400 * time.Millisecond
 )
@@ -144,7 +144,7 @@ func (c *Cluster) dial(ctx context.Context, target endpoint, connectTimeout time
 
 func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) {
 	l := &link{Connection: connection, cluster: c, member: m, overflowLock: semaphore.NewWeighted(1)}
-	l.responseTimer = time.AfterFunc(streamResponseTimeout, l.checkResponse)
+	l.responseTimer = time.AfterFunc(deadTimeout, l.checkResponse)
 	l.responseTimer.Stop()
 	l.idleTimer = time.AfterFunc(deadTimeout, l.checkIdle)
 	l.idleTimer.Stop()
@@ -229,7 +229,7 @@ func (c *Cluster) pingConnection(connection *grpcclient.Connection) (hasResponse
 // expectResponse says that a stream awaits data, so that a proxy without calls notices an unresponsive member too.
 func (l *link) expectResponse() {
 	if nextRead := l.CountReads() + 1; l.awaitedRead.Swap(nextRead) != nextRead {
-		l.responseTimer.Reset(streamResponseTimeout)
+		l.responseTimer.Reset(time.Duration(l.cluster.responseTimeout.Load()))
 	}
 }
 

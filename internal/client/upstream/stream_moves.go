@@ -84,6 +84,6 @@ func (l *link) checkIdle() {
 // probe pings only l's member. The other is pinged, for comparison, if the response is late.
 func (l *link) probe() {
 	defer l.isProbing.Store(false)
-	defer time.AfterFunc(streamResponseTimeout, l.cluster.compareMembers).Stop()
+	defer time.AfterFunc(time.Duration(l.cluster.responseTimeout.Load()), l.cluster.compareMembers).Stop()
 	l.cluster.pingConnection(l.Connection)
 }
