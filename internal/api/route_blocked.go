@@ -90,9 +90,11 @@ func (c *call) rejectWatchStream() bool {
 	if !c.shouldRedirect(infiniteServeCost) && now.Sub(returnTime) <= maxWatchBackoff && !isPremature {
 		return false
 	}
-	c.waitForReplayedRequest()
-	_ = wait.Sleep(c.ctx, minRetryInterval)
-	c.reconnectIfStalled()
+	// A stream that returns at once is kept after a few attempts.
+	if !c.waitForReplayedRequest() || now.Sub(returnTime) <= maxWatchBackoff || !delayReturningWatch(c, now) {
+		_ = wait.Sleep(c.ctx, minRetryInterval)
+		c.reconnectIfStalled()
+	}
 	conn.OpenRetryWindow(&conn.streamWindow, streamRetryBackoff)
 	c.Reject()
 	return true

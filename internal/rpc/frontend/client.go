@@ -79,6 +79,11 @@ func (c *Connection) RecordRequest(now time.Time, request []byte) {
 	}
 }
 
+// GetLastRequestTime returns the time of the latest RecordRequest, or the start of the process.
+func (c *Connection) GetLastRequestTime() time.Time {
+	return clockOrigin.Add(time.Duration(c.client.lastRequestTime.Load()))
+}
+
 // RecordRedirect notes that a ClientRetrying was told to repeat request. During a drain, a request
 // that does not return proves that the client has another endpoint, and the connection is drained.
 // The response to a ping, not a timeout, ends the wait, so a slow link does not pass for that proof.

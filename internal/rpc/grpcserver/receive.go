@@ -254,16 +254,18 @@ func (s *stream) waitForMessage() (receivedMessage, error) {
 }
 
 // WaitForRequestData waits up to timeout until a call of a Connection has received a part of a request, or the end of all.
-func (c *Call) WaitForRequestData(timeout time.Duration) {
+// It reports whether a part has arrived.
+func (c *Call) WaitForRequestData(timeout time.Duration) (hasData bool) {
 	s, deadline := c.stream, time.Now().Add(timeout)
 	defer time.AfterFunc(timeout, s.wakeWaiters).Stop()
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	for s.receivedBytes == 0 && !s.isRequestComplete && time.Until(deadline) > 0 {
 		if s.waitForChange() != nil {
-			return
+			return false
 		}
 	}
+	return s.receivedBytes > 0
 }
 
 // Receive waits for the next message, and does not decode it. The caller frees it.
