@@ -134,8 +134,11 @@ func (c *call) openClientSession() error {
 func (c *call) callCluster(fullMethodName string, request []byte) (*pool.Buffer, error) {
 	if frontend := c.service.frontend; frontend != nil && !serving.IsRepeatable(fullMethodName) {
 		// A write that was canceled before this one arrived must have raised the fence, or must never be sent.
-		if err := frontend.WaitForCancellations(c.Context()); err != nil {
+		if err := frontend.WaitForCancellations(c.Context(), c.GetOpenTime()); err != nil {
 			return nil, err
+		}
+		if c.gated != nil {
+			c.gated.RestartLatency() // That wait follows the unread input, and not the window.
 		}
 	}
 	clientID, err := requestid.ParseID(grpcserver.GetMetadata(c.Context()).Get(requestid.ClientIDKey))

@@ -102,8 +102,17 @@ func (c *call) callBehindGate(gated *fairness.Call, request []byte, send func(re
 		}
 	}
 	c.identifyCaller(gated)
-	if err := c.gate.Enter(c.Context(), gated, func() string { return gated.User }, func() {}); err != nil {
+	isSuspended := false
+	suspendWrite := func() {
+		if isSuspended = c.service.frontend != nil; isSuspended {
+			c.SuspendWrite()
+		}
+	}
+	if err := c.gate.Enter(c.Context(), gated, func() string { return gated.User }, suspendWrite); err != nil {
 		return nil, c.countRejection(err)
+	}
+	if isSuspended {
+		c.ResumeWrite()
 	}
 	c.gated = gated
 	response, err := send(request)

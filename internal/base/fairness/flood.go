@@ -167,8 +167,7 @@ func (g *Gate) ShouldReject(source *Source, now time.Time, pressure Pressure) bo
 	if !g.isRecent(source.floodedAt.Load(), now) {
 		return false
 	}
-	// Under CPU steal, all calls in the window can end at once, and the queue must replace them.
-	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= max(g.overflowCount.Load(), g.windowCallCount.Load()) && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
+	isOverflowing := g.waitingCount.Load()+g.unqueuedCount.Load() >= g.overflowCount.Load() && (pressure != PressureNone || g.isRecent(g.rejectedAt.Load(), now))
 	if !isOverflowing && pressure != PressureExcessive || !g.hasMuchOfTheQueue(source, now) {
 		g.unqueuedCount.Add(1)
 		source.unqueuedCount.Add(1)

@@ -73,6 +73,9 @@ type Call struct {
 	deadline time.Time
 }
 
+// RestartLatency excludes the time since the admission from the latency that sizes the window.
+func (c *Call) RestartLatency() { c.startTime = time.Now() }
+
 // Gate admits calls at the rate that the cluster can serve without a long queue behind it. It is safe for concurrent use.
 //
 //   - A call within the usual load of its user, prefix or connection always passes. See history.
@@ -91,8 +94,6 @@ type Gate struct {
 	peakSourceCount atomic.Int64
 	// overflowCount is the length of the queue from which ShouldReject applies. It is written under mutex.
 	overflowCount atomic.Int64
-	// windowCallCount is occupiedCount at the last sweep.
-	windowCallCount atomic.Int64
 	// unqueuedCount is the sum of that of all sources, since the last arrival of a call.
 	unqueuedCount atomic.Int64
 	// rejectedAt is the time of the last rejection, or of the last timeout after a long wait, as an offset from startTime, or 0.
@@ -105,12 +106,11 @@ type Gate struct {
 	// entrantCount is the number of calls that hold entryMutex or wait for it.
 	entrantCount atomic.Int32
 
-	mutex  sync.Mutex
-	window window
-	// occupiedCount calls have occupiedCost of the window.
-	occupiedCost, occupiedCount int64
-	history                     history
-	queue                       queue
+	mutex        sync.Mutex
+	window       window
+	occupiedCost int64
+	history      history
+	queue        queue
 	// arrivals has each *waiter, oldest first.
 	arrivals list.List
 	// activeTime is the time in which calls have waited and the gate has not stalled.
@@ -224,7 +224,6 @@ func (g *Gate) tryAdmit(call *Call, now time.Time) bool {
 		g.leftAt = now
 	}
 	g.occupiedCost += cost
-	g.occupiedCount++
 	g.window.peakCost = max(g.window.peakCost, g.occupiedCost)
 	call.startTime, call.occupiedCost = now, cost
 	return true
@@ -346,7 +345,6 @@ func (g *Gate) Leave(call *Call, hasSucceeded bool) {
 
 func (g *Gate) release(occupiedCost int64, now time.Time) {
 	g.occupiedCost -= occupiedCost
-	g.occupiedCount -= min(occupiedCost, 1)
 	if occupiedCost > 0 && now.After(g.leftAt) {
 		g.leftAt = now
 	}
@@ -367,7 +365,6 @@ func (g *Gate) sweep() {
 	g.sweptAt = now
 	g.selectTarget()
 	g.peakSourceCount.Store(max(g.waitingSourceCount.Load(), g.peakSourceCount.Load()*31/32))
-	g.windowCallCount.Store(g.occupiedCount)
 	maxWait := g.selectQueueDelayLimit(now)
 	for g.arrivals.Len() > 0 {
 		oldest := g.arrivals.Front().Value.(*waiter)

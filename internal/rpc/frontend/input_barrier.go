@@ -13,20 +13,27 @@ import (
 // input, and waits until that input is parsed. Then each write that was canceled before this one arrived is in one of two states:
 //
 //   - It was open, so its context has ended.
-//   - It is still unread. It will wait for its own connection in the same way, and so for its cancellation.
+//   - It is still unread, or suspended. It will wait for its own connection in the same way, and so for its cancellation.
+//
+// Any such scan serves a write if it began after that write was open. A scan takes time for each connection with input,
+// so one for each write would take all CPU time in a flood. See journal/bugs/bug-1830-proxy-collapses-in-a-flood.md.
 
 // maxBlockedInputWait is for how long a client that reads no response can delay the writes of others. Its open writes are canceled then.
 const maxBlockedInputWait = 100 * time.Millisecond
+
+// A scan that finds over maxPollEvents sockets with input delays the next by scanPausePerSocket for each, which is about ten times its cost.
+const scanPausePerSocket, maxScanPause = 10 * time.Microsecond, 20 * time.Millisecond
 
 // inputBarrier knows which polled connections have unparsed input.
 type inputBarrier struct {
 	// events is separate from the poller's queue, whose readers would miss an event during a concurrent scan.
 	events *eventQueue
 
-	// scanMutex is held during a scan, and guards backlogs, which is the immutable result of the latest.
-	scanMutex sync.Mutex
-	scanCount atomic.Uint64
-	backlogs  []inputBacklog
+	// scanMutex is held during a scan and the pause before it, and guards nextScanTime.
+	scanMutex    sync.Mutex
+	nextScanTime time.Time
+	// latestScan is the last that has ended, and parsedScan the last whose backlogs were all parsed. Both are nil at first.
+	latestScan, parsedScan atomic.Pointer[inputScan]
 
 	// mutex is taken after polledSocket.mutex.
 	mutex sync.Mutex
@@ -58,6 +65,18 @@ type inputProgress struct {
 type inputBacklog struct {
 	*inputProgress
 	endOffset int64
+}
+
+// inputScan is immutable except for parsedCount.
+type inputScan struct {
+	startTime time.Time
+	backlogs  []inputBacklog
+	// parsedCount leading backlogs need no further wait.
+	parsedCount atomic.Int32
+}
+
+func (s *inputScan) coversWrite(openTime time.Time) bool {
+	return s != nil && s.startTime.After(openTime)
 }
 
 func newInputBarrier() (*inputBarrier, error) {
@@ -148,18 +167,32 @@ func (p *inputProgress) getBacklog() inputBacklog {
 	return inputBacklog{p, p.readBytes + int64(countUnreadBytes(s.descriptor))}
 }
 
-// listBacklogs returns the result of a scan that began after this call did. Concurrent callers share one.
-func (b *inputBarrier) listBacklogs() []inputBacklog {
-	previousCount := b.scanCount.Load()
+// getScan returns a scan that began after openTime, which is not in the future.
+func (b *inputBarrier) getScan(openTime time.Time) *inputScan {
+	for _, scan := range [...]*inputScan{b.parsedScan.Load(), b.latestScan.Load()} {
+		if scan.coversWrite(openTime) {
+			return scan
+		}
+	}
 	b.scanMutex.Lock()
 	defer b.scanMutex.Unlock()
-	if !b.scanCount.CompareAndSwap(previousCount, previousCount+1) {
-		return b.backlogs
+	scan := b.latestScan.Load()
+	if !scan.coversWrite(openTime) {
+		time.Sleep(time.Until(b.nextScanTime))
+		scan = b.scanInputs()
+		b.latestScan.Store(scan)
 	}
+	return scan
+}
+
+// scanInputs requires scanMutex.
+func (b *inputBarrier) scanInputs() *inputScan {
+	scan, socketCount := &inputScan{startTime: time.Now()}, 0
 	var storage [maxPollEvents]*inputProgress
 	pending := storage[:0]
 	// Input moves from the kernel to the process, so the scan takes that order.
 	b.events.listInputs(func(id int32, isClosed bool) {
+		socketCount++
 		b.mutex.Lock()
 		progress := b.connections[id]
 		b.mutex.Unlock()
@@ -178,11 +211,13 @@ func (b *inputBarrier) listBacklogs() []inputBacklog {
 		}
 	}
 	b.mutex.Unlock()
-	b.backlogs = nil
 	for _, progress := range pending {
-		b.backlogs = append(b.backlogs, progress.getBacklog())
+		scan.backlogs = append(scan.backlogs, progress.getBacklog())
 	}
-	return b.backlogs
+	if socketCount > maxPollEvents {
+		b.nextScanTime = time.Now().Add(min(time.Duration(socketCount)*scanPausePerSocket, maxScanPause))
+	}
+	return scan
 }
 
 // getChange returns nil once the backlog is parsed, and otherwise a channel that is closed when it may be.
@@ -227,16 +262,24 @@ func (l inputBacklog) waitUntilParsed(ctx context.Context) error {
 }
 
 // WaitForCancellations returns nil once each cancellation of an open write that had reached a socket
-// before the call has ended that write's context. It requires Config.OrdersCancellations, and Linux.
-func (f *Frontend) WaitForCancellations(ctx context.Context) error {
+// by openTime has ended that write's context. It requires Config.OrdersCancellations, and Linux.
+// openTime is the result of grpcserver.Call.GetOpenTime, or a later time up to now.
+func (f *Frontend) WaitForCancellations(ctx context.Context, openTime time.Time) error {
 	f.DetectCloses()
 	if f.poller == nil {
 		return nil
 	}
-	for _, backlog := range f.poller.barrier.listBacklogs() {
-		if err := backlog.waitUntilParsed(ctx); err != nil {
+	barrier := f.poller.barrier
+	scan := barrier.getScan(openTime)
+	for index := scan.parsedCount.Load(); int(index) < len(scan.backlogs); index = scan.parsedCount.Load() {
+		if err := scan.backlogs[index].waitUntilParsed(ctx); err != nil {
 			return err
 		}
+		scan.parsedCount.CompareAndSwap(index, index+1)
+	}
+	// A concurrent call may store an older scan, which only covers fewer writes.
+	if parsed := barrier.parsedScan.Load(); parsed == nil || scan.startTime.After(parsed.startTime) {
+		barrier.parsedScan.Store(scan)
 	}
 	return nil
 }

@@ -21,10 +21,15 @@ import (
 
 // openWrite returns a Frontend with one connection, on which the call with writeCtx is open.
 func openWrite(t *testing.T) (f *Frontend, client testhttp2.Client, writeCtx context.Context) {
-	contexts := make(chan context.Context, 1)
+	f, client, call := openCall(t)
+	return f, client, call.Context()
+}
+
+func openCall(t *testing.T) (f *Frontend, client testhttp2.Client, call *grpcserver.Call) {
+	calls := make(chan *grpcserver.Call, 1)
 	server := grpcserver.New(grpcserver.Config{Buffers: mem.DefaultBufferPool(), IsRepeatable: func(string) bool { return false }, OrdersCancellations: true})
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{StreamName: "Write", Handler: func(_ any, stream grpc.ServerStream) error {
-		contexts <- stream.Context()
+		calls <- stream.(*grpcserver.Call)
 		<-stream.Context().Done()
 		return nil
 	}}}}, nil)
@@ -38,7 +43,7 @@ func openWrite(t *testing.T) (f *Frontend, client testhttp2.Client, writeCtx con
 	}
 	client = testhttp2.Dial(t, f.listeners[0].getSocket().Addr().String())
 	testhttp2.WriteRequest(client.Framer, 1, "/test/Write")
-	return f, client, <-contexts
+	return f, client, <-calls
 }
 
 func TestBarrierCoversACancellationInAnUnreadSocket(t *testing.T) {
@@ -59,9 +64,27 @@ func TestBarrierCoversACancellationInAnUnreadSocket(t *testing.T) {
 		for name == "close" && !conn.IsClosedByClient() && wait.Sleep(t.Context(), time.Millisecond) == nil {
 		}
 		time.AfterFunc(20*time.Millisecond, func() { conn.polled.setSuspended(false) })
-		if err := f.WaitForCancellations(t.Context()); err != nil || writeCtx.Err() == nil {
+		if err := f.WaitForCancellations(t.Context(), time.Now()); err != nil || writeCtx.Err() == nil {
 			t.Errorf("%s: WaitForCancellations returned %v before the write's context had ended", name, err)
 		}
+	}
+}
+
+func TestWritesThatWereOpenBeforeAScanShareIt(t *testing.T) {
+	f, _, _ := openWrite(t)
+	getScan := func(openTime time.Time) *inputScan {
+		if err := f.WaitForCancellations(t.Context(), openTime); err != nil {
+			t.Fatal(err)
+		}
+		return f.poller.barrier.latestScan.Load()
+	}
+	openTime := time.Now().Add(-time.Millisecond)
+	first := getScan(openTime)
+	if getScan(openTime) != first {
+		t.Error("a write that was open before the last scan caused another")
+	}
+	if getScan(time.Now()) == first {
+		t.Error("a later write used an earlier scan")
 	}
 }
 
@@ -69,7 +92,7 @@ func TestBarrierCancelsNoAwaitedWrite(t *testing.T) {
 	f, client, writeCtx := openWrite(t)
 	for range 100 {
 		_ = client.WriteRawFrame(0xff, 0, 0, make([]byte, 1000))
-		if err := f.WaitForCancellations(t.Context()); err != nil || writeCtx.Err() != nil {
+		if err := f.WaitForCancellations(t.Context(), time.Now()); err != nil || writeCtx.Err() != nil {
 			t.Fatalf("WaitForCancellations returned %v, and the write ended with %v", err, writeCtx.Err())
 		}
 	}
@@ -88,7 +111,7 @@ func TestClientThatReadsNothingBlocksNoBarrier(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	for writeCtx.Err() == nil {
-		if err := f.WaitForCancellations(ctx); err != nil || ctx.Err() != nil {
+		if err := f.WaitForCancellations(ctx, time.Now()); err != nil || ctx.Err() != nil {
 			t.Fatalf("the write is still open, and WaitForCancellations returned %v", err)
 		}
 	}

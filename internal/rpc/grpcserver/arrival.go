@@ -96,6 +96,7 @@ func (s *stream) waitForCancellation(hasSafeDeadline bool) error {
 		if err := s.waitForChange(); err != nil {
 			return err
 		}
+		s.openTime = time.Now()
 	}
 	if s.isRemoved {
 		return s.call.getEndError()

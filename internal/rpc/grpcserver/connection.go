@@ -36,6 +36,8 @@ type Connection struct {
 	mutex                sync.Mutex
 	isClosed, isStopping bool
 	streams              map[uint32]*stream
+	// readTimer ends the last FloodRejection.ReadDelay, or is nil.
+	readTimer *time.Timer
 	// lastStreamID is the highest stream that the client has opened, and
 	// lastAcceptedID the one that a final GOAWAY has named.
 	lastStreamID, lastAcceptedID uint32

@@ -54,13 +54,13 @@ func (c *Connection) parseInput(data []byte) (isPaused bool) {
 		c.handleViolation(err)
 	}
 	p.unparsed.KeepSuffix(rest)
-	// The writes of all connections would wait for the end of that delay on one with an open write.
-	if readDelay := p.finishFloodInput(len(data)); readDelay > 0 && !isPaused && !c.HasOpenWrites() {
-		isPaused = true
-		time.AfterFunc(readDelay, c.resumeReading)
-	}
+	readDelay := p.finishFloodInput(len(data))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	// The writes of all connections would wait for the end of that delay on one with an open write.
+	if readDelay > 0 && !isPaused && !c.HasOpenWrites() {
+		isPaused, c.readTimer = true, time.AfterFunc(readDelay, c.resumeReading)
+	}
 	if p.hasLargerWindows {
 		p.hasLargerWindows = false
 		for _, s := range c.streams {

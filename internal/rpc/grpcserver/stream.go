@@ -23,6 +23,10 @@ type stream struct {
 	isConfirmed bool
 	// isTooOld is the result of Arrival.isTooOld for a gRPC call, and isOpenWrite is set by addOpenWrite.
 	isTooOld, isOpenWrite bool
+	// isSuspended excludes an open write from Connection.openWriteCount.
+	isSuspended bool
+	// openTime belongs to Call.GetOpenTime.
+	openTime time.Time
 	// changed is signaled when waitForMessage or sendMessage may be able to continue.
 	changed sync.Cond
 	input   input
