@@ -1,6 +1,9 @@
 package raft
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// maxSubscribers leaves room for a subscriber of a failed source. The leader has maxLeaderSubscribers, unless it is the only voter.
@@ -8,6 +11,10 @@ const (
 	maxLeaderSubscribers = 2
 	// maxFedGroups replaces maxSubscribers while every subscriber has priorityEssential.
 	maxFedGroups = 16
+	// A subscriber is distant if its round trip exceeds the nearest one's by distantTimeouts margin units. Up to maxDistantSubscribers of
+	// them are beyond the limit. The learners of a delayed zone would otherwise displace those that now serve its clients too.
+	distantTimeouts       = 0.5
+	maxDistantSubscribers = 3
 )
 
 // subscriptionPriority orders the subscriptions of a source that has too many.
@@ -26,7 +33,8 @@ func (f *feedSource) findExcess() (excessIndex int) {
 	if f.role == RoleLeader && f.members.voterCount > 1 {
 		limit, essentialLimit = maxLeaderSubscribers, maxLeaderSubscribers
 	}
-	if len(f.subscriptions) <= limit {
+	distantCount := min(f.countDistantSubscribers(), maxDistantSubscribers)
+	if len(f.subscriptions) <= limit+distantCount {
 		return -1
 	}
 	f.updatePlan()
@@ -40,6 +48,16 @@ func (f *feedSource) findExcess() (excessIndex int) {
 		return -1
 	}
 	return excessIndex
+}
+
+func (f *feedSource) countDistantSubscribers() (count int) {
+	nearest := slices.MinFunc(f.subscriptions, func(a, b *subscription) int { return cmp.Compare(f.getRoundTrip(a), f.getRoundTrip(b)) })
+	for _, s := range f.subscriptions {
+		if f.getRoundTrip(s) >= f.getRoundTrip(nearest)+f.config.getMargin(distantTimeouts) {
+			count++
+		}
+	}
+	return count
 }
 
 // sourcePlan caches the groups and the planned sources of configuration under leaderID.

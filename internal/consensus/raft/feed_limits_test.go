@@ -66,3 +66,21 @@ func TestGroupLeavesALaggingLearnerWhileTheVoterIsFull(t *testing.T) {
 		c.waitUntilApplied(learner)
 	}
 }
+
+// This is a test of bug 1081.
+func TestDistantSubscribersDisplaceNoNearOnes(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	learners := c.addLearners(maxGroupSize + 1)
+	source := &c.getOtherNodes(leader)[0].core.source
+	source.subscriptions = nil
+	for index, learner := range learners {
+		// One more is distant than may exceed the limit.
+		if index <= maxDistantSubscribers {
+			source.findPeer(learner.id).link.minRoundTrip = 200 * time.Millisecond
+		}
+		source.subscriptions = append(source.subscriptions, &subscription{id: learner.id})
+		if hasExcess := source.findExcess() >= 0; hasExcess != (index == maxSubscribers+maxDistantSubscribers) {
+			t.Errorf("hasExcess=%t with %d subscribers", hasExcess, index+1)
+		}
+	}
+}
