@@ -102,6 +102,10 @@ type operation struct {
 	// fenced, unless it is nil, numbers the copies for the fence in fenceSession.
 	fenced       *hedging.FencedWrite
 	fenceSession requestid.Session
+	// isOrdered makes each copy follow the writes that were abandoned at other proxies.
+	isOrdered bool
+	// lastTarget, unless it is nil, receives the member of each copy that is sent.
+	lastTarget **hedging.Member
 	// subject is the member being probed, or nil.
 	subject *hedging.Member
 }
@@ -185,6 +189,17 @@ func (x *execution) run(ctx context.Context) (hedging.Decision, error) {
 	for now := startTime; ; now = time.Now() {
 		step := c.policy.Advance(&x.state, now)
 		c.startPings(step.Pings)
+		if x.isOrdered && step.Target != nil && c.sessions.abandoned.hasWriteOutside(step.Target) {
+			// Like a fenced copy, this one has no effect, and says nothing about its member.
+			c.policy.RecordOutcome(&x.state, step.CopyIndex, hedging.OutcomeFenced, now)
+			attempt := c.startRetirement(x.Metadata.RequiresLeader)
+			c.unlock()
+			if err := attempt.waitForResult(ctx); err != nil {
+				return hedging.DecisionPending, err
+			}
+			c.mutex.Lock()
+			continue
+		}
 		target, proxyValue := c.findLink(step.Target), getProxyValue(step.Target, step.AcceptsRedirect)
 		c.unlock()
 		switch {
@@ -245,6 +260,9 @@ func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue strin
 	header.Metadata[fenceFieldIndex].Value = fence.Format()
 	if x.kind == hedging.KindOnce && x.ClientID != (requestid.ID{}) {
 		header.Metadata[clientIDFieldIndex].Value = x.ClientID.Format()
+	}
+	if x.lastTarget != nil {
+		*x.lastTarget = step.Target
 	}
 	x.copies[step.CopyIndex].member = step.Target
 	x.copies[step.CopyIndex].stream = target.StartCall(header, preamble, x.Body, x.changed)

@@ -16,10 +16,75 @@ import (
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
-// This file has the client's side of requestid.ClientIDKey.
+// This file has the client's side of requestid.ClientIDKey. A proxy's fence orders the writes of one connection,
+// so a write waits only for the retirement of those that were abandoned on another one.
 
-// maxRetirementBatch bounds the concurrent calls of retireAbandonedIDs.
+// maxRetirementBatch bounds the calls of one retirement.
 const maxRetirementBatch = 256
+
+// abandonedWrites has the writes without a known outcome at a proxy. The cluster's mutex guards it.
+type abandonedWrites struct {
+	// sequences has, for each connection, the highest of each slot, whose retirement covers the lower ones. So the slots bound
+	// its size. The keys of the inner maps have no Sequence, and none of those maps is empty.
+	sequences map[*hedging.Member]map[requestid.ID]uint64
+	// A caller that requires a leader must not wait for an attempt that outlasts a lost quorum.
+	attempt, attemptWithLeader *retirement
+}
+
+// retirement is one attempt to retire abandoned writes. err is valid once done is closed.
+type retirement struct {
+	done chan struct{}
+	err  error
+}
+
+func getSlotKey(id requestid.ID) requestid.ID {
+	return requestid.ID{Session: id.Session, Slot: id.Slot}
+}
+
+func (a *abandonedWrites) addWrite(proxy *hedging.Member, id requestid.ID) {
+	if a.sequences == nil {
+		a.sequences = make(map[*hedging.Member]map[requestid.ID]uint64)
+	}
+	if a.sequences[proxy] == nil {
+		a.sequences[proxy] = make(map[requestid.ID]uint64)
+	}
+	a.sequences[proxy][getSlotKey(id)] = id.Sequence
+}
+
+// removeWrites removes the retired id, and the earlier ones of its slot.
+func (a *abandonedWrites) removeWrites(id requestid.ID) {
+	for proxy, sequences := range a.sequences {
+		if sequences[getSlotKey(id)] <= id.Sequence {
+			delete(sequences, getSlotKey(id))
+		}
+		if len(sequences) == 0 {
+			delete(a.sequences, proxy)
+		}
+	}
+}
+
+// hasWriteOutside reports whether a write was abandoned on another connection than target.
+func (a *abandonedWrites) hasWriteOutside(target *hedging.Member) bool {
+	return len(a.sequences) > 1 || len(a.sequences) == 1 && a.sequences[target] == nil
+}
+
+// listBatch returns at most maxRetirementBatch IDs.
+func (a *abandonedWrites) listBatch() (batch []requestid.ID) {
+	for _, sequences := range a.sequences {
+		for id, sequence := range sequences {
+			id.Sequence = sequence
+			if batch = append(batch, id); len(batch) == maxRetirementBatch {
+				return batch
+			}
+		}
+	}
+	return batch
+}
+
+// mayChangeProxy reports whether the writes need IDs also behind a proxy. It requires the mutex.
+func (c *Cluster) mayChangeProxy() bool {
+	return c.config.OrdersProxies && !c.policy.HasRequestIDs() && c.policy.HasSeveralGivenURLs()
+}
 
 // isTransient holds for each error that leaves a write's outcome unknown.
 func isTransient(err error) bool {
@@ -32,42 +97,67 @@ func (c *Cluster) writeThroughProxy(ctx context.Context, op operation, id reques
 	if op.kind = hedging.KindOnce; hasID {
 		op.ClientID = id
 	}
+	var proxy *hedging.Member
+	op.lastTarget = &proxy
 	response, decision, err := c.execute(ctx, op)
 	isRejected = decision == hedging.DecisionRejected || errors.Is(err, requestid.ErrUnknownSession) || errors.Is(err, rpctypes.ErrGRPCNoLeader)
 	if !isRejected && isTransient(err) {
 		// The call may have gone to a member that has replaced the proxies meanwhile.
 		op.fenced.Abandon()
-		if hasID {
-			c.update(func(time.Time) { c.sessions.abandonedIDs = append(c.sessions.abandonedIDs, id) })
+		if hasID && proxy != nil {
+			c.update(func(time.Time) { c.sessions.abandoned.addWrite(proxy, id) })
 		}
+	} else if err == nil {
+		c.update(func(time.Time) {
+			// The cluster commits, so this adds no load to an outage. The next change of the proxy then waits for one batch.
+			if len(c.sessions.abandoned.sequences[proxy]) >= maxRetirementBatch {
+				c.startRetirement(false)
+			}
+		})
 	}
 	return response, isRejected, err
 }
 
-// retireAbandonedIDs settles the oldest of sessions.abandonedIDs. It requires the mutex, and releases it meanwhile.
-func (c *Cluster) retireAbandonedIDs(ctx context.Context, caller Metadata) error {
-	s := &c.sessions
-	batch := slices.Clone(s.abandonedIDs[:min(len(s.abandonedIDs), maxRetirementBatch)])
-	s.opened = make(chan struct{})
-	c.unlock()
+// startRetirement returns the attempt in progress, or a new one. That outlasts its callers, whose timeouts may be too short for it. It requires the mutex.
+func (c *Cluster) startRetirement(requiresLeader bool) *retirement {
+	current := &c.sessions.abandoned.attempt
+	if requiresLeader {
+		current = &c.sessions.abandoned.attemptWithLeader
+	}
+	if *current == nil {
+		attempt, batch := &retirement{done: make(chan struct{})}, c.sessions.abandoned.listBatch()
+		*current = attempt
+		go func() {
+			attempt.err = c.retireBatch(batch, requiresLeader)
+			c.update(func(time.Time) { *current = nil })
+			close(attempt.done)
+		}()
+	}
+	return *current
+}
+
+func (r *retirement) waitForResult(ctx context.Context) error {
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return convertContextError(ctx)
+	}
+}
+
+func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool) error {
 	var calls errgroup.Group
 	for _, id := range batch {
 		calls.Go(func() error {
 			// Any other error shows that the write was applied or has lost its session, or that no retirement is possible.
-			if err := c.retireID(ctx, id, caller.RequiresLeader); isTransient(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			if err := c.retireID(c.ctx, id, requiresLeader); isTransient(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 				return err
 			}
-			c.update(func(time.Time) {
-				s.abandonedIDs = slices.DeleteFunc(s.abandonedIDs, func(other requestid.ID) bool { return other == id })
-			})
+			c.update(func(time.Time) { c.sessions.abandoned.removeWrites(id) })
 			return nil
 		})
 	}
-	err := calls.Wait()
-	c.mutex.Lock()
-	close(s.opened)
-	s.opened = nil
-	return err
+	return calls.Wait()
 }
 
 // retireID returns nil if the write with id has not been applied, and never will be.

@@ -29,16 +29,17 @@ const (
 // sessions is the state of a Cluster's request IDs.
 type sessions struct {
 	slots hedging.Slots
-	// opened is closed when the current attempt to open a session, or to retire abandonedIDs, ends. It is nil without one.
+	// opened is closed when the current attempt to open a session ends. It is nil without one.
 	opened       chan struct{}
 	waitingCount int
 	// unsupportedTime is when the cluster last rejected to open a session, or zero.
 	unsupportedTime time.Time
-	openedCount     uint64
+	// unsupportedProxy was the selected member when requestid.ClientOpenMethod was rejected. It is nil if that was not called.
+	unsupportedProxy *hedging.Member
+	openedCount      uint64
 	// isDraining is set by BeginDrain.
 	isDraining bool
-	// abandonedIDs are those of the writes that have no known outcome at a proxy. No write starts meanwhile, which bounds them.
-	abandonedIDs []requestid.ID
+	abandoned  abandonedWrites
 }
 
 // BeginDrain precedes the release of a proxy's client URLs. Its successor closes only the sessions that exist at its first write, and
@@ -54,14 +55,14 @@ func (s *sessions) isFenceDenied() bool { return s.isDraining && s.slots.IsEmpty
 
 // write sends request behind the proxy's fence, and under a request ID if kind is KindWrite. If the cluster has no IDs, it is sent once.
 func (c *Cluster) write(ctx context.Context, request Request, kind hedging.Kind) (*pool.Buffer, error) {
-	op := operation{Request: request, kind: kind, fenced: &hedging.FencedWrite{Fence: &c.fence}}
+	op := operation{Request: request, kind: kind, isOrdered: true, fenced: &hedging.FencedWrite{Fence: &c.fence}}
 	if request.OnAbandon != nil {
 		request.OnAbandon(op.fenced.Abandon)
 	}
 	for range maxIDsPerWrite {
 		id, fenceSession, isBehindProxy, err := c.acquireID(ctx, request.Metadata)
 		if errors.Is(err, errors.ErrUnsupported) {
-			response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOnce})
+			response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOnce, isOrdered: true})
 			return response, err
 		} else if err != nil {
 			return nil, err
@@ -127,7 +128,7 @@ func (c *Cluster) releaseID(id requestid.ID, fenceSession requestid.Session, err
 	return true
 }
 
-// acquireID first retires the abandoned IDs. It returns errors.ErrUnsupported if the cluster has no request IDs. A caller that finds
+// acquireID returns errors.ErrUnsupported if the cluster has no request IDs. A caller that finds
 // no free slot opens a session with its own token. If it fails, the next one tries with its own.
 func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.ID, fenceSession requestid.Session, isBehindProxy bool, _ error) {
 	s := &c.sessions
@@ -135,10 +136,10 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 	c.mutex.Lock()
 	defer c.unlock()
 	for {
-		id, isFree := requestid.ID{}, false
-		if len(s.abandonedIDs) == 0 {
-			id, isFree = s.slots.Acquire()
+		if !s.unsupportedTime.IsZero() && c.mayChangeProxy() && (s.unsupportedProxy == nil || s.unsupportedProxy != c.policy.SelectMember()) {
+			s.unsupportedTime = time.Time{} // The server of this write has not been asked for a client's session.
 		}
+		id, isFree := s.slots.Acquire()
 		var err error
 		switch opened := s.opened; {
 		case isFree:
@@ -148,8 +149,6 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 		case s.isFenceDenied() && s.openedCount > 0 && s.unsupportedTime.IsZero():
 			// Otherwise openSession first finds out whether the cluster has sessions.
 			err = apierror.ErrRedirect
-		case opened == nil && len(s.abandonedIDs) > 0:
-			err = c.retireAbandonedIDs(ctx, caller)
 		case opened == nil:
 			err = c.openSession(ctx, caller)
 		default:
@@ -205,7 +204,7 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	}
 	open.Proxy = requestid.Proxy{ID: c.config.ProxyID, IsNewProcess: s.openedCount == 0}
 	s.opened = make(chan struct{})
-	mayChangeProxy := c.config.OrdersProxies && c.policy.HasSeveralGivenURLs()
+	mayChangeProxy := c.mayChangeProxy()
 	c.unlock()
 	// Each copy opens a session of its own. An unused one is the first to be evicted.
 	request := Request{Method: requestid.OpenMethod, Metadata: caller, Body: requestid.AppendOpenRequest(nil, open)}
@@ -215,7 +214,9 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 		request.Body = requestid.AppendOpenRequest(nil, open)
 		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
 	}
+	var askedProxy *hedging.Member
 	if mayChangeProxy && status.Code(err) == codes.Unimplemented {
+		c.update(func(time.Time) { askedProxy = c.policy.SelectMember() })
 		request.Method = requestid.ClientOpenMethod
 		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
 	}
@@ -224,7 +225,7 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	close(s.opened)
 	s.opened = nil
 	if status.Code(err) == codes.Unimplemented {
-		s.unsupportedTime = time.Now()
+		s.unsupportedTime, s.unsupportedProxy = time.Now(), askedProxy
 		return nil
 	} else if err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 )
 
 // A proxy's fence orders only its own writes. A client that can move to another proxy or a member therefore chooses the IDs of
-// its writes itself, and calls RetireMethod for one that has no known outcome before it sends the next. A proxy serves that method too.
+// its writes itself, and calls RetireMethod for one that has no known outcome before it writes on another connection. A proxy serves that method too.
 const (
 	// ClientOpenMethod is OpenMethod at a proxy, from release 0.6.0. It has its own name, because a server of OpenMethod counts as a member.
 	ClientOpenMethod = "/" + ServiceName + "/OpenForClient"
