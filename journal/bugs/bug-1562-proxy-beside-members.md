@@ -36,7 +36,7 @@ After a write without a known outcome, the next one first retires that ID at any
 | Retire in the background (built first) | Without a quorum, a write with `WithRequireLeader` would wait for that retirement until its deadline, instead of failing with `no leader`. |
 
 **Cost.** Such a client has a session of its own, so its first write takes one more commit. Each write has a header field of 56 characters. After a timeout or cancellation, the client's next writes wait for a read and a commit.
-The effect on throughput was not measured. A client with one URL, of members or of etcd is unchanged, except for one more rejected call every 5 s with etcd.
+That caused [bug 1880](bug-1880-timeout-loop-behind-proxies.md), since which only a write on another connection waits. A client with one URL, of members or of etcd is unchanged, except for one more rejected call every 5 s with etcd.
 
 **What remains.**
 

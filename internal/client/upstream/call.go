@@ -220,7 +220,7 @@ func (x *execution) run(ctx context.Context) (hedging.Decision, error) {
 		case <-ctx.Done():
 			return hedging.DecisionPending, convertContextError(ctx)
 		case <-x.changed:
-			if err := x.collectOutcomes(); err != nil {
+			if err := x.collectOutcomes(ctx); err != nil {
 				return hedging.DecisionPending, err
 			}
 			x.retireAfterDenial(ctx)
@@ -269,8 +269,8 @@ func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue strin
 	return true
 }
 
-// collectOutcomes records the copies that have ended, up to the first response. Its error is that of ReserveResponse.
-func (x *execution) collectOutcomes() error {
+// collectOutcomes records the copies that have ended, up to the first response. Its error is that of ReserveResponse, or reports the deadline of ctx.
+func (x *execution) collectOutcomes(ctx context.Context) error {
 	for index := range x.copies {
 		for sent := &x.copies[index]; sent.stream != nil; {
 			event := sent.stream.Receive()
@@ -284,12 +284,21 @@ func (x *execution) collectOutcomes() error {
 				sent.stream.AcceptMessage(event.LargeBytes)
 			} else if event.Message != nil && sent.response == nil {
 				sent.response = event.Message
+			} else if isOwnTimeout(ctx, event.Err) {
+				return status.FromContextError(context.DeadlineExceeded).Err()
 			} else if x.endCopy(index, event.Err) == hedging.OutcomeResponse {
 				return nil
 			}
 		}
 	}
 	return nil
+}
+
+// isOwnTimeout reports whether a server has ended a copy with err at the deadline of ctx. That is not the server's
+// fault, and differs from the end of ctx only in whose timer has fired first.
+func isOwnTimeout(ctx context.Context, err error) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && !errors.Is(err, io.EOF) && status.Code(err) == codes.DeadlineExceeded && !time.Now().Before(deadline)
 }
 
 func (x *execution) reserveResponse(byteCount int) error {
@@ -348,7 +357,7 @@ func (x *execution) isSending() bool {
 
 func (x *execution) finishAfterGracePeriod() {
 	x.response, x.ReserveResponse = nil, func(int) error { return context.Canceled }
-	_ = x.collectOutcomes()
+	_ = x.collectOutcomes(context.Background())
 	x.response.Release()
 	x.cluster.mutex.Lock()
 	x.finishAndUnlock()

@@ -19,7 +19,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
-// fakeMember answers MemberList and requestid.SuccessionMethod, and any other method with Unimplemented unless isHung.
+// fakeMember answers MemberList and requestid.SuccessionMethod, Status with DeadlineExceeded, and any other method with Unimplemented unless isHung.
 type fakeMember struct {
 	pb.UnimplementedClusterServer
 	listed                *pb.Member
@@ -54,6 +54,9 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 				var notRestored emptypb.Empty
 				notRestored.ProtoReflect().SetUnknown(requestid.AppendIncarnations(make([]byte, 9), []uint64{1}))
 				return stream.SendMsg(&notRestored)
+			}
+			if method == pb.Maintenance_Status_FullMethodName {
+				return status.Error(codes.DeadlineExceeded, "deadline exceeded")
 			}
 			return status.Error(codes.Unimplemented, "unknown method")
 		}))
@@ -171,5 +174,19 @@ func TestSlowSocketEndsADialWithAConnectTimeout(t *testing.T) {
 	}}}
 	if _, err := cluster.dial(t.Context(), endpoint{"http", "member:2379"}, time.Millisecond); !errors.Is(err, errSlowConnect) {
 		t.Errorf("err=%v, expected %v", err, errSlowConnect)
+	}
+}
+
+// expiredContext has passed its deadline, but its timer has not fired.
+type expiredContext struct{ context.Context }
+
+func (expiredContext) Deadline() (time.Time, bool) { return time.Unix(1, 0), true }
+
+// Bug 1880. Each change of the proxy after such a timeout made all writes wait for a retirement.
+func TestTimeoutAtTheCallersDeadlineCausesNoFailover(t *testing.T) {
+	cluster, _ := startFakeCluster(t)
+	_, err := cluster.Call(expiredContext{t.Context()}, Request{Method: pb.Maintenance_Status_FullMethodName})
+	if copyCount := cluster.GetStatistics().FailoverCopies; status.Code(err) != codes.DeadlineExceeded || copyCount > 1 {
+		t.Errorf("the call has the error %v after %d further copies, expected DeadlineExceeded after at most one hedged copy", err, copyCount)
 	}
 }
