@@ -33,7 +33,7 @@ Three details came from trying to break the rule by reading:
 
 ## Cost
 
-- With members of 0.5.0, a new proxy or Go client uses only its given endpoints, and so no replica that it was not given. With one endpoint, it masks no fault of that member.
+- With members of 0.5.0, a new proxy or Go client uses only its given endpoints, and so no replica that it was not given. With one endpoint, it masks no fault of that member. That also concerns a [rollback](bugs/bug-1882-rollback-cuts-off-clients.md).
 - After all members have rebooted at once, a client needs one of its given endpoints. If none is left, it needs a restart with current ones, as after a restore. A new pod of the chart counts as a reboot.
   A client whose best URL was not given then also makes one dial in vain (`hedging.TestOnlyAPowerLossCostsARefusedConnection`).
 - A member that has rebooted or still loads its data is refused at a URL that was not given until it has heard a peer or loaded its history.

@@ -10,6 +10,10 @@
 
 **What remains.** The history ends with a reboot. If the given member, or every other one, has rebooted since the cut, a client that knows only that member refuses the others until the cut ends, whether its URL is advertised or not.
 The rebooted side then has nothing but its disks, so a copy of those disks gives the client the same responses. To accept them would send acknowledged writes to such a copy (bug 1680), which is worse than this outage.
-A stock client with that one endpoint fails too. **Workaround:** give several members.
+A stock client with that one endpoint fails too. **Workaround:** give several members, and keep them current.
+
+A model tester showed that it needs no cut. After a power loss of all members, 10 of 10 clients whose given member had been replaced completed no call (2 runs, observed for 20 s); those of 0.5.0 recovered in 0.4 s.
+That lasts until they get current URLs. By the code, a URL is also refused if its member and the known ones have heard no process in common, because one is a replica or has dropped it from its 64 latest.
 
 **Tests.** `failover_test.TestNewClientWithANameOfARestartedIsolatedVoterUsesItsPeers` fails without the fix. `hedging.TestGivenNameOfAnIsolatedMemberLeadsToTheMajority` has the reboot, and is expected to fail.
+So is each case of `TestGivenAdvertisedURLLeadsToMembersWithoutACommonIncarnation`, which the second fix of bug 1680 had removed. Its case of 0.5.0 is [bug 1882](bug-1882-rollback-cuts-off-clients.md).

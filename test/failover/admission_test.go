@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -276,4 +277,30 @@ func TestClientWithOneGivenMemberFindsTheOthersAfterARollingUpgrade(t *testing.T
 	}
 	cluster.Members[0].Kill()
 	require.Value(client.Put(harness.NewContext(t), "key", ""))
+}
+
+// checkRollback returns the members to release 0.5.0 one at a time, and then kills the first. The client is given the first givenCount.
+func checkRollback(t *testing.T, givenCount int) {
+	cluster := startCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=4"}})
+	client := newClient(t, cluster, clientv3.Config{Endpoints: harness.ListEndpoints(cluster.Members[:givenCount])})
+	require.Value(client.Put(harness.NewContext(t), "key", ""))
+	for _, member := range cluster.Members {
+		member.Kill()
+		member.Binary = harness.LatestRelease.Build(t)
+		cluster.StartMembers(member)
+	}
+	cluster.Members[0].Kill()
+	cluster.WaitForLeader(cluster.Members[1:]...)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if _, err := client.Get(ctx, "key"); err != nil {
+		t.Errorf("the client has not reached the majority after the rollback: %v", err)
+	}
+}
+
+func TestClientWithAllMembersGivenSurvivesARollback(t *testing.T) { checkRollback(t, 3) }
+
+func TestClientWhoseGivenMemberIsGoneSurvivesARollback(t *testing.T) {
+	knownbug.ExpectFailure(t, 1882, "the client has not reached the majority after the rollback")
+	checkRollback(t, 1)
 }

@@ -17,8 +17,8 @@ type mixedNetwork struct {
 	now    time.Time
 	// incarnations has the URLs that accept connections.
 	incarnations map[string][]uint64
-	// isolatedURL redirects each probe.
-	isolatedURL string
+	// isolatedURL redirects each probe. replicaURL is advertised by a replica.
+	isolatedURL, replicaURL string
 }
 
 func newMixedNetwork(givenURL string, seed uint64, incarnations map[string][]uint64) *mixedNetwork {
@@ -31,7 +31,7 @@ func (n *mixedNetwork) runPolicy(duration time.Duration) []string {
 	memberIDs := map[string]uint64{"name": 1, "public-1": 1, "url-2": 2, "url-3": 3}
 	var members []Advertisement
 	for _, url := range []string{"public-1", "url-2", "url-3"} {
-		members = append(members, Advertisement{MemberID: memberIDs[url], URLs: []string{url}})
+		members = append(members, Advertisement{MemberID: memberIDs[url], URLs: []string{url}, IsReplica: url == n.replicaURL})
 	}
 	for endTime := n.now.Add(duration); n.now.Before(endTime); n.now = n.now.Add(10 * time.Millisecond) {
 		plan := p.Maintain(n.now)
@@ -166,4 +166,49 @@ func TestGivenNameOfAnIsolatedMemberLeadsToTheMajority(t *testing.T) {
 	if urls := n.runPolicy(time.Minute); !slices.Contains(urls, "url-2") && !slices.Contains(urls, "url-3") {
 		t.Errorf("the client has not reached the majority: %v", urls)
 	}
+}
+
+// checkLearnedURL gives the client the advertised URL of a member that reports the incarnations in given. url-2 reports learned.
+func checkLearnedURL(t *testing.T, given, learned []uint64, isolatedURL, replicaURL string, timeout time.Duration) {
+	for seed := range uint64(20) {
+		n := newMixedNetwork("public-1", seed, map[string][]uint64{"public-1": given, "url-2": learned})
+		n.isolatedURL, n.replicaURL = isolatedURL, replicaURL
+		if urls := n.runPolicy(timeout); !slices.Contains(urls, "url-2") {
+			t.Fatalf("seed %d: the URLs in use within %v are %v, expected url-2", seed, timeout, urls)
+		}
+	}
+}
+
+func TestOneCommonIncarnationAdmitsAReplicaOrItsVoter(t *testing.T) {
+	checkLearnedURL(t, []uint64{1, 2}, []uint64{5, 6, 2}, "", "public-1", 100*time.Millisecond)
+	checkLearnedURL(t, []uint64{1, 3}, []uint64{5, 3}, "", "url-2", 100*time.Millisecond)
+}
+
+// In each case, a copy of the volumes at url-2 would give the same responses.
+func TestGivenAdvertisedURLLeadsToMembersWithoutACommonIncarnation(t *testing.T) {
+	fullHistory := make([]uint64, 64)
+	for index := range fullHistory {
+		fullHistory[index] = uint64(100 + index)
+	}
+	for name, test := range map[string]struct {
+		given, learned          []uint64
+		isolatedURL, replicaURL string
+		timeout                 time.Duration
+	}{
+		"isolated since its start":     {[]uint64{1}, []uint64{5, 6}, "public-1", "", 100 * time.Millisecond},
+		"isolated from rebooted peers": {[]uint64{1, 2, 3}, []uint64{5, 6}, "public-1", "", 5 * time.Second},
+		"given replica":                {[]uint64{1, 2}, []uint64{5, 6}, "", "public-1", 100 * time.Millisecond},
+		"learned replica":              {[]uint64{1, 3}, []uint64{5, 6}, "", "url-2", 100 * time.Millisecond},
+		"learned history has wrapped":  {[]uint64{1, 2, 3}, fullHistory, "", "", 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, 1681, "expected url-2")
+			checkLearnedURL(t, test.given, test.learned, test.isolatedURL, test.replicaURL, test.timeout)
+		})
+	}
+}
+
+func TestGivenAdvertisedURLLeadsToAMemberThatReportsNoIncarnation(t *testing.T) {
+	knownbug.ExpectFailure(t, 1882, "expected url-2")
+	checkLearnedURL(t, []uint64{1, 2, 3}, nil, "", "", 100*time.Millisecond)
 }
