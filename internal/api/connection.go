@@ -21,6 +21,8 @@ type connection struct {
 	// outageClient belongs to getHold. leaseTTL is that of the last renewal, in seconds, or 0.
 	outageClient atomic.Pointer[outageClient]
 	leaseTTL     atomic.Int64
+	// leftGroup is the clientGroup in whose hold a trial of this connection has left, or nil.
+	leftGroup atomic.Pointer[clientGroup]
 	// rejectedWatches belongs to delayReturningWatch.
 	rejectedWatches rejectedWatches
 	// holdEndTime belongs to callHold.rejectRetry.

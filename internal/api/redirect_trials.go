@@ -181,8 +181,9 @@ func (g *clientGroup) expireTrials(now time.Time) {
 	}
 	for ; len(g.trials) > keptCount && now.Sub(g.trials[0].startTime) >= timeout; g.trials = g.trials[1:] {
 		g.leftBits <<= 1
-		if g.trials[0].arrivalCount == 1 {
+		if expired := &g.trials[0]; expired.arrivalCount == 1 && g.holdTime.Load() != nil {
 			g.leftBits |= 1
+			expired.key.connection.leftGroup.Store(g) // This client may have an endpoint that its group lacks.
 		}
 	}
 	if bits.OnesCount8(g.leftBits) >= minLeftCount {

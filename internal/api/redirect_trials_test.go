@@ -100,9 +100,12 @@ func TestHoldEndsWhenTrialsLeave(t *testing.T) {
 		if !c.isHeld() {
 			t.Fatalf("the hold ended before minLeftCount=%d trials had left", minLeftCount)
 		}
-		c.sendRequest(new(connection), true, 1)
+		conn := new(connection)
+		c.sendRequest(conn, true, 1)
 		c.now = c.now.Add(time.Second)
-		c.group.expireTrials(c.now)
+		if c.group.expireTrials(c.now); conn.leftGroup.Load() != &c.group {
+			t.Error("a client stays in the hold, although its own trial has left")
+		}
 	}
 	if c.isHeld() {
 		t.Error("the hold continues, although its trials leave")

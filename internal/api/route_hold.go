@@ -9,7 +9,6 @@ import (
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
 // This file has what a member does with the clients whose trials return (redirect_trials.go). The
@@ -21,8 +20,8 @@ const (
 	maxHoldDuration = 4 * time.Second
 	// A held call is redirected once, retryReserve before its deadline.
 	retryReserve = time.Second
-	// maxKnownWatchHold replaces maxWatchWait for a client whose group is certain, because it shares its identity with no other.
-	maxKnownWatchHold = 20 * time.Second
+	// maxWatchHold replaces maxWatchWait for a watch stream that is no trial.
+	maxWatchHold = 20 * time.Second
 	// heldWatchMoveRate, per second, spreads the ends of held watch streams after those times.
 	heldWatchMoveRate = 500
 )
@@ -31,8 +30,8 @@ const (
 type outageClient struct {
 	outage *outage
 	// group is nil for a client that is never held.
-	group    *clientGroup
-	identity frontend.ClientIdentity
+	group *clientGroup
+	hash  uint32
 }
 
 // callHold applies the hold of a client's group to one of its calls.
@@ -42,7 +41,7 @@ type callHold struct {
 }
 
 // getHold returns a callHold without a group unless the member is cut off and has too many clients to move them in vain.
-// A redirect says nothing about a client of a balancer, and a proxy knows its other members.
+// Others' trials say nothing about a client whose endpoints are unknown, as behind a balancer or a shared address. A proxy knows its other members.
 func getHold(c *call, state *routeState) callHold {
 	if !state.isCutOff || !c.isRetriedByClient() || !c.connection.IsPolled() || c.isProxyWithAlternative() {
 		return callHold{}
@@ -52,12 +51,13 @@ func getHold(c *call, state *routeState) callHold {
 	if client == nil || client.outage != state.outage {
 		client = &outageClient{outage: state.outage}
 		if c.server.frontend.CountConnections() > routing.MoveBurst && !conn.MayReachOtherServer() {
-			client.identity = conn.IdentifyClient()
-			client.group = state.outage.getGroup(client.identity.PeerSetHash)
+			if identity, isKnown := conn.IdentifyClient(state.outage.startTime.Add(-2 * fetchInterval)); isKnown {
+				client.group, client.hash = state.outage.getGroup(identity.PeerSetHash), identity.Hash
+			}
 		}
 		conn.outageClient.Store(client)
 	}
-	if conn.IsDraining() || conn.IsProbed() {
+	if conn.IsDraining() || conn.IsProbed() || conn.leftGroup.Load() == client.group {
 		return callHold{}
 	}
 	return callHold{*client, c}
@@ -67,7 +67,7 @@ func (h callHold) isActive() bool { return h.group.isHeld(time.Now()) }
 
 // isTrialStream reports whether the call is a watch stream that all members keep rejecting. Its requests differ between attempts.
 func (h callHold) isTrialStream() bool {
-	return h.group != nil && h.call.isWatch() && isSampled(uint64(h.identity.Hash))
+	return h.group != nil && h.call.isWatch() && isSampled(uint64(h.hash))
 }
 
 // recordAttempt follows the arrival of the call, or the end of a watch stream, and reports whether to redirect it as a trial.
@@ -97,11 +97,11 @@ func (h callHold) keepsOpenWatch(now time.Time) bool {
 
 func (h callHold) getWatchTimeout() time.Duration {
 	spread := time.Duration(h.call.server.streams.countWatchStreams()) * time.Second / heldWatchMoveRate
-	spread = time.Duration(float64(spread) * float64(h.identity.Hash) / math.MaxUint32)
-	if h.identity.IsShared || h.isTrialStream() {
+	spread = time.Duration(float64(spread) * float64(h.hash) / math.MaxUint32)
+	if h.isTrialStream() {
 		return maxWatchWait + spread
 	}
-	return maxKnownWatchHold + spread
+	return maxWatchHold + spread
 }
 
 // getTimeout returns for how long the call is held, if it has waited since startTime. It returns 0 for a call that waits until its deadline.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,17 +34,23 @@ func countAttempt(ctx context.Context, method string, request, response any, con
 func TestFleetWaitsWithoutAQuorumAndLeavesTheMemberThatStaysCutOff(t *testing.T) {
 	t.Parallel()
 	members, ctx := startCluster(t, 3), newContext(t)
-	settings := clientv3.Config{Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(countAttempt)}}
+	settings := clientv3.Config{Logger: zap.NewNop()}
 	for _, m := range members {
 		settings.Endpoints = append(settings.Endpoints, m.clientURL)
 	}
 	clients, watches := make([]*clientv3.Client, routing.MoveBurst+64), make([]clientv3.WatchChan, routing.MoveBurst+64)
 	for i := range clients {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(i/200), byte(1+i%200))}}
+		dial := func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}
+		settings.DialOptions = []grpc.DialOption{grpc.WithChainUnaryInterceptor(countAttempt), grpc.WithContextDialer(dial)}
 		clients[i] = require.Value(clientv3.New(settings))
 		defer clients[i].Close()
 		watches[i] = clients[i].Watch(ctx, "watched", clientv3.WithCreatedNotify())
 		<-watches[i]
 	}
+	time.Sleep(2 * time.Second) // The members exchange their connection counts.
 	for _, m := range members {
 		m.setFaults(blockPeer(0))
 	}
@@ -50,19 +58,22 @@ func TestFleetWaitsWithoutAQuorumAndLeavesTheMemberThatStaysCutOff(t *testing.T)
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	putCount := 0
-	waitUntil(t, "puts wait instead of being repeated", func() bool {
-		var attemptCount atomic.Int64
+	sendPuts := func(ctx context.Context) {
 		for _, client := range clients {
 			putCount++
 			key := fmt.Sprint("key", putCount)
 			writers.Go(func() {
 				// A put that was sent to the leader can outlast the member's request timeout.
-				if _, err := client.Put(context.WithValue(ctx, attemptCountKey{}, &attemptCount), key, ""); err != nil && !errors.Is(err, rpctypes.ErrTimeout) {
+				if _, err := client.Put(ctx, key, ""); err != nil && !errors.Is(err, rpctypes.ErrTimeout) {
 					t.Errorf("put of %s: %v", key, err)
 				}
 			})
 			time.Sleep(2 * time.Millisecond)
 		}
+	}
+	waitUntil(t, "puts wait instead of being repeated", func() bool {
+		var attemptCount atomic.Int64
+		sendPuts(context.WithValue(ctx, attemptCountKey{}, &attemptCount))
 		time.Sleep(600 * time.Millisecond) // Without a hold, each put is redirected within 500 ms.
 		return attemptCount.Load() < int64(len(clients))*7/4
 	})
@@ -71,6 +82,10 @@ func TestFleetWaitsWithoutAQuorumAndLeavesTheMemberThatStaysCutOff(t *testing.T)
 		m.setFaults(api.Faults{})
 	}
 	revision := require.Value(newClient(members[1:]...).Put(ctx, "watched", "")).Header.Revision
+	waitUntil(t, "each watch has the event", func() bool {
+		sendPuts(ctx)
+		return !slices.ContainsFunc(watches, func(watch clientv3.WatchChan) bool { return len(watch) == 0 })
+	})
 	for _, watch := range watches {
 		receiveRevisions(t, watch, revision, revision)
 	}
