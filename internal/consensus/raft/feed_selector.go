@@ -275,9 +275,9 @@ func (s *sourceSelector) classify(t *timing, candidate *sourceCandidate) sourceC
 // isSourceSilent reports whether the current source has missed its timeout, and neither this learner's own network nor an election is the cause.
 func (s *sourceSelector) isSourceSilent(t *timing) bool {
 	timeout := s.getTimeout(t, sourceInactivityTimeouts)
-	if s.current.isProbing(t) {
-		// The next source's window would have to grow too.
-		timeout += windowGrowthRoundTrips * min(s.current.probe.RoundTrip, t.roundTrip)
+	if distance := min(s.current.probe.MinRoundTrip, t.roundTrip); distance > t.config.getMargin(minQueueDelayTimeouts) && s.current.isProbing(t) {
+		// The next source's window would have to grow too. A queue or a pause is no distance.
+		timeout += windowGrowthRoundTrips * distance
 	}
 	hearsVoter := s.voterTime > s.contactTime && t.clock-s.voterTime >= t.config.getMargin(readDelayTimeouts)
 	// No source sends anything from the start of a term until its first commit.

@@ -446,7 +446,7 @@ func (c *testCluster) sendProbes(node *testNode) {
 			probe.PendingSyncAge = node.core.clock - writes[0].startTime
 		}
 		if delay := c.route(&Message{Type: MessageHeartbeat, From: node.id, To: peer.id, Incarnation: probe.Incarnation}); delay >= 0 {
-			probe.RoundTrip = 2 * delay
+			probe.RoundTrip, probe.MinRoundTrip = 2*delay, 2*delay
 			c.packets = append(c.packets, testPacket{cmp.Or(node.addresses[peer.id], c.getNode(peer.id)), nil, probe, c.now + delay})
 		}
 	}
