@@ -28,6 +28,7 @@ type fault struct {
 	sendLimit, receiveLimit bool // a cap at half of the member's traffic
 	isDiskFull, isDead      bool
 	isCPUCongested          bool
+	stealDelay              time.Duration
 	// queueDelay is added to the age of the messages that the member sends.
 	queueDelay time.Duration
 	bufferFill float64
@@ -212,6 +213,7 @@ func (c *cluster) updatePolicy(m *simulatedMember) {
 	s.Clients.ConnectionCount, s.Clients.SampledCount, s.Clients.SlowShare, s.Clients.RoundTrip = 1000, 64, m.fault.slowClientShare, m.fault.clientDelay
 	s.Self.Report = health.Report{
 		Term: c.term, LeaderID: c.leaderID, Mode: uint8(previous.Mode), IsServing: previous.Mode <= ModeRedirectCalls, IsPromoted: true, HasCompleteHistory: true,
+		StealDelay: m.fault.stealDelay, AcceptsDeadlines: m.fault.stealDelay > 0,
 		IsDiskFull: m.fault.isDiskFull, BufferFill: m.fault.bufferFill, IsCPUCongested: m.fault.isCPUCongested, RequestsDrain: m.output.RequestsDrain,
 		Clients: health.ClientReport{IsKnown: true, ConnectionCount: s.Clients.ConnectionCount, StreamCount: s.Clients.WatchStreamCount, RoundTrip: s.Clients.RoundTrip},
 	}

@@ -22,3 +22,23 @@ func TestCommitDistanceHasTheLinksThatAWriteNeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestLagIsNoSymptomIfStealDelaysAllPeersAsMuch(t *testing.T) {
+	stolen := fault{stealDelay: 300 * time.Millisecond}
+	for name, test := range map[string]struct {
+		peer     fault
+		lag      time.Duration
+		expected Mode
+	}{
+		"shared steal":   {stolen, 150 * time.Millisecond, ModeServe},
+		"longer lag":     {stolen, 250 * time.Millisecond, ModeRedirectCalls},
+		"a healthy peer": {fault{}, 150 * time.Millisecond, ModeRedirectCalls},
+	} {
+		c := newCluster(t, 1, 3, 0, stolen, test.peer, stolen)
+		c.setFault(3, fault{stealDelay: stolen.stealDelay, lag: test.lag})
+		c.run(time.Second)
+		if actual := c.getDecision(3).Mode; actual != test.expected {
+			t.Errorf("%s: mode=%v, expected %v", name, actual, test.expected)
+		}
+	}
+}

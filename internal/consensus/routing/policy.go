@@ -218,7 +218,7 @@ func (p *Policy) updateSymptoms(s *Signals) {
 		p.quorumAt = s.Now
 	}
 	// A retransmission, or the growth of a window, takes a few round trips.
-	lag := s.Lag - peerFactor*s.Delays.BestRoundTrip
+	lag := s.Lag - peerFactor*s.Delays.BestRoundTrip - s.getStealTolerance()
 	if p.slow.hasJustResumed(s.Now) && lag < maxResumptionLag { // The member has had no time to catch up.
 		lag = 0
 	}
@@ -300,7 +300,7 @@ func (p *Policy) selectMode(s *Signals) (Mode, string) {
 }
 
 func (p *Policy) isQuorumSilent(s *Signals) bool {
-	return s.IsCommitPathStalled && s.QuorumInactivity > MaxQuorumInactivity && !p.slow.hasJustResumed(s.Now)
+	return s.IsCommitPathStalled && s.QuorumInactivity > MaxQuorumInactivity+s.getStealTolerance() && !p.slow.hasJustResumed(s.Now)
 }
 
 // updateDrain drains a slow member whose redirects would be slow too. It readmits clients

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"time"
 
 	"steadykv.example/steadykv/internal/consensus/health"
@@ -61,6 +62,23 @@ func (s *Signals) countPeers(isCounted func(*health.MemberStatus) bool) (count i
 		}
 	}
 	return count
+}
+
+// minToleratedSteal is above the health.Report.StealDelay of a busy machine.
+const minToleratedSteal = 100 * time.Millisecond
+
+// getStealTolerance returns the lag or silence that is no symptom, because CPU steal would delay a call as much on every other voter.
+func (s *Signals) getStealTolerance() time.Duration {
+	var lowest time.Duration
+	for i := range s.Peers {
+		if peer := &s.Peers[i]; peer.IsReachable && !peer.IsLearner {
+			if peer.Report.StealDelay < minToleratedSteal {
+				return 0
+			}
+			lowest = min(cmp.Or(lowest, peer.Report.StealDelay), peer.Report.StealDelay)
+		}
+	}
+	return lowest / 2
 }
 
 // isFasterVoter reports whether peer is a voter whose round trip to a quorum is clearly below this member's.
