@@ -27,7 +27,7 @@ func (r *Replica) updateHealth() {
 		r.core.AnnounceStop()
 	}
 	leader, _ := r.monitor.GetPeer(r.now, r.status.Leader)
-	r.core.SetLeaderCongested(leader.Report.IsCPUCongested || r.isLeader() && r.environment.IsCPUCongested || r.expectsLargeCopy())
+	r.core.SetLeaderCongested(leader.Report.IsCPUCongested || r.isLeader() && r.environment.IsCPUCongested || r.serving.expectsLargeCopy())
 	if handoff := r.serving.output.Handoff; len(handoff.Successors) > 0 {
 		r.monitor.SetLastHandoff(handoff.Record)
 		r.startHandoff(handoff.Successors, cmp.Or(handoff.Cause, handoff.Reason.String()))

@@ -39,7 +39,7 @@ func (p *proposals) hasLargeBatch() bool {
 }
 
 // expectsLargeCopy follows collectSignals.
-func (r *Replica) expectsLargeCopy() bool {
+func (s *serving) expectsLargeCopy() bool {
 	hasProposal := func(member health.MemberStatus) bool { return member.IsReachable && member.Report.HasLargeProposal }
-	return r.serving.signals.Self.Report.HasLargeProposal || slices.ContainsFunc(r.serving.signals.Peers, hasProposal)
+	return s.signals.Self.Report.HasLargeProposal || slices.ContainsFunc(s.signals.Peers, hasProposal)
 }
