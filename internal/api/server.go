@@ -94,6 +94,7 @@ type Server struct {
 	httpCallServer *grpcserver.Server
 	httpServers    []*http.Server
 
+	stopMoveRate   float64
 	stopSupervisor context.CancelFunc
 	supervisor     sync.WaitGroup
 }
