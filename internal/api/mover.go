@@ -187,35 +187,21 @@ func computeStopMoveRate(ctx context.Context, connectionCount int) float64 {
 
 // drainAllConnections drains the gRPC connections and ends their streams. The clients that cannot move are served until the others have.
 func (s *Server) drainAllConnections(ctx context.Context) {
-	s.endStreamsDuring(func() {
-		s.drainMovableConnections(ctx, 0)
-		// The others cannot reconnect before the restart, so the first of them should not wait long for the last.
-		s.frontend.DrainAll(ctx, max(routing.ClusterMoveRate, computeStopMoveRate(ctx, s.frontend.CountConnections())))
-	})
-}
-
-// drainMovableConnections keeps the pace of an earlier call, and allows for laterCount connections that will become movable.
-func (s *Server) drainMovableConnections(ctx context.Context, laterCount int) {
-	movable := s.frontend.ListMovableConnections()
-	s.stopMoveRate = max(s.stopMoveRate, computeStopMoveRate(ctx, len(movable)+laterCount))
-	s.frontend.DrainForStop(ctx, movable, s.stopMoveRate)
-}
-
-// endStreamsDuring ends the streams of drained connections until drain returns.
-func (s *Server) endStreamsDuring(drain func()) {
-	drained := make(chan struct{})
+	movable, drained := s.frontend.ListMovableConnections(), make(chan struct{})
 	go func() {
 		defer close(drained)
-		drain()
+		s.frontend.DrainForStop(ctx, movable, computeStopMoveRate(ctx, len(movable)))
+		// The others cannot reconnect before the restart, so the first of them should not wait long for the last.
+		s.frontend.DrainAll(ctx, max(routing.ClusterMoveRate, computeStopMoveRate(ctx, s.frontend.CountConnections())))
 	}()
-	for isDrained := false; !isDrained; {
+	for {
 		select {
 		case <-drained:
-			isDrained = true
+			return
 		case <-time.After(frontend.SampleInterval):
-		}
-		for _, c := range s.streams.list(func(c *call) bool { return c.connection != nil && c.connection.IsDraining() }) {
-			c.endForShutdown()
+			for _, c := range s.streams.list(func(c *call) bool { return c.connection != nil && c.connection.IsDraining() }) {
+				c.endForShutdown()
+			}
 		}
 	}
 }

@@ -52,10 +52,6 @@ func (s *Server) DelayStop() {
 		return
 	}
 	s.logger.Info("delaying the stop until clients can reach another member", "pending_connections", pendingCount, "balancer_delay", balancerDelay.String())
-	if balancerDelay == 0 && pendingCount <= s.frontend.CountConnections()-len(s.frontend.ListMovableConnections()) {
-		// No client that can move is awaited.
-		s.endStreamsDuring(func() { s.drainMovableConnections(ctx, pendingCount) })
-	}
 	for mustWait() && wait.Sleep(ctx, reconnectionPollInterval) == nil {
 		pendingCount = s.countPendingReconnections(ctx)
 	}

@@ -94,7 +94,6 @@ type Server struct {
 	httpCallServer *grpcserver.Server
 	httpServers    []*http.Server
 
-	stopMoveRate   float64
 	stopSupervisor context.CancelFunc
 	supervisor     sync.WaitGroup
 }
