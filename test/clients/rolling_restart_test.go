@@ -56,7 +56,9 @@ func TestRollingRestartLeavesAClientAConnection(t *testing.T) {
 func TestReadinessAwaitsClientsAfterALongOutage(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	first, second := cluster.Members[0], cluster.Members[1]
+	// A ready member has certainly heard the leader.
+	second := cluster.WaitForLeader()
+	first := cluster.ListOthers(second)[0]
 	var isInBackoff atomic.Bool
 	connection := connectToBoth(t, first, second, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		if isInBackoff.Load() {

@@ -1,9 +1,8 @@
 package upgrade_test
 
 import (
-	"net/http"
-	"strings"
 	"testing"
+	"time"
 
 	"steadykv.example/steadykv/test/harness"
 )
@@ -11,19 +10,18 @@ import (
 // A member of release 0.5.0 does not delay its stop for the clients of a restarted peer.
 func TestUpgradedMemberAwaitsTheReturnOfAFleet(t *testing.T) {
 	t.Parallel()
+	const clientCount, arrivalGap = 80, 2 * time.Second
 	u := startRelease(t, harness.LatestRelease, harness.Options{MemberCount: 3})
-	upgraded := u.Members[0]
-	for range 80 {
-		u.NewClient(u.Members[:2]...).ActiveConnection().Connect()
+	leader := u.WaitForLeader()
+	for range clientCount {
+		_, err := u.NewClient(leader).Get(harness.NewContext(t), "key")
+		harness.RequireNoError(t, err)
 	}
+	upgraded := u.ListOthers(leader)[0]
 	u.stopForBinary(upgraded, u.current)
-	harness.RequireNoError(t, upgraded.Start())
-	harness.WaitUntil(t, "the readiness probe names the clients", func() bool {
-		_, err := upgraded.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
-		if err == nil {
-			t.Fatal("the member is ready without waiting for its clients")
-		}
-		return strings.Contains(err.Error(), "clients are still reconnecting")
-	})
-	u.WaitForMembers(upgraded)
+	startTime := time.Now()
+	u.StartMembers(upgraded)
+	if elapsed := time.Since(startTime); elapsed < arrivalGap {
+		t.Errorf("the member was ready after %v, expected at least %v without new connections", elapsed, arrivalGap)
+	}
 }
