@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -112,6 +113,9 @@ func (s *Server) CheckClientsReturned(ctx context.Context) error {
 	r := &s.clientReturn
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if decision, _ := s.member.GetDecision(); decision.IsDrained {
+		return nil // It keeps its clients away, and another check fails.
+	}
 	if r.startTime.IsZero() {
 		if s.reader.GetView().Leader == 0 || s.reader.CheckHistory() != nil {
 			return nil // Other checks fail, and the peers may not be heard yet.
@@ -125,9 +129,7 @@ func (s *Server) CheckClientsReturned(ctx context.Context) error {
 	if count := s.frontend.CountConnections(); count > r.highestCount {
 		r.highestCount, r.arrivalTime = count, r.checkTime
 	}
-	decision, _ := s.member.GetDecision()
 	switch delay := r.checkTime.Sub(r.startTime); {
-	case decision.IsDrained: // It keeps its clients away.
 	case strandedCount > 0 && delay < maxReadinessDelay:
 		r.err = fmt.Errorf("%d clients of other members have not reconnected to this one; stop no other member yet", strandedCount)
 	case hasUnansweredFleet && time.Since(r.arrivalTime) < arrivalGap && delay < maxStopDelay:
@@ -137,26 +139,26 @@ func (s *Server) CheckClientsReturned(ctx context.Context) error {
 }
 
 // askForStrandedClients sends a reconnectionRequest to each serving peer that has clients.
-// hasUnansweredFleet means that one with minFleetConnections gave no valid response.
+// hasUnansweredFleet means that a peer has minFleetConnections, and that some member may be unable to respond.
 func (s *Server) askForStrandedClients(ctx context.Context) (strandedCount int, hasUnansweredFleet bool) {
-	connectionCounts := make(map[uint64]int)
-	for _, known := range s.admin.Status().Members {
+	status, connectionCounts, hasFleet := s.admin.Status(), make(map[uint64]int), false
+	for _, known := range status.Members {
 		connectionCounts[known.ID] = known.Health.Report.Clients.ConnectionCount
+		hasFleet = hasFleet || known.ID != status.ID && connectionCounts[known.ID] >= minFleetConnections
 	}
 	ids := slices.DeleteFunc(s.member.ListServingPeers(), func(id uint64) bool { return connectionCounts[id] == 0 })
-	request := binary.LittleEndian.AppendUint64([]byte{reconnectionRequest}, s.reader.GetView().ID)
-	var total atomic.Int64
-	var isUnanswered atomic.Bool
+	request := binary.LittleEndian.AppendUint64([]byte{reconnectionRequest}, status.ID)
+	var total, answerCount atomic.Int64
 	visitMembers(ctx, ids, func(ctx context.Context, id uint64) bool {
 		// That peer may be the next to stop, before the periodic fetch.
 		_ = s.fetchConnectionCounts(ctx, id)
 		response, err := s.sendCountsRequest(ctx, id, request)
 		if err == nil {
 			total.Add(int64(wire.NewReader(response).Uint32()))
-		} else if connectionCounts[id] >= minFleetConnections {
-			isUnanswered.Store(true)
+			answerCount.Add(1)
 		}
 		return false
 	})
-	return int(total.Load()), isUnanswered.Load()
+	// A member of an earlier release may not have been heard yet, or may not serve at this moment.
+	return int(total.Load()), hasFleet && (int(answerCount.Load()) < len(ids) || status.ClusterVersion < version.Cluster5)
 }

@@ -12,7 +12,10 @@ func TestUpgradedMemberAwaitsTheReturnOfAFleet(t *testing.T) {
 	t.Parallel()
 	const clientCount, arrivalGap = 80, 2 * time.Second
 	u := startRelease(t, harness.LatestRelease, harness.Options{MemberCount: 3})
-	leader := u.WaitForLeader()
+	// The only member with clients is upgraded already, so it responds.
+	leader := u.Members[0]
+	u.restartWithBinary(leader, u.current)
+	u.MoveLeader(leader)
 	for range clientCount {
 		_, err := u.NewClient(leader).Get(harness.NewContext(t), "key")
 		harness.RequireNoError(t, err)
