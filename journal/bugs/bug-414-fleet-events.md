@@ -25,4 +25,7 @@ Not tried: an endpoint check of keepalive streams while the member is healthy.
 
 **All agents connecting at once** still fails calls on one machine, whose CPUs the generator saturates. Handshakes are faster, and the streams are even; see [the measurements](../fleet-reconnection.md).
 
-**Test.** `TestDrainHoldsNoClientWithOneEndpoint` is an expected failure.
+**The rolling restart** is fixed as [bug 1287](bug-1287-rolling-restart.md).
+
+**Test.** `TestDrainHoldsNoClientWithOneEndpoint` is an expected failure. Its two clients show the server the same connections and calls as the single client of
+`TestDrainHoldsOnlyTheClientsThatItSentAway`, which must be held. No rule can pass both, so a fix needs an active check, and a test whose clients have a stream.
