@@ -18,9 +18,10 @@ type connection struct {
 	watchTurn sync.Mutex
 	// streamWindow and loginWindow belong to redirectIfBlocked and rejectDeferredWatch.
 	streamWindow, loginWindow frontend.RetryWindow
-	// outageClient belongs to getHold. leaseTTL is that of the last renewal, in seconds, or 0.
+	// outageClient belongs to getHold.
 	outageClient atomic.Pointer[outageClient]
-	leaseTTL     atomic.Int64
+	// hasLongLease and hasShortLease are set by recordLeaseTTL.
+	hasLongLease, hasShortLease atomic.Bool
 	// leftGroup is the clientGroup in whose hold a trial of this connection has left, or nil.
 	leftGroup atomic.Pointer[clientGroup]
 	// rejectedWatches belongs to delayReturningWatch.

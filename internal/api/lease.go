@@ -258,7 +258,7 @@ func (k *keepAliveSession) sendResponses(responses []renewal) error {
 	for _, reply := range responses {
 		if conn := k.call.connection; conn != nil && reply.ttl > 0 {
 			conn.RecordRenewal(reply.ttl)
-			conn.leaseTTL.Store(reply.ttl)
+			recordLeaseTTL(k.call, reply.ttl)
 		}
 		response.ID, response.TTL = reply.id, reply.ttl
 		if err := k.call.SendMsg(response); err != nil {

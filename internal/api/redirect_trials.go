@@ -31,8 +31,10 @@ const (
 	sampledWindow    = 8
 	// holdDelay lets the peers finish their own trials.
 	holdDelay = 50 * time.Millisecond
-	// A hold ends once minLeftCount of the last 8 trials have left.
-	minLeftCount = 3
+	// A hold ends once minLeftCount of the last 8 trials have left. A small group has few, so it also
+	// ends if none has returned for maxUnconfirmedDuration, or for half of that if the last one has left.
+	minLeftCount           = 3
+	maxUnconfirmedDuration = 3 * time.Second
 	// For unsampledPeriod, any request can be a trial, one per unsampledInterval after the first trialWindow.
 	unsampledPeriod   = time.Second
 	unsampledInterval = 5 * time.Millisecond
@@ -73,9 +75,11 @@ type clientGroup struct {
 	mutex sync.Mutex
 	// trials is in order of startTime.
 	trials []trial
-	// firstTime is the start of the first trial, and unsampledCount the number of trials outside the sample.
+	// firstTime is the start of the first trial since the last hold, and unsampledCount the number of those outside the sample.
 	firstTime      time.Time
 	unsampledCount int
+	// returnTime is when a trial last returned.
+	returnTime time.Time
 	// returnDelay is the decaying maximum of the times until a trial's retry, which grow on a busy client.
 	returnDelay time.Duration
 	// leftBits has a bit for each of the last trials of this hold, which is set if it has left.
@@ -112,6 +116,9 @@ func (g *clientGroup) recordAttempt(key trialKey, arrived attempt, isInSample, m
 		return needsRedirect
 	}
 	current.returnCount, current.last, g.returnDelay = current.returnCount+1, arrived, max(delay, g.returnDelay*7/8)
+	if current.hasReturned() {
+		g.returnTime = arrived.time
+	}
 	if current.hasReturned() && g.holdTime.Load() == nil && (g.hasWindowReturned(index) || isInSample && g.hasSampleReturned()) {
 		holdTime := arrived.time.Add(holdDelay)
 		g.holdTime.Store(&holdTime)
@@ -171,7 +178,7 @@ func (g *clientGroup) hasSampleReturned() bool {
 	return returnedCount == sampledWindow
 }
 
-// expireTrials ends the hold if trials have left.
+// expireTrials ends the hold unless trials keep returning.
 func (g *clientGroup) expireTrials(now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -186,7 +193,9 @@ func (g *clientGroup) expireTrials(now time.Time) {
 			expired.key.connection.leftGroup.Store(g) // This client may have an endpoint that its group lacks.
 		}
 	}
-	if bits.OnesCount8(g.leftBits) >= minLeftCount {
+	isUnconfirmed := now.Sub(g.returnTime) >= maxUnconfirmedDuration>>(g.leftBits&1)
+	if g.holdTime.Load() != nil && (isUnconfirmed || bits.OnesCount8(g.leftBits) >= minLeftCount) {
 		g.holdTime.Store(nil)
+		g.firstTime, g.unsampledCount = time.Time{}, 0
 	}
 }

@@ -101,6 +101,7 @@ func TestHoldEndsWhenTrialsLeave(t *testing.T) {
 			t.Fatalf("the hold ended before minLeftCount=%d trials had left", minLeftCount)
 		}
 		conn := new(connection)
+		c.sendRequest(new(connection), true, 2)
 		c.sendRequest(conn, true, 1)
 		c.now = c.now.Add(time.Second)
 		if c.group.expireTrials(c.now); conn.leftGroup.Load() != &c.group {
@@ -109,6 +110,29 @@ func TestHoldEndsWhenTrialsLeave(t *testing.T) {
 	}
 	if c.isHeld() {
 		t.Error("the hold continues, although its trials leave")
+	}
+}
+
+// Bug 1911.
+func TestHoldEndsWithoutTrials(t *testing.T) {
+	for leftCount, expected := range []time.Duration{maxUnconfirmedDuration, maxUnconfirmedDuration / 2} {
+		c := startHold(t)
+		for range leftCount {
+			c.sendRequest(new(connection), true, 1)
+		}
+		startTime := c.now
+		for c.isHeld() && c.now.Sub(startTime) < time.Minute {
+			c.sendRequest(new(connection), false, 1)
+		}
+		if duration := c.now.Sub(startTime); (duration - expected).Abs() > 100*time.Millisecond {
+			t.Errorf("leftCount=%d: the hold lasted for %v, expected %v", leftCount, duration, expected)
+		}
+		for range trialWindow {
+			c.sendRequest(new(connection), false, 2)
+		}
+		if !c.isHeld() {
+			t.Errorf("leftCount=%d: no second hold, although all new trials have returned", leftCount)
+		}
 	}
 }
 
@@ -190,5 +214,22 @@ func TestRedirectedBacklogIsPaced(t *testing.T) {
 	resumed.leaveBacklog(apierror.ErrRedirect)
 	if duration := (<-ended).Sub(startTime); duration < redirectedTurnDuration {
 		t.Errorf("the turn of a redirected call ended after %v, expected at least %v", duration, redirectedTurnDuration)
+	}
+}
+
+// Bug 1911.
+func TestRenewalThatMayBeOfAShortLeaseIsNotHeld(t *testing.T) {
+	server := &Server{routes: new(routeMonitor)}
+	newStream := func() *call { return &call{server: server, connection: new(connection)} }
+	long, short, unknown := newStream(), newStream(), newStream()
+	recordLeaseTTL(long, minHeldTTL)
+	if hold := getRenewalHold(unknown); hold != maxRedirectDelay {
+		t.Errorf("hold=%v for an unknown TTL beside long ones, expected %v", hold, maxRedirectDelay)
+	}
+	recordLeaseTTL(short, minHeldTTL-1)
+	recordLeaseTTL(short, minHeldTTL)
+	holds := [...]time.Duration{getRenewalHold(long), getRenewalHold(short), getRenewalHold(unknown)}
+	if expected := [...]time.Duration{maxHoldDuration, 0, 0}; holds != expected {
+		t.Errorf("holds=%v for a long, a short and an unknown TTL, expected %v", holds, expected)
 	}
 }

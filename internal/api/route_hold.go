@@ -18,6 +18,8 @@ const (
 	// maxHoldDuration bounds the hold of a call or a renewal, and replaces leaderlessStreamTimeout.
 	// etcd ends the streams that require a leader 3 to 5 s after the loss of the quorum.
 	maxHoldDuration = 4 * time.Second
+	// minHeldTTL, in seconds, is the shortest TTL whose renewals are held.
+	minHeldTTL = 20
 	// A held call is redirected once, retryReserve before its deadline.
 	retryReserve = time.Second
 	// maxWatchHold replaces maxWatchWait for a watch stream that is no trial.
@@ -57,7 +59,7 @@ func getHold(c *call, state *routeState) callHold {
 		}
 		conn.outageClient.Store(client)
 	}
-	if conn.IsDraining() || conn.IsProbed() || conn.leftGroup.Load() == client.group {
+	if conn.IsDraining() || conn.IsProbed() || conn.leftGroup.Load() == client.group || isRenewal(c) && getRenewalHold(c) == 0 {
 		return callHold{}
 	}
 	return callHold{*client, c}
@@ -78,7 +80,8 @@ func (h callHold) recordAttempt() (needsRedirect bool) {
 		return false
 	}
 	arrived, requestHash := c.describeAttempt()
-	isInSample := h.isTrialStream() || !c.isWatch() && isSampled(requestHash)
+	// All clients may send the same request.
+	isInSample := h.isTrialStream() || !c.isWatch() && isSampled(requestHash+uint64(h.hash))
 	isActive := h.group.isHeld(arrived.time)
 	mayStart := (arrived.timeout == 0 || arrived.timeout >= retryReserve/2) && (isActive || c.canRedirect(arrived.time))
 	return h.group.recordAttempt(trialKey{c.connection, requestHash}, arrived, isInSample, mayStart) && isActive
@@ -87,7 +90,7 @@ func (h callHold) recordAttempt() (needsRedirect bool) {
 // delaysNoLeader reports whether the call waits although it requires a leader. clientv3 requires
 // one for every keepalive stream and its login, and would repeat them twice a second.
 func (h callHold) delaysNoLeader() bool {
-	return h.isActive() && (h.call.isStreamLogin() || h.call.method.stream.ClientStreams && !h.call.isWatch())
+	return h.isActive() && isRenewal(h.call)
 }
 
 // keepsOpenWatch reports whether a watch stream that was open before the outage stays.
@@ -110,9 +113,8 @@ func (h callHold) getTimeout(startTime time.Time) time.Duration {
 	if c.isWatch() {
 		return h.getWatchTimeout()
 	}
-	// A renewal is sent with two thirds of the TTL left.
-	if ttl := c.connection.leaseTTL.Load(); ttl > 0 && (c.method.stream.ClientStreams || c.isStreamLogin()) {
-		return min(time.Duration(ttl)*time.Second/3, maxHoldDuration)
+	if isRenewal(c) {
+		return getRenewalHold(c)
 	}
 	deadline, hasDeadline := c.ctx.Deadline()
 	if !hasDeadline {
@@ -122,6 +124,32 @@ func (h callHold) getTimeout(startTime time.Time) time.Duration {
 		return min(timeout, maxHoldDuration)
 	}
 	return 0
+}
+
+// isRenewal reports whether c is a keepalive stream, or may be its login.
+func isRenewal(c *call) bool {
+	return c.isStreamLogin() || c.method.stream.ClientStreams && !c.isWatch()
+}
+
+// recordLeaseTTL takes the TTL of a renewal on c's connection, in seconds.
+func recordLeaseTTL(c *call, ttl int64) {
+	if ttl >= minHeldTTL {
+		c.connection.hasLongLease.Store(true)
+		return
+	}
+	c.connection.hasShortLease.Store(true)
+	c.server.routes.hasShortLease.Store(true)
+}
+
+// getRenewalHold returns 0 if c may renew a short lease, which has no time to lose once another member serves again.
+func getRenewalHold(c *call) time.Duration {
+	switch conn := c.connection; {
+	case conn.hasLongLease.Load() && !conn.hasShortLease.Load():
+		return maxHoldDuration
+	case c.server.routes.hasShortLease.Load():
+		return 0
+	}
+	return maxRedirectDelay
 }
 
 // expectRetry precedes the end of a held call or watch stream.
@@ -158,7 +186,7 @@ func (h callHold) endHold() error {
 		return errStreamMoved
 	}
 	// A login can return each keepalive stream to this member, which only a GOAWAY prevents.
-	if serving.GetToken(c.ctx) != "" && time.Since(h.outage.startTime) > 2*maxHoldDuration {
+	if serving.GetToken(c.ctx) != "" && time.Since(h.outage.startTime) > 2*getRenewalHold(c) {
 		c.reconnectIfStalled()
 	}
 	if c.server.isLeaderless.Load() && serving.RequiresLeader(c.ctx) {

@@ -64,6 +64,8 @@ type routeMonitor struct {
 	wasBlocked  bool
 	// outages belongs to run too.
 	outages outageDetector
+	// hasShortLease is set with that of any connection.
+	hasShortLease atomic.Bool
 	// hasServed means that the member's state was current at some time since its start.
 	hasServed atomic.Bool
 	// stopping is canceled by beginStop, when the member drains for its shutdown.
