@@ -62,6 +62,7 @@ func (g *Gate) recordUnqueuedCall(source *Source, now time.Time) {
 // clients wait too at times, as after a pause, but not in the heavy part of a long queue.
 func (g *Gate) detectFlood(added *waiter, now time.Time) {
 	if 2*g.waitingCount.Load() >= g.overflowCount.Load() && !added.leaf.isLight() {
+		added.isFlood = true
 		added.call.Source.floodedAt.Store(int64(now.Sub(g.startTime)))
 	} else if added.leaf.isDisplaced() {
 		// Each rejection renews the suspicion, and the rejections themselves can keep a call from being usual.

@@ -18,8 +18,8 @@ const (
 	// maxBurstDelay replaces maxQueueDelay until the queue overflows, or is expected to. A burst ends by itself, and
 	// the window needs seconds to follow a restart or a fault of all members. It is etcd's request timeout.
 	maxBurstDelay = 7 * time.Second
-	// lastingQueueDelay and one latency replace it once calls have been rejected for that long. A
-	// longer queue would serve no more of them, and the calls after the overload would wait behind it.
+	// lastingQueueDelay and one latency replace it for the calls of a flood, once calls have been rejected for that long.
+	// A longer queue would serve no more of them, and the calls after the overload would wait behind it.
 	lastingQueueDelay = 500 * time.Millisecond
 	// maxWaitingCalls bounds the queue. Beyond it the oldest call is rejected.
 	maxWaitingCalls = 1 << 15
@@ -130,6 +130,8 @@ type arrival struct {
 	arrivalElement *list.Element
 	activeTime     time.Duration
 	servedCount    int64
+	// isFlood is set for a call that joined the heavy part of a long queue.
+	isFlood bool
 }
 
 // NewGate returns an idle Gate.
@@ -241,7 +243,7 @@ func (g *Gate) admitOrQueue(call *Call, flow *Flow, now time.Time) *waiter {
 		return nil
 	}
 	added := newWaiter(call.Cost)
-	added.arrival = arrival{call, g.arrivals.PushBack(added), g.activeTime, g.servedCount}
+	added.arrival = arrival{call, g.arrivals.PushBack(added), g.activeTime, g.servedCount, false}
 	g.history.setShares(flow)
 	g.queue.add(flow, added)
 	g.countWaiting(call.Source, 1)
@@ -365,19 +367,31 @@ func (g *Gate) sweep() {
 	g.sweptAt = now
 	g.selectTarget()
 	g.peakSourceCount.Store(max(g.waitingSourceCount.Load(), g.peakSourceCount.Load()*31/32))
-	maxWait := g.selectQueueDelayLimit(now)
-	for g.arrivals.Len() > 0 {
-		oldest := g.arrivals.Front().Value.(*waiter)
+	maxDelay := maxBurstDelay
+	if g.isRecent(g.rejectedAt.Load(), now) || g.expectsOverflow() {
+		maxDelay = maxQueueDelay
+	}
+	maxWait := g.getQueueDelayLimit(maxDelay)
+	maxFloodWait := maxWait
+	if g.measureRejectionSeries(now) >= maxQueueDelay {
+		maxFloodWait = lastingQueueDelay + max(g.window.target, g.window.latency)
+	}
+	for element := g.arrivals.Front(); element != nil; {
+		oldest := element.Value.(*waiter)
+		element = element.Next()
 		waitDuration := g.activeTime - oldest.activeTime
 		if waitDuration >= minContendedWait {
 			g.contendedAt = now
 		}
-		if waitDuration <= maxWait {
+		if waitDuration <= maxFloodWait {
 			break
+		}
+		if waitDuration <= maxWait && !oldest.isFlood {
+			continue
 		}
 		// Expensive calls overflow a short queue, and a rejection before their requests saves the most.
 		g.overflowCount.Store(min(max((g.servedCount-oldest.servedCount)/2, minOverflowCalls), maxOverflowCalls))
-		g.rejectOldest(now)
+		g.reject(oldest, now)
 	}
 	g.admitWaiting(now)
 	g.isSweeping = g.arrivals.Len() > 0
@@ -395,7 +409,7 @@ func (g *Gate) selectTarget() {
 		return
 	}
 	g.window.minTarget = minDelayTarget
-	if 4*float64(g.usualCost) < g.history.total.getRate(g.history.clock)*duration.Seconds() {
+	if 8*float64(g.usualCost) < g.history.total.getRate(g.history.clock)*duration.Seconds() {
 		g.window.minTarget = backlogDelayTarget
 	}
 	g.usualCost, g.targetSetAt = 0, g.activeTime
@@ -410,16 +424,6 @@ func (g *Gate) expectsOverflow() bool {
 	oldest, newest := g.arrivals.Front().Value.(*waiter), g.arrivals.Back().Value.(*waiter)
 	return g.activeTime-newest.activeTime < minContendedWait &&
 		(g.activeTime-oldest.activeTime)*time.Duration(g.arrivals.Len()) > maxBurstDelay*time.Duration(g.servedCount-oldest.servedCount)
-}
-
-func (g *Gate) selectQueueDelayLimit(now time.Time) time.Duration {
-	switch {
-	case g.measureRejectionSeries(now) >= maxQueueDelay:
-		return lastingQueueDelay + max(g.window.target, g.window.latency)
-	case g.isRecent(g.rejectedAt.Load(), now) || g.expectsOverflow():
-		return g.getQueueDelayLimit(maxQueueDelay)
-	}
-	return g.getQueueDelayLimit(maxBurstDelay)
 }
 
 func (g *Gate) getQueueDelayLimit(maxDelay time.Duration) time.Duration {

@@ -62,3 +62,16 @@ func TestTargetRisesOnlyWhileTheUsualLoadWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstBesideALastingFloodWaitsLongerThanTheFlood(t *testing.T) {
+	runCluster(t, "burst", func(c *testCluster) {
+		c.offer(testLoad{prefix: "/flood/", cost: CallCost, costRate: 10 * testCapacity}, 6*time.Second)
+		time.Sleep(4 * time.Second)
+		// Half of the capacity serves it in 0.9 s.
+		result := c.offer(testLoad{prefix: "/a/", cost: CallCost, costRate: 9 * testCapacity}, 50*time.Millisecond)
+		c.calls.Wait()
+		if result.rejectedCount > 0 || result.getP99() < 700*time.Millisecond {
+			c.t.Errorf("rejectedCount=%d and p99=%v, expected 0 and over 700ms", result.rejectedCount, result.getP99())
+		}
+	})
+}
