@@ -24,7 +24,7 @@
 - **Cost.** A member that was moved without `member update` waits. If most voters move at once, they need `--force-new-cluster`. A member without a matching listener or marker spends one handshake with itself at a start.
 - **Limits.** A copy that runs 0.5.0 still joins, until cluster version 5 keeps that release out. A copy at which a listed URL does arrive, as through its own `/etc/hosts`, is at that URL.
   A directory that is started at its former URL while no peer answers knows no later membership: it exits only once its log has the update. A single voter's copy on the original's machine shares its marker ([bug 1440](bug-1440-copy-shares-marker.md)).
-- **The copy that reaches itself** is open, and `faults.TestCopyThatReachesItselfAtTheListedURLGetsNoSession` is the expected failure. While the original is down, no fix exists: the copy has the files and messages of a member
-  whose volume has moved to a new machine that its peers cannot dial, and that one must join. While the original runs, one is **left to try**. A peer's description could say when it last heard each member.
+- **The copy that reaches itself** is open, and `faults.TestCopyThatReachesItselfAtTheListedURLGetsNoSession` is the expected failure. While the original is down, no fix exists if a moved member must join without an operator's confirmation: the copy has the files and messages of a member
+  whose volume has moved to a new machine that its peers cannot dial, and that one joins today. A required confirmation is **left to try**, and would cost such a move an outage of that member. While the original runs, one is **left to try**. A peer's description could say when it last heard each member.
   A process that has sent nothing since before that time is a copy, and could record a conflict. It was not built. A paused peer reads old packets late, so the evidence must persist for seconds, which delays starts after a reboot.
   It would also stop the intended successor of a machine that still runs.

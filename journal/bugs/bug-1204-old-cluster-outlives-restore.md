@@ -10,10 +10,12 @@
 - **Tests.** `backup.TestRestoreStopsClusterWhoseMembershipChangedAfterBackup` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`. The model and the simulator have no formation.
 - **Cost.** One small file, written when a peer URL changes, which earlier releases ignore.
 - **Limit.** The new rule compares two machines' clocks, and needs old members that ran this release before the restore. Otherwise only the IDs count.
-- **Second fix.** Old members that were paused, or that served again before they reached the restore, kept serving. A serving member now also stops if no member of its cluster has served without a gap of 2 s
-  since the restored member joined. Each side measures its own duration, as in `YieldsTo`. Only a cluster that has served through the restore renews its listings.
+- **Second fix.** Old members that were paused, or that served again before they reached the restore, kept serving. A serving member now also stops unless its cluster served when the restored one formed.
+  Only a cluster that did renews its listings. The first version had [bug 1890](bug-1890-late-founder-hides-outage.md) and [bug 1893](bug-1893-drill-after-earlier-pause.md).
   The test is `backup.TestRestoreAtURLThatItsBackupLacksStopsPausedCluster`.
-- **Its cost.** A drill at a URL that production lists stops production if that has such an outage before a member that answers has met the drill. A restart had that effect already, and so has a URL that is in the backup.
-  The resumed members can acknowledge writes until their first survey, which runs once a second.
-- **Open, and a limit.** A cluster that serves through the restore while it is cut off keeps serving. Production beside a drill from which it was cut off has the same files, clocks and messages, and so has the drill.
-  A rule that stops the first stops the second, which was [bug 1550](bug-1550-drill-at-url-that-backup-lacks.md). `backup.TestRestoreAtURLThatItsBackupLacksStopsClusterThatWasCutOff` is the expected failure.
+- **Its cost.** Bug 1893 has the drills that stop production. The resumed members can acknowledge writes until their first survey, which runs once a second.
+- **Open.** A cluster that served when the restored one formed keeps serving. It need not be cut off: the member at the reused URL may start last. A pause of under 2 s counts as serving.
+  `backup.TestRestoreAtURLThatItsBackupLacksStopsClusterThatWasCutOff` and `TestRestoreAtURLThatItsBackupLacksStopsBrieflyPausedCluster` are the expected failures.
+- **The old side cannot fix it.** Production beside a drill has the same files, clocks and messages, so a rule that stops the first stops the second, which was [bug 1550](bug-1550-drill-at-url-that-backup-lacks.md).
+- **Left to try: stop the restored side,** as `YieldsTo` does for a single member. That argument does not cover it, as a model tester noted, and it was not built. Only the member at the reused URL gets a dial, so it would have to stop its peers.
+  A cluster that an operator gave up could then, by returning weeks later, stop the one that has all clients and writes. It needs a bound, such as a restored cluster that has acknowledged no write.

@@ -57,6 +57,8 @@ type Identity struct {
 	URLListings URLListings
 	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
 	ServingPredecessor ServingPredecessor
+	// EarlierServingPeriods has the ended periods that this process has measured or inherited. It is nil up to release 0.5.0.
+	EarlierServingPeriods ServingPeriods
 }
 
 // AppendIdentity appends the encoding of identity:

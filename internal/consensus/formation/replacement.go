@@ -26,7 +26,7 @@ import (
 //	served since before it     has one member                   the later
 //
 // A restore cannot find, and so cannot check, a cluster whose common peer URL its backup lacks. isRestoredAtListedURL
-// therefore stops only a member that starts while its cluster does not serve, and a cluster that has begun to serve after the restore.
+// therefore stops only a member that starts while its cluster does not serve, and a cluster that did not serve when the restored one formed.
 //
 // Invariants:
 //
@@ -99,6 +99,8 @@ type Survey struct {
 	// ConnectedIDs has the peers with which Own has a session. It is incomplete while IsStarting.
 	ConnectedIDs []uint64
 	IsStarting   bool
+	// Now is the time at which Own was described.
+	Now time.Time
 	// Reinstatement has an Epoch if the operator has overridden a stop. That holds unless the other cluster serves.
 	Reinstatement Succession
 }
@@ -114,9 +116,14 @@ func (s Survey) listMembers() []Identity {
 	return members
 }
 
-// hasOutageSince reports whether no member has served without a gap since restored joined its cluster. Otherwise that is a drill.
-func (s Survey) hasOutageSince(restored Identity) bool {
-	return !slices.ContainsFunc(s.listMembers(), func(member Identity) bool { return member.ServingDuration >= restored.SuccessionAge })
+// hasServedAtFormation reports whether a member is known to have served when restored's cluster formed, which is then a drill.
+func (s Survey) hasServedAtFormation(restored Identity) bool {
+	// The epoch is the same for a member that joined late. No cluster forms after a member has joined, even if its clock is ahead.
+	formedAt := min(restored.Succession.Epoch, NewSuccession(s.Now.Add(-restored.SuccessionAge)).Epoch)
+	return slices.ContainsFunc(s.listMembers(), func(member Identity) bool {
+		isInCurrentPeriod := member.ServingDuration > 0 && NewSuccession(s.Now.Add(-member.ServingDuration)).Epoch <= formedAt
+		return isInCurrentPeriod || member.EarlierServingPeriods.containsTime(formedAt)
+	})
 }
 
 // FindReplacement returns the description for which Own must stop, or nil.
@@ -136,7 +143,7 @@ func (s Survey) FindReplacement() *Identity {
 	}
 	for _, other := range s.Responses {
 		displaced := FindByPeerURLs(cluster.Position.Configuration, other.getPeerURLs())
-		mayStopByListing := s.IsStarting && !isServing || s.Own.IsServing && s.hasOutageSince(other)
+		mayStopByListing := s.IsStarting && !isServing || s.Own.IsServing && !s.hasServedAtFormation(other)
 		isReplacement := other.Replaces(cluster) || mayStopByListing && other.isRestoredAtListedURL(cluster)
 		if !isReplacement || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
 			continue
@@ -154,7 +161,7 @@ func (s Survey) FindReplacement() *Identity {
 // RenewListings returns listings, which are Own's, after it has served through the restores of the clusters of Responses. None of those then stops it by a listing.
 func (s Survey) RenewListings(listings URLListings) URLListings {
 	for _, other := range s.Responses {
-		if s.Own.IsServing && !s.hasOutageSince(other) && other.isRestoredAtListedURL(s.Own) {
+		if s.Own.IsServing && s.hasServedAtFormation(other) && other.isRestoredAtListedURL(s.Own) {
 			listings = listings.renew(other)
 		}
 	}

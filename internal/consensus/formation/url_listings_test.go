@@ -8,6 +8,7 @@ import (
 
 func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 	restoreTime := formationTime.Add(time.Hour)
+	now := restoreTime.Add(time.Minute)
 	for name, test := range map[string]struct {
 		ownOffset, peerOffset  time.Duration
 		isRestored, isReplaced bool
@@ -30,14 +31,14 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		later.URLListings = later.URLListings.Update(later.Position.Configuration, restoreTime)
 		later.IsServing = true
 		checkStop := func(state string, own, peer Identity, isStarting, expected bool) {
-			if isReplaced := (Survey{Own: own, Responses: []Identity{peer, later}, IsStarting: isStarting}).FindReplacement() != nil; isReplaced != expected {
+			if isReplaced := (Survey{Now: now, Own: own, Responses: []Identity{peer, later}, IsStarting: isStarting}).FindReplacement() != nil; isReplaced != expected {
 				t.Errorf("%s, %s: the earlier cluster stops: %t, expected %t", name, state, isReplaced, expected)
 			}
 		}
 		servingPeer, renewedPeer := peer, peer
 		servingPeer.IsServing, servingPeer.ServingDuration = true, time.Hour
-		renewedPeer.URLListings = Survey{Own: servingPeer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
-		peer.URLListings = Survey{Own: peer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
+		renewedPeer.URLListings = Survey{Now: now, Own: servingPeer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
+		peer.URLListings = Survey{Now: now, Own: peer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
 		checkStop("starting", own, peer, true, test.isReplaced)
 		checkStop("starting beside a serving peer", own, servingPeer, true, false)
 		checkStop("starting beside a peer that has served since", own, renewedPeer, true, false)
@@ -48,10 +49,19 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		checkStop("running and serving", servingOwn, peer, false, false)
 		checkStop("running and serving beside a serving peer", servingOwn, servingPeer, false, false)
 		servingOwn.ServingDuration, servingPeer.ServingDuration = later.SuccessionAge/2, later.SuccessionAge/2
-		servingOwn.URLListings = Survey{Own: servingOwn, Responses: []Identity{later}}.RenewListings(own.URLListings)
+		servingOwn.URLListings = Survey{Now: now, Own: servingOwn, Responses: []Identity{later}}.RenewListings(own.URLListings)
 		checkStop("serving after an outage", servingOwn, servingPeer, false, test.isReplaced)
 		checkStop("without a leader after an outage", own, servingPeer, false, false)
-		servingPeer.ServingDuration = time.Hour
+		epoch := later.Succession.Epoch
+		later.SuccessionAge = time.Second
+		checkStop("serving again before a late member joined", servingOwn, servingPeer, false, test.isReplaced)
+		later.SuccessionAge, later.Succession.Epoch = time.Minute, epoch+50_000
+		checkStop("serving after an outage, with the restored clock ahead", servingOwn, servingPeer, false, test.isReplaced)
+		later.Succession.Epoch, servingPeer.EarlierServingPeriods = epoch, ServingPeriods{{1, epoch - 1}, {epoch + 1, epoch + 2}}
+		checkStop("serving after an outage at the formation", servingOwn, servingPeer, false, test.isReplaced)
+		servingPeer.EarlierServingPeriods = ServingPeriods{{1, epoch}}
+		checkStop("serving after a later outage", servingOwn, servingPeer, false, false)
+		servingPeer.ServingDuration, servingPeer.EarlierServingPeriods = time.Hour, nil
 		checkStop("serving beside a peer without an outage", servingOwn, servingPeer, false, false)
 		if own.Replaces(later) || own.isRestoredAtListedURL(later) {
 			t.Errorf("%s: the earlier cluster replaces the later one", name)

@@ -144,6 +144,7 @@ func (m *Member) describeSelf() *formation.Identity {
 	lineage := m.lineage.current.Load()
 	identity.StopsIfReplaced, identity.Succession = true, lineage.Succession
 	identity.SuccessionAge, identity.ServingDuration = max(time.Since(lineage.AdoptedAt), 0), m.guard.serving.getDuration(time.Now())
+	identity.EarlierServingPeriods = m.guard.serving.listEarlierPeriods(time.Now())
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		current := n.replica.GetStatus()
 		status := current.Raft

@@ -125,7 +125,7 @@ func (n *node) checkReplacementAtStart() error {
 	record, _ := n.hostRecords.readMembershipRecord()
 	own, reinstatement := *n.member.describeSelf(), n.lineage.current.Load().Reinstatement
 	n.location.updateLocation(append(responses, own)...)
-	survey := formation.Survey{Own: own, Responses: responses, HostRecord: record.Identity, IsStarting: true}
+	survey := formation.Survey{Own: own, Responses: responses, HostRecord: record.Identity, IsStarting: true, Now: time.Now()}
 	if reinstatement.Epoch != 0 {
 		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))
 	}
@@ -153,7 +153,7 @@ func (n *node) detectReplacement(ctx context.Context) error {
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
 		survey.Responses, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
-		survey.Own = *n.member.describeSelf()
+		survey.Own, survey.Now = *n.member.describeSelf(), time.Now()
 		_, survey.ConnectedIDs = n.listUnconnectedPeers()
 		n.network.history.renewListings(survey)
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {

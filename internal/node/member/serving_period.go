@@ -13,10 +13,11 @@ import (
 // member waits as long for the response of a paused peer, so a cluster that it found paused never counts as having served.
 const maxServingGap = discoveryTimeout
 
-// servingPeriod measures formation.Identity.ServingDuration.
+// servingPeriod measures formation.Identity.ServingDuration and EarlierServingPeriods.
 type servingPeriod struct {
 	mutex      sync.Mutex
 	start, end time.Time
+	earlier    formation.ServingPeriods
 }
 
 // recordServing reports whether a new period has begun.
@@ -25,7 +26,7 @@ func (p *servingPeriod) recordServing(now time.Time) (isNew bool) {
 	defer p.mutex.Unlock()
 	isNew = now.Sub(p.end) > maxServingGap
 	if isNew {
-		p.start = now
+		p.earlier, p.start = p.listEarlierPeriodsLocked(now), now
 	}
 	p.end = now
 	return isNew
@@ -38,6 +39,25 @@ func (p *servingPeriod) extendStart(start time.Time) {
 	if start.Before(p.start) {
 		p.start = start
 	}
+}
+
+func (p *servingPeriod) addEarlierPeriods(periods formation.ServingPeriods) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.earlier = p.earlier.Merge(periods)
+}
+
+func (p *servingPeriod) listEarlierPeriods(now time.Time) formation.ServingPeriods {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.listEarlierPeriodsLocked(now)
+}
+
+func (p *servingPeriod) listEarlierPeriodsLocked(now time.Time) formation.ServingPeriods {
+	if p.end.IsZero() || now.Sub(p.end) <= maxServingGap {
+		return p.earlier
+	}
+	return p.earlier.Merge(formation.ServingPeriods{{Start: formation.NewSuccession(p.start).Epoch, End: formation.NewSuccession(p.end).Epoch}})
 }
 
 func (p *servingPeriod) getDuration(now time.Time) time.Duration {
@@ -70,6 +90,7 @@ func (n *node) inheritServingPeriod(ctx context.Context) {
 	n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(response formation.Identity) bool {
 		if response.ClusterID == n.identity.ClusterID {
 			n.guard.serving.extendStart(time.Now().Add(-response.ServingDuration))
+			n.guard.serving.addEarlierPeriods(response.EarlierServingPeriods)
 		}
 		return false
 	})

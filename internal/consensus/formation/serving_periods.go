@@ -1,0 +1,65 @@
+package formation
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
+
+// maxServingPeriods bounds ServingPeriods. Beyond it, the shortest outage counts as served, because a restore needs a long one.
+const maxServingPeriods = 32
+
+// ServingPeriod is an interval of Unix times in milliseconds in which a cluster served without an outage.
+type ServingPeriod struct{ Start, End uint64 }
+
+// ServingPeriods is disjoint, and in ascending order. The slice is not changed after its creation.
+type ServingPeriods []ServingPeriod
+
+// Merge returns the union of p and other.
+func (p ServingPeriods) Merge(other ServingPeriods) (merged ServingPeriods) {
+	periods := slices.Concat(p, other)
+	slices.SortFunc(periods, func(a, b ServingPeriod) int { return cmp.Compare(a.Start, b.Start) })
+	for _, period := range periods {
+		if last := len(merged) - 1; last >= 0 && period.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, period.End)
+		} else {
+			merged = append(merged, period)
+		}
+	}
+	for len(merged) > maxServingPeriods {
+		shortest := 1
+		for i := 2; i < len(merged); i++ {
+			if merged[i].Start-merged[i-1].End < merged[shortest].Start-merged[shortest-1].End {
+				shortest = i
+			}
+		}
+		merged[shortest-1].End = merged[shortest].End
+		merged = slices.Delete(merged, shortest, shortest+1)
+	}
+	return merged
+}
+
+func (p ServingPeriods) containsTime(millis uint64) bool {
+	return slices.ContainsFunc(p, func(period ServingPeriod) bool { return period.Start <= millis && millis <= period.End })
+}
+
+// appendServingPeriods appends:
+//
+//	count uvarint | periods
+//	period: start, end uint64
+func appendServingPeriods(destination []byte, periods ServingPeriods) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(periods)))
+	for _, period := range periods {
+		destination = appendUint64s(destination, period.Start, period.End)
+	}
+	return destination
+}
+
+func readServingPeriods(reader *wire.Reader) (periods ServingPeriods) {
+	for range reader.Count() {
+		periods = append(periods, ServingPeriod{Start: reader.Uint64(), End: reader.Uint64()})
+	}
+	return periods
+}
