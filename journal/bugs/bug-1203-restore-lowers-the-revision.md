@@ -10,12 +10,12 @@
   - While the revision is ahead, voters report their clock plus the next power of two above the lead. That orders jumps from one copy without any record, until half of that lead has passed.
   - Each member also keeps such a revision in its host record, and reports a clock beyond it. Terms still follow the real clock.
   - The manual's return to etcd bumps by 10^6, which is one second.
-- **What remains.** A restore lowers the revision if the lost history is still ahead of the clock, the backup is not, and no voter of the first election has a record of it: all have new machines, or only etcd or 0.4.0 served that history.
+- **What remains.** A restore lowers the revision if the lost history is still ahead of the clock, the backup is not, and no voter of the first election has a record of it: all have new machines, only etcd or 0.4.0 served that history, or the records are of other peer URLs and share no member ID with the backup.
   The lead is 17 minutes for a bump of 10^9, 12 hours for a recovery in version 3, and 12 days for 10^12. A jump can renew up to twice that. An operator's return to a replaced cluster also skips no revisions while that cluster's last jump is ahead.
   If no machine has a record, no rule helps: the restore has the same file, flags and clock as without the bump, so its revision would have to grow by that bump in the seconds that the steps take.
   A model reviewer found that this proves nothing for machines that have one. [Bug 1556](bug-1556-record-of-one-voter.md) has the fix for those. A record that only a minority has can be missed,
   because a majority that forms before that machine starts has the same inputs as one without it.
-- **Refusing the bump is no fix.** Two histories give `snapshot restore --bump-revision N` the same file, flags, clock and new machines. In the first, etcd has put the lost history N ahead, which no release of steadykv can prevent.
+- **Accepting the bump is a trade-off, not a proof that no fix exists.** A refusal would remove the leads that steadykv itself creates. Two histories give `snapshot restore --bump-revision N` the same file, flags, clock and new machines. In the first, etcd has put the lost history N ahead, which no release of steadykv can prevent.
   Only a revision beyond the clock is then right. In the second, the operator bumps out of habit, and that revision is what a later restore falls short of. A refusal turns the first into an outage of up to 12 days, or into a
   default restore with wrong answers at once. Accepting errs only after a further restore, on other machines, within the lead.
 - **The renewed lead (bug 1554) is a price.** Two jumps from one copy that no record separates must differ by the writes between them, so the target must rise with the clock while the copy's revision is still ahead.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
@@ -131,17 +132,85 @@ func TestRestoreBesideANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	}
 }
 
+func (h *revisionHistory) changePeerURL(member *harness.Member) {
+	spare, err := h.NewMember()
+	harness.RequireNoError(h.t, err)
+	member.PeerURL, h.Members = spare.PeerURL, h.Members[:1]
+	member.InitialCluster = localcluster.FormatInitialCluster(h.Members)
+}
+
+// Bugs 1556 and 1892.
 func TestRestoreAtANewPeerURLExceedsAHistoryAheadOfTheClock(t *testing.T) {
-	h := startRevisionHistory(t)
+	t.Parallel()
+	for name, bump := range map[string]string{"12 days": "1000000000000", "35 days": "3000000000000"} {
+		t.Run(name, func(t *testing.T) {
+			h := startRevisionHistory(t)
+			h.reboot()
+			path := saveSnapshot(t, h.Cluster)
+			h.restore(path, false, "--bump-revision="+bump, "--mark-compacted")
+			h.restart("restore at a new peer URL", func(member *harness.Member) {
+				h.changePeerURL(member)
+				restoreMembers(t, path, h.Members)
+			})
+		})
+	}
+}
+
+// Bug 1892.
+func TestRestoreByTheLatestReleaseAtANewPeerURLExceedsAHistoryAheadOfTheClock(t *testing.T) {
+	h := startRevisionHistory(t, "--max-cluster-version=4")
 	h.reboot()
 	path := saveSnapshot(t, h.Cluster)
 	h.restore(path, false, largeBumpFlags...)
-	h.restart("restore at a new peer URL", func(member *harness.Member) {
-		spare, err := h.NewMember()
-		harness.RequireNoError(t, err)
-		member.PeerURL, h.Members = spare.PeerURL, h.Members[:1]
-		restoreAsCluster(t, path, member)
+	h.restart("restore by the latest release at a new peer URL", func(member *harness.Member) {
+		h.changePeerURL(member)
+		harness.RequireNoError(t, member.Erase())
+		harness.RunCommand(t, exec.Command(harness.LatestRelease.Build(t), "snapshot", "restore", path, "--data-dir", member.DataDirectory,
+			"--name", member.Name, "--initial-cluster", member.InitialCluster, "--initial-advertise-peer-urls", member.PeerURL))
 	})
+}
+
+// startAfterBumpedCluster returns a new cluster on a machine that has the record of a deleted one.
+func startAfterBumpedCluster(t *testing.T, hasNewPeerURL bool) *revisionHistory {
+	h := startRevisionHistory(t)
+	h.reboot()
+	h.restore(saveSnapshot(t, h.Cluster), false, largeBumpFlags...)
+	h.revision = 0
+	h.restart("new cluster", func(member *harness.Member) {
+		harness.RequireNoError(t, member.Erase())
+		if hasNewPeerURL {
+			h.changePeerURL(member)
+		}
+	})
+	return h
+}
+
+func (h *revisionHistory) requireNoLead() {
+	h.t.Helper()
+	if lead := h.revision - (time.Now().UnixMicro() - raft.RevisionClockEpoch); lead > time.Minute.Microseconds() {
+		h.t.Errorf("the revision is ahead of the clock by %d", lead)
+	}
+}
+
+// Bug 1891.
+func TestRebootIgnoresTheRecordOfAnUnrelatedCluster(t *testing.T) {
+	h := startAfterBumpedCluster(t, false)
+	h.reboot()
+	h.requireNoLead()
+}
+
+// Bug 1891.
+func TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL(t *testing.T) {
+	h := startAfterBumpedCluster(t, true)
+	h.restore(saveSnapshot(t, h.Cluster), false)
+	h.requireNoLead()
+}
+
+func TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtItsPeerURL(t *testing.T) {
+	knownbug.ExpectFailure(t, 1891, "the revision is ahead of the clock")
+	h := startAfterBumpedCluster(t, false)
+	h.restore(saveSnapshot(t, h.Cluster), false)
+	h.requireNoLead()
 }
 
 func TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {

@@ -55,6 +55,14 @@ func (m *Metadata) decodePendingJump(encoded byte) {
 // HasPendingJump reports whether this release has restored m, which awaits the jump of its first entry. No entry may be applied meanwhile.
 func (m *Machine) HasPendingJump() bool { return m.pendingJump != JumpNone && !m.isJumpUnmarked }
 
+// AwaitsRestoreJump is HasPendingJump for a restore by any release.
+func (m *Machine) AwaitsRestoreJump() bool { return m.pendingJump != JumpNone || m.hasJumpInOrigin() }
+
+func (m *Machine) hasJumpInOrigin() bool {
+	origin := m.Origin()
+	return m.applied.Configuration == nil && origin != 0 && origin%2 == 0
+}
+
 // MakeOrigin returns Metadata.Origin for a digest of a restore's inputs. It is even for JumpCompactingHistory. Release
 // 0.5.0 set no PendingJump if it had bumped the revision, and requested a jump by that parity.
 func MakeOrigin(digest uint64, jump PendingJump) uint64 {
@@ -66,9 +74,9 @@ func MakeOrigin(digest uint64, jump PendingJump) uint64 {
 
 // takePendingJump returns the jump that a restore asks of the next entry, which has clusterVersion.
 func (m *Machine) takePendingJump(clusterVersion version.Cluster) PendingJump {
-	pending, origin := m.pendingJump, m.Origin()
+	pending := m.pendingJump
 	m.pendingJump, m.isJumpUnmarked = JumpNone, false
-	if clusterVersion >= version.Cluster4 && m.applied.Configuration == nil && origin != 0 && origin%2 == 0 {
+	if clusterVersion >= version.Cluster4 && m.hasJumpInOrigin() {
 		return JumpCompactingHistory
 	}
 	return pending

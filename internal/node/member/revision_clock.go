@@ -2,11 +2,9 @@ package member
 
 import (
 	"context"
-	"math"
 	"math/bits"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -44,32 +42,24 @@ type revisionClock struct {
 	recordedRevision atomic.Int64
 }
 
-func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClock {
+func newRevisionClock(m *Member, identity formation.Identity, machine *state.Machine) *revisionClock {
+	records, lineage := m.hostRecords, *m.lineage.current.Load()
 	c := &revisionClock{records: records, recordName: revisionRecordPrefix + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
-	maxOtherRevision := readUnixMicros() - raft.RevisionClockEpoch + maxOffsetLead
 	for _, directory := range records.directories {
-		c.readRecord(filepath.Join(directory, c.recordName), math.MaxInt64)
-		if !machine.HasPendingJump() {
-			continue
-		}
-		// A restored member may have other peer URLs than the lost one. Another cluster's record only lengthens the jump, and by a bounded lead.
+		// recordRevisions reports a directory that cannot be used.
 		files, _ := os.ReadDir(directory)
 		for _, file := range files {
-			if strings.HasPrefix(file.Name(), revisionRecordPrefix) {
-				c.readRecord(filepath.Join(directory, file.Name()), maxOtherRevision)
+			if !strings.HasPrefix(file.Name(), revisionRecordPrefix) {
+				continue
+			}
+			content, _ := storage.ReadHostRecord(filepath.Join(directory, file.Name()))
+			record, err := formation.DecodeRevisionRecord(content)
+			if err == nil && record.AppliesTo(identity, lineage, machine.Applied().Configuration, file.Name() == c.recordName, machine.AwaitsRestoreJump()) {
+				c.recordedRevision.Store(max(c.recordedRevision.Load(), int64(record.Revision)))
 			}
 		}
 	}
 	return c
-}
-
-// readRecord raises recordedRevision to the record at path, unless that exceeds maxRevision.
-func (c *revisionClock) readRecord(path string, maxRevision int64) {
-	// recordRevisions reports a directory that cannot be used.
-	content, _ := storage.ReadHostRecord(path)
-	if revision, err := strconv.ParseInt(string(content), 10, 54); err == nil && revision <= maxRevision {
-		c.recordedRevision.Store(max(c.recordedRevision.Load(), revision))
-	}
 }
 
 // GetRecordedRevision implements raft.RevisionRecord.
@@ -113,7 +103,9 @@ func (n *node) recordRevisions(ctx context.Context) error {
 			continue
 		}
 		c.recordedRevision.Store(revision)
-		if err := c.records.writeRecord(c.recordName, strconv.AppendInt(nil, revision, 10)); err != nil {
+		record := formation.NewRevisionRecord(n.identity, *n.member.lineage.current.Load(), n.machine.Applied().Configuration)
+		record.Revision = uint64(revision)
+		if err := c.records.writeRecord(c.recordName, formation.AppendRevisionRecord(nil, record)); err != nil {
 			failureLog.Do(func() {
 				n.logger.Warn("cannot record a revision that is ahead of the clock in --host-record-dir or --marker-dir, so a restore may reuse revisions", "error", err)
 			})
@@ -128,5 +120,5 @@ func (m *Member) selectFirstTerm(identity formation.Identity, machine *state.Mac
 	if !identity.IsInitialMember() || !machine.HasPendingJump() || identity.Position.Configuration.GetVersion() >= version.Cluster4 {
 		return restoredTerm
 	}
-	return max(restoredTerm, uint64(max(0, newRevisionClock(m.hostRecords, machine).readMicros())))
+	return max(restoredTerm, uint64(max(0, newRevisionClock(m, identity, machine).readMicros())))
 }
