@@ -20,8 +20,8 @@ type connection struct {
 	streamWindow, loginWindow frontend.RetryWindow
 	// outageClient belongs to getHold.
 	outageClient atomic.Pointer[outageClient]
-	// hasLongLease and hasShortLease are set by recordLeaseTTL.
-	hasLongLease, hasShortLease atomic.Bool
+	// minLeaseTTL is set by recordLeaseTTL, or 0.
+	minLeaseTTL atomic.Int64
 	// leftGroup is the clientGroup in whose hold a trial of this connection has left, or nil.
 	leftGroup atomic.Pointer[clientGroup]
 	// rejectedWatches belongs to delayReturningWatch.

@@ -218,18 +218,19 @@ func TestRedirectedBacklogIsPaced(t *testing.T) {
 }
 
 // Bug 1911.
-func TestRenewalThatMayBeOfAShortLeaseIsNotHeld(t *testing.T) {
+func TestShortLeaseIsHeldOnlyEarlyInAnOutage(t *testing.T) {
 	server := &Server{routes: new(routeMonitor)}
 	newStream := func() *call { return &call{server: server, connection: new(connection)} }
 	long, short, unknown := newStream(), newStream(), newStream()
-	recordLeaseTTL(long, minHeldTTL)
-	if hold := getRenewalHold(unknown); hold != maxRedirectDelay {
+	recordLeaseTTL(long, minLongTTL)
+	if hold := getRenewalHold(unknown, time.Minute); hold != maxRedirectDelay {
 		t.Errorf("hold=%v for an unknown TTL beside long ones, expected %v", hold, maxRedirectDelay)
 	}
-	recordLeaseTTL(short, minHeldTTL-1)
-	recordLeaseTTL(short, minHeldTTL)
-	holds := [...]time.Duration{getRenewalHold(long), getRenewalHold(short), getRenewalHold(unknown)}
-	if expected := [...]time.Duration{maxHoldDuration, 0, 0}; holds != expected {
-		t.Errorf("holds=%v for a long, a short and an unknown TTL, expected %v", holds, expected)
+	recordLeaseTTL(short, 9)
+	recordLeaseTTL(short, minLongTTL)
+	for age, expected := range map[time.Duration][3]time.Duration{time.Second: {maxHoldDuration, 2 * time.Second, 0}, time.Minute: {maxHoldDuration, 0, 0}} {
+		if holds := [...]time.Duration{getRenewalHold(long, age), getRenewalHold(short, age), getRenewalHold(unknown, age)}; holds != expected {
+			t.Errorf("outageAge=%v: holds=%v for a long, a short and an unknown TTL, expected %v", age, holds, expected)
+		}
 	}
 }

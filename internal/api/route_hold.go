@@ -18,8 +18,8 @@ const (
 	// maxHoldDuration bounds the hold of a call or a renewal, and replaces leaderlessStreamTimeout.
 	// etcd ends the streams that require a leader 3 to 5 s after the loss of the quorum.
 	maxHoldDuration = 4 * time.Second
-	// minHeldTTL, in seconds, is the shortest TTL whose renewals are held.
-	minHeldTTL = 20
+	// minLongTTL, in seconds, is the shortest TTL whose renewals are held throughout an outage.
+	minLongTTL = 20
 	// A held call is redirected once, retryReserve before its deadline.
 	retryReserve = time.Second
 	// maxWatchHold replaces maxWatchWait for a watch stream that is no trial.
@@ -59,7 +59,7 @@ func getHold(c *call, state *routeState) callHold {
 		}
 		conn.outageClient.Store(client)
 	}
-	if conn.IsDraining() || conn.IsProbed() || conn.leftGroup.Load() == client.group || isRenewal(c) && getRenewalHold(c) == 0 {
+	if conn.IsDraining() || conn.IsProbed() || conn.leftGroup.Load() == client.group || isRenewal(c) && getRenewalHold(c, time.Since(client.outage.startTime)) == 0 {
 		return callHold{}
 	}
 	return callHold{*client, c}
@@ -114,7 +114,7 @@ func (h callHold) getTimeout(startTime time.Time) time.Duration {
 		return h.getWatchTimeout()
 	}
 	if isRenewal(c) {
-		return getRenewalHold(c)
+		return max(getRenewalHold(c, startTime.Sub(h.outage.startTime)), time.Nanosecond)
 	}
 	deadline, hasDeadline := c.ctx.Deadline()
 	if !hasDeadline {
@@ -133,21 +133,22 @@ func isRenewal(c *call) bool {
 
 // recordLeaseTTL takes the TTL of a renewal on c's connection, in seconds.
 func recordLeaseTTL(c *call, ttl int64) {
-	if ttl >= minHeldTTL {
-		c.connection.hasLongLease.Store(true)
-		return
+	if known := c.connection.minLeaseTTL.Load(); known == 0 || ttl < known {
+		c.connection.minLeaseTTL.Store(ttl)
 	}
-	c.connection.hasShortLease.Store(true)
-	c.server.routes.hasShortLease.Store(true)
+	if ttl < minLongTTL {
+		c.server.routes.hasShortLease.Store(true)
+	}
 }
 
-// getRenewalHold returns 0 if c may renew a short lease, which has no time to lose once another member serves again.
-func getRenewalHold(c *call) time.Duration {
-	switch conn := c.connection; {
-	case conn.hasLongLease.Load() && !conn.hasShortLease.Load():
+// getRenewalHold returns for how long to hold a renewal that arrives at outageAge, which may be 0.
+// One that was due at the onset had two thirds of its TTL left. A short lease needs half of that to find a member that serves again.
+func getRenewalHold(c *call, outageAge time.Duration) time.Duration {
+	switch ttl := c.connection.minLeaseTTL.Load(); {
+	case ttl >= minLongTTL:
 		return maxHoldDuration
-	case c.server.routes.hasShortLease.Load():
-		return 0
+	case ttl > 0 || c.server.routes.hasShortLease.Load():
+		return min(max(time.Duration(ttl)*time.Second/3-outageAge, 0), maxHoldDuration)
 	}
 	return maxRedirectDelay
 }
@@ -186,7 +187,7 @@ func (h callHold) endHold() error {
 		return errStreamMoved
 	}
 	// A login can return each keepalive stream to this member, which only a GOAWAY prevents.
-	if serving.GetToken(c.ctx) != "" && time.Since(h.outage.startTime) > 2*getRenewalHold(c) {
+	if age := time.Since(h.outage.startTime); serving.GetToken(c.ctx) != "" && age > 2*getRenewalHold(c, age) {
 		c.reconnectIfStalled()
 	}
 	if c.server.isLeaderless.Load() && serving.RequiresLeader(c.ctx) {

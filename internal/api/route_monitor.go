@@ -64,7 +64,7 @@ type routeMonitor struct {
 	wasBlocked  bool
 	// outages belongs to run too.
 	outages outageDetector
-	// hasShortLease is set with that of any connection.
+	// hasShortLease is set by a TTL below minLongTTL on any connection.
 	hasShortLease atomic.Bool
 	// hasServed means that the member's state was current at some time since its start.
 	hasServed atomic.Bool
