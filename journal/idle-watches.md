@@ -105,6 +105,6 @@ To keep this exception narrow, a new watch examines up to 256 changes of R. It i
 Through the proxy, the client resumes only if the proxy ends the stream.
 
 **Compacted although idle (bug 130).** If no running member has the record, a history with a compacted creation and deletion of the key leaves the same store as one without.
-That remains for a compaction while the client is disconnected, and for a crash or cut before the records of the latest compaction have left the member or reached its file.
+That remains for a compaction while the client is disconnected, unless [a stop has covered it](bugs/bug-1841-compaction-during-a-restart.md), and for a crash or cut before the records of the latest compaction have left the member or reached its file.
 The file is synced by its own goroutine, every 256 KiB, because all voters save at once and the log's syncs would queue behind 24 MB. A failed sync restarts the member, like one of the log.
 A compaction could wait for every member's records, but one slow member would then block it, and `compacted` is etcd's answer in all these cases.

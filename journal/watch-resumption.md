@@ -1,5 +1,7 @@
 # Resuming the watches of a dead member
 
+[unverified-watchers.md](unverified-watchers.md) later changed the probes, and has newer results.
+
 ## Problem
 
 At the target load a killed member's 300,000 watches had a p99 of 2.3 s, and 3,371 writes failed where about 100 can be in flight.

@@ -3,7 +3,7 @@
 //
 // A watcher is live or lagging. The dispatcher tails the store once for all live
 // watchers. A watcher lags if it starts in the past, if its stream's queue is
-// full, if it is too expensive, or if the store jumps over history. A probe makes a new watcher live if it has missed no change.
+// full, if it is too expensive, or if the store jumps over history. A new watcher with a past revision is unverified until a probe shows that it has missed no change.
 // Replay takes the other lagging watchers of all streams in batches. It reads the history of each narrow range through the key index, reads
 // the rest in scans that the watchers share, and makes them live again.
 //
