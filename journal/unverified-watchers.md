@@ -41,7 +41,15 @@ The cost is that the last idle watch is verified later, and a progress request w
 
 These are thousands of watchers on one survivor at full size, by the ms since its first one. Counters in a temporary build gave them.
 
-TIMELINE
+| Version | Stage | 40 | 120 | 200 | 280 | 360 | 560 | 960 |
+|---|---|---|---|---|---|---|---|---|
+| First, no CPU steal | Created | 22 | 56 | 78 | 83 | 84 | 84 | 84 |
+| | Inserted | 2 | 19 | 29 | 43 | 60 | 84 | 84 |
+| | Waiting for a probe | 1 | 13 | 19 | 28 | 38 | 42 | 1 |
+| Final, 22% steal | Created | 24 | 47 | 70 | 77 | 79 | 79 | |
+| | Inserted | 5 | 19 | 35 | 41 | 53 | 79 | |
+
+At most 300 watchers waited for replay in the first version's samples, and 500 in those of the final one.
 
 In the first version the insertions had become the queue. Two goroutines shared a lock for the sorted keys, and took the hub's lock three times for each batch.
 Its profiles, over 300 ms from each burst and including a restarted member's, had 19.9 s of samples: 1.8 s for requests, 1.4 s for responses and events, 1.6 s for insertions (0.9 s of them for the log), 1.4 s for probes and 0.3 s for replay.
@@ -82,10 +90,34 @@ The server's largest cost is then the write of each answer to its socket, about 
 
 ## Result
 
-RESULT
+    steadykv-bench run --network namespaces --data-root /dev/shm --scale 5 --value-size 256 --duration 3s --warmup 3s --cooldown 0s --baseline-fsync \
+        --lean-client --compaction-interval 20s --fresh-clusters=false --faults disk-stall:leader+dead,loss:leader+dead
+
+Each cell has the run with a stalling leader, and then that with a lossy one. Times are in ms. "First" is "Serve changed watches before the probes of idle ones" with the decoder and the fix of bug 1840.
+Both new versions had the temporary counters.
+
+| Server | Watch p99, worst second | First stream ends | Longest creation | Write p99 | Generator's lag p99 | CPU steal |
+|---|---|---|---|---|---|---|
+| 0.5.0 | 524, 520 | 58, 113 | 373, 319 | 162, 141 | 17, 34 | 0% |
+| First | 256, 360 | 52, 107 | 307, 299 | 72, 133 | 20, 35 | 0% |
+| First, while profiled | 231, 266 | 53, 55 | 244, 223 | 63, 83 | 16, 17 | 0% |
+| First, with a pause of the probes and twice the request limit | 250, 324 | 61, 66 | 203, 279 | 69, 184 | 16, 24 | 0% |
+| 0.5.0 | 1,982, 1,737 | 155, 123 | 1,081, 737 | fail, fail | 84, 29 | 34%, 20% |
+| Final | 549, 1,147 | 65, 161 | 336, 795 | 549, fail | 28, 119 | 22%, 26% |
+
+**These are not three alternating pairs, and the final version has no full-size run without steal.** Three more runs of that series, two of them of the final version, exceeded their 140 s while the host stole a similar share.
+The runs of the first version were on another machine than the others. No completed run of 0.5.0 or the final version had a wrong answer or a resynchronized watch.
+
+**The goal of twice the limit, 160 ms, is missed.** The first version halved the worst second, to about three times the limit. What stands in the way:
+
+- The insertions pass 200,000 watchers/s in both versions, even after the creations have ended. One member alone passes 500,000. The likely cause, which no trace has confirmed, is the hub's lock:
+  replay takes 15 to 30 steps in 40 ms, and each ends with a read of the store under that lock, which waits for the applier. Larger batches of insertions, or fewer steps of replay, were not tried.
+  If the insertions kept up with the creations, the formula would give 135 to 150 ms.
+- The creations take 200 to 300 ms, because the members and the generator saturate the machine. The generator's own lag is 16 to 35 ms then.
+- With a lossy leader, the writes themselves had a p99 of 83 to 184 ms, and no event can precede its write.
 
 ## A fleet's common key
 
 40,000 agents have the common key after 390 ms, because a member [spreads that event](watch-fleet.md#pacing) over 400 ms. In a profile of that fleet, sending one event took 35 µs.
-That is 280 ms of one CPU for each member, and the agents' processes on the same machine need more. Without pacing it took 270 ms there, and the write p99 of those seconds doubled.
+That is 280 ms of one CPU for each member, and the agents' processes on the same machine need more. Without pacing it took 270 ms there, and the write p99 of those seconds was 20 to 25 ms instead of 14 to 16.
 So the pacing is within 1.5 times that machine's limit, and was left alone. A member with six idle CPUs of its own could finish in 50 ms, which was not measured.
