@@ -23,7 +23,7 @@ const (
 	// A held call is redirected once, retryReserve before its deadline.
 	retryReserve = time.Second
 	// maxWatchHold replaces maxWatchWait for a watch stream that is no trial.
-	maxWatchHold = 20 * time.Second
+	maxWatchHold = 10 * time.Second
 	// heldWatchMoveRate, per second, spreads the ends of held watch streams after those times.
 	heldWatchMoveRate = 500
 )
