@@ -29,7 +29,7 @@ func TestRoundAfterAStallEndsWithItsFirstWrite(t *testing.T) {
 	now = now.Add(stallDuration)
 	w.addSample(now, 0, stallDuration, 0)
 	w.endRound(now, Delays{})
-	now = now.Add(minRoundDuration)
+	now = now.Add(minShortenedRoundDuration)
 	if w.addSample(now, 0, stallDuration, 0) || w.addSample(now, readClass, time.Millisecond, 0) {
 		t.Error("a write from before the round, or a read, ended the round")
 	}

@@ -135,7 +135,10 @@ func (g *Gate) GetUsualCost(duration time.Duration) int64 {
 
 // DiscountSteal returns the part of callCount calls in flight that pauses do not explain. The others need no processor. It takes no lock.
 func (g *Gate) DiscountSteal(callCount int64) int64 {
-	return callCount * int64(minDelayTarget) / int64(max(g.cluster.GetDelays().Steal, minDelayTarget))
+	if steal := g.cluster.GetDelays().Steal; steal >= heavyStealDelay {
+		return callCount * int64(minDelayTarget) / int64(steal)
+	}
+	return callCount
 }
 
 // ShrinkWindow follows PressureExcessive. The latency of a call does not show its wait for a processor

@@ -22,10 +22,11 @@ func TestLatencyRecoversSoonAfterALastingOverload(t *testing.T) {
 	})
 }
 
-func TestOneDelayedRoundHardlyShrinksTheWindow(t *testing.T) {
+func TestOneDelayedRoundHardlyShrinksTheWindowOfABacklog(t *testing.T) {
 	const latency, pause = time.Millisecond, 200 * time.Millisecond
 	now := time.Now()
 	w := newWindow(now)
+	w.minTarget = backlogDelayTarget
 	runRound := func(latency time.Duration) (gain float64) {
 		previous := w.limit
 		now = now.Add(max(latency, minRoundDuration))

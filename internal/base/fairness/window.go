@@ -13,10 +13,14 @@ const (
 	minDelayTarget = 20 * time.Millisecond
 	// backlogDelayTarget replaces it while the usual load itself waits in the queue. See journal/overload-capacity.md.
 	backlogDelayTarget = 40 * time.Millisecond
-	// minFirstGain bounds the response to one delayed round, which a pause or a slow sync causes with any window.
-	minFirstGain = 0.9
+	// minFirstGain bounds the response to one delayed round, which a pause or a slow sync causes with any window. That
+	// costs the usual load latency, so it applies only with backlogDelayTarget, or a Delays.Steal of heavyStealDelay.
+	minFirstGain    = 0.9
+	heavyStealDelay = 100 * time.Millisecond
 	// A round lasts for one latency, and at least minRoundDuration.
 	minRoundDuration = 20 * time.Millisecond
+	// minShortenedRoundDuration keeps the fastest writes from ending the rounds of a flood, whose window would overshoot.
+	minShortenedRoundDuration = 150 * time.Millisecond
 
 	minWindowCost = 64 << 10
 	// Up to smallWindowCost, the window does not explain a latency that the links and disks do.
@@ -136,8 +140,8 @@ func (w *window) addSample(now time.Time, latencyClass int, latency, lag time.Du
 	w.sums[latencyClass].count++
 	roundDuration := w.latency
 	if latencyClass != readClass {
-		// A write that began in this round ends it. Otherwise the round after a stall would last as long as the stall.
-		roundDuration = min(roundDuration, latency)
+		// A write that began in a long round ends it. Otherwise the round after a stall would last as long as the stall.
+		roundDuration = min(roundDuration, max(latency, minShortenedRoundDuration))
 	}
 	return now.Sub(w.roundStart) >= max(minRoundDuration, roundDuration, w.pacingInterval)
 }
@@ -243,7 +247,7 @@ func (w *window) getIdleLimit(base time.Duration) int64 {
 func (w *window) resize(base, delay time.Duration, wasDelayed bool) {
 	// The square root damps the response, which arrives a round late.
 	gain := math.Sqrt(min(max(float64(base+w.target)/float64(base+delay), 0.1), 2))
-	if !wasDelayed {
+	if !wasDelayed && (w.minTarget == backlogDelayTarget || w.stealDelay >= heavyStealDelay) {
 		gain = max(gain, minFirstGain)
 	}
 	limit := min(max(int64(gain*float64(w.limit)), minWindowCost), maxWindowCost)
