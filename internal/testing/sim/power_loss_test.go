@@ -57,10 +57,16 @@ func TestImportAcrossPowerLossDiscardsNoKeys(t *testing.T) {
 					s.runFor(5*time.Second - time.Millisecond)
 					clear(s.counters)
 					if trigger != "before the import" {
-						s.waitUntil("the import has synced a chunk", func() bool {
+						hasSyncedChunk := func() bool {
 							p := importer.process
 							return p != nil && p.machine.IsImporting() && p.storage.IsTransferDurable()
-						})
+						}
+						// The whole import can fit between two polls of waitUntil.
+						for deadline := s.now + progressTimeout; !hasSyncedChunk(); s.runFor(time.Millisecond) {
+							if s.now >= deadline {
+								s.fail("scenario", "the import has not synced a chunk after %v", progressTimeout)
+							}
+						}
 					}
 					leader := s.findLeader().host
 					for _, h := range s.hosts[:3] {
