@@ -31,22 +31,27 @@ func countAttempt(ctx context.Context, method string, request, response any, con
 	return invoke(ctx, method, request, response, conn, options...)
 }
 
-func TestFleetWaitsWithoutAQuorumAndLeavesTheMemberThatStaysCutOff(t *testing.T) {
-	t.Parallel()
-	members, ctx := startCluster(t, 3), newContext(t)
-	settings := clientv3.Config{Logger: zap.NewNop()}
+// newHostClient returns a client with the source address of the host with hostIndex.
+func newHostClient(hostIndex int, members ...*testMember) *clientv3.Client {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(hostIndex/200), byte(1+hostIndex%200))}}
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+	settings := clientv3.Config{Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(countAttempt), grpc.WithContextDialer(dial)}}
 	for _, m := range members {
 		settings.Endpoints = append(settings.Endpoints, m.clientURL)
 	}
+	client := require.Value(clientv3.New(settings))
+	members[0].t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestFleetWaitsWithoutAQuorumAndLeavesTheMemberThatStaysCutOff(t *testing.T) {
+	t.Parallel()
+	members, ctx := startCluster(t, 3), newContext(t)
 	clients, watches := make([]*clientv3.Client, routing.MoveBurst+64), make([]clientv3.WatchChan, routing.MoveBurst+64)
 	for i := range clients {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(i/200), byte(1+i%200))}}
-		dial := func(ctx context.Context, address string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", address)
-		}
-		settings.DialOptions = []grpc.DialOption{grpc.WithChainUnaryInterceptor(countAttempt), grpc.WithContextDialer(dial)}
-		clients[i] = require.Value(clientv3.New(settings))
-		defer clients[i].Close()
+		clients[i] = newHostClient(i, members...)
 		watches[i] = clients[i].Watch(ctx, "watched", clientv3.WithCreatedNotify())
 		<-watches[i]
 	}
