@@ -93,6 +93,8 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The fault matrix with stock clients](stock-matrix.md)
 - [Clients other than clientv3 with all endpoints](other-clients.md)
 - [A proxy's choice of members and copies](hedging.md)
+- [Backing off from a delay that members share](shared-delay.md)
+- [Telling the cluster from a copy of its volumes](proof-for-each-connection.md)
 - [Streams and tokens behind the proxy](proxy-streams.md)
 - [The Go package, replicas and probes](go-package.md)
 - [The clients of a slow zone](slow-zone-clients.md)
@@ -107,6 +109,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Idle connections](idle-connections.md)
 - [One model for what clients may use](admission.md)
 - [Overload](overload.md)
+- [The share of the capacity in an overload](overload-capacity.md)
 - [Fairness in an overload](fairness.md)
 - [Floods of small calls and of lists](floods.md)
 - [Floods beside the full reference load](floods-full-size.md)
@@ -121,6 +124,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Evicting expensive watches, and back pressure from the dispatcher](watch-back-pressure.md)
 - [Resuming idle watches of clientv3](idle-watches.md)
 - [Resuming the watches of a dead member](watch-resumption.md)
+- [Changed watches first: unverified watchers](unverified-watchers.md)
 - [GOMAXPROCS and the collector after the fleet's rewrite](runtime-defaults.md)
 
 ## Security
@@ -158,6 +162,7 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [The fleet benchmark](fleet-benchmark.md)
 - [The fleet on one machine](fleet-one-machine.md)
 - [The fleet on separate machines](fleet-separate-machines.md)
+- [A fleet in a disruption](fleet-disruptions.md): [a lost quorum](quorum-loss.md), [a rolling restart](rolling-restart.md) and [a reconnection](fleet-reconnection.md)
 - [Raising the load on separate machines](scale.md)
 - [A lossy follower on separate machines](lossy-follower.md)
 - [Power loss on separate machines](power-loss.md)
