@@ -141,10 +141,19 @@ func TestOnlyAPowerLossCostsARefusedConnection(t *testing.T) {
 
 // The process at url-2 is refused while it has no peers, and must not stay refused.
 func TestRestartedMemberIsUsedAfterTheGivenOneHasStopped(t *testing.T) {
+	checkRestartedMemberIsUsed(t, []uint64{5, 6, 3})
+}
+
+func TestMemberWithOnlyRebootedPeersIsUsedAfterTheGivenOneHasStopped(t *testing.T) {
+	knownbug.ExpectFailure(t, 1681, "expected url-2")
+	checkRestartedMemberIsUsed(t, []uint64{5, 6})
+}
+
+func checkRestartedMemberIsUsed(t *testing.T, incarnations []uint64) {
 	n := newMixedNetwork("public-1", 1, map[string][]uint64{"public-1": {1, 2, 3}, "url-2": {5}})
 	n.runPolicy(time.Minute)
 	n.stopServer("public-1")
-	n.incarnations["url-2"] = []uint64{5, 6, 3}
+	n.incarnations["url-2"] = incarnations
 	if urls := n.runPolicy(3 * time.Second); !slices.Contains(urls, "url-2") {
 		t.Errorf("the URLs in use are %v, expected url-2", urls)
 	}
