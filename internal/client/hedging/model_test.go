@@ -135,6 +135,7 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	}
 	p.timerTime = time.Time{}
 	plan := p.Maintain(p.now)
+	p.sendPings(plan.Pings)
 	for _, m := range plan.Probes {
 		p.probeCount++
 		p.runCall(p.NewProbe(m, p.now), p.GetStallTimeout())
@@ -156,6 +157,18 @@ func (p *modelProxy) maintain(wakeTime time.Time) {
 	}
 }
 
+func (p *modelProxy) sendPings(members []*Member) {
+	for _, m := range members {
+		p.pingCount++
+		p.schedule(p.drawRoundTrip(m.Endpoint), func() {
+			p.RecordPing(m, p.now)
+			if p.faults[getIndex(m.Endpoint)].isRedirecting {
+				p.RecordRedirectedPing(m, p.now)
+			}
+		})
+	}
+}
+
 // runCall draws the commit latency once for all copies: p50 is 7.5 ms and p99 13.4 ms, as in the benchmark.
 func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 	commitLatency, isFinished, generation := time.Millisecond, false, 0
@@ -171,15 +184,7 @@ func (p *modelProxy) runCall(c Call, timeout time.Duration) {
 			p.schedule(p.GetGracePeriod(&c), func() { p.FinishCall(&c, p.now) })
 			return
 		}
-		for _, m := range step.Pings {
-			p.pingCount++
-			p.schedule(p.drawRoundTrip(m.Endpoint), func() {
-				p.RecordPing(m, p.now)
-				if p.faults[getIndex(m.Endpoint)].isRedirecting {
-					p.RecordRedirectedPing(m, p.now)
-				}
-			})
-		}
+		p.sendPings(step.Pings)
 		if step.Target != nil {
 			outcome, latency := p.drawOutcome(&c, step, commitLatency)
 			p.schedule(latency, func() {

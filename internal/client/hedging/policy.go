@@ -79,6 +79,8 @@ type Plan struct {
 	Retired []*Member
 	// Each of Probes needs a linearizable read, run as the Call of NewProbe.
 	Probes []*Member
+	// Pings are sent like the result of StartPings.
+	Pings []*Member
 	// AdoptsRequestIDs is set if the calls go to servers with sessions from now on.
 	AdoptsRequestIDs bool
 }
@@ -95,6 +97,7 @@ func (p *Policy) Maintain(now time.Time) (plan Plan) {
 	p.checkStrandedStreams(now)
 	p.retireExcess(now, &plan)
 	p.abandonExcessDials(now, &plan)
+	p.checkSharedDelay(now, &plan)
 	p.planDials(now, &plan)
 	p.planProbes(now, &plan)
 	return plan

@@ -12,7 +12,8 @@ import (
 //   - The delays of one member, or of one zone, never raise the estimate. So a client leaves those as fast as without it.
 //   - Delays that do not overlap at most double the estimate. So faults that hit the members in turn raise it little.
 //   - Its limit grows with the streams of a member. The reactions of a few clients cause no overload.
-//   - It delays no copy of a call, which is the cheapest reaction.
+//   - It delays no copy of a write or a cheap read, which is the cheapest reaction.
+//   - It ends when the members answer pings promptly again. So an earlier delay does not slow the reaction to a later fault.
 
 const (
 	// minSharedDelay is the lowest sample and the lowest estimate. A shorter delay is within the fixed timeouts.
@@ -23,6 +24,8 @@ const (
 	sharedDelayHalfLife = 10 * time.Second
 	// These multiples of the estimate are added to a timeout, to the time between two pings or probes, and to the spread of the dials.
 	sharedTimeoutFactor, sharedIntervalFactor, sharedDialFactor = 2, 8, 32
+	// maxCheckDoublings bounds the growth of the time between two checks, which is also at most sharedDelayHalfLife.
+	maxCheckDoublings = 7
 )
 
 // sharedDelay estimates the delay that different members have had recently.
@@ -33,6 +36,14 @@ type sharedDelay struct {
 	endpoint   *Endpoint
 	peak       time.Duration
 	sampleTime time.Time
+	// checkTime is the start of the current or next check of the estimate, or zero. checkCount counts the pings for the checks of a series of delays.
+	checkTime  time.Time
+	checkCount int
+	// hasLatePing is set if a ping was longInactivity late. Members that lack a quorum fail their probes without that.
+	hasLatePing bool
+	// isCoolingDown is set from the check that cleared the estimate until cooldownTime. A delay meanwhile continues the series.
+	isCoolingDown bool
+	cooldownTime  time.Time
 }
 
 // getMargin returns what is added to each timeout after which a member fails a probe or loses its streams.
@@ -51,12 +62,12 @@ func (p *Policy) getDialBackoff() time.Duration {
 }
 
 // isCongested suspends the dials and stream moves that only return to a preferred member.
-func (d *sharedDelay) isCongested() bool { return d.estimate >= longInactivity }
+func (d *sharedDelay) isCongested() bool { return d.estimate >= longInactivity || d.isCoolingDown }
 
 // mustSpareVoters reports whether the replicas may only be overloaded, so that their clients would cost the voters their quorum.
 // If all members are silent, the first dial tests that.
 func (p *Policy) mustSpareVoters() bool {
-	if p.sharedDelay.estimate > 0 && p.IsReady() {
+	if (p.sharedDelay.estimate > 0 || p.sharedDelay.isCoolingDown) && p.IsReady() {
 		return true
 	}
 	isDialed := func(e *Endpoint) bool { return !e.dialTime.IsZero() }
@@ -79,9 +90,15 @@ func (p *Policy) RecordSlowConnect(now time.Time) { p.raiseSharedDelay(maxShared
 
 // recordPingDelay samples the response of m, and the pings that the other members have not answered meanwhile.
 func (p *Policy) recordPingDelay(m *Member, now time.Time) {
+	if p.sharedDelay.estimate > 0 {
+		p.wakeAt(now)
+	}
 	if m.roundTrip-m.minRoundTrip < minSharedDelay {
 		return
 	}
+	// Any slow response replaces the next check.
+	p.sharedDelay.checkTime = time.Time{}
+	p.sharedDelay.hasLatePing = p.sharedDelay.hasLatePing || m.roundTrip-m.minRoundTrip >= longInactivity
 	for _, other := range p.members {
 		if other.isPingPending {
 			p.recordMemberDelay(other, now.Sub(other.pingTime)-other.minRoundTrip, now)
@@ -116,9 +133,13 @@ func (p *Policy) recordMemberDelay(m *Member, delay time.Duration, now time.Time
 	d.endpoint, d.peak, d.sampleTime = m.Endpoint, delay, now
 }
 
+func getMaxSharedDelay(quietInterval time.Duration) time.Duration {
+	return min(cmp.Or(quietInterval, defaultQuietInterval)/2, maxSharedDelay)
+}
+
 func (p *Policy) raiseSharedDelay(delay time.Duration, now time.Time) {
 	d := &p.sharedDelay
-	delay = min(delay, cmp.Or(p.quietInterval, defaultQuietInterval)/2, maxSharedDelay)
+	delay = min(delay, getMaxSharedDelay(p.quietInterval))
 	if delay < max(d.estimate, minSharedDelay) {
 		return
 	}
@@ -133,10 +154,58 @@ func (p *Policy) raiseSharedDelay(delay time.Duration, now time.Time) {
 }
 
 func (p *Policy) decaySharedDelay(now time.Time) {
-	for d := &p.sharedDelay; d.estimate > 0 && p.isDue(d.decayTime, now); {
+	d := &p.sharedDelay
+	for d.estimate > 0 && p.isDue(d.decayTime, now) {
 		d.estimate, d.decayTime = d.estimate/2, d.decayTime.Add(sharedDelayHalfLife)
 		if d.estimate < minSharedDelay {
 			d.estimate = 0
 		}
+	}
+	d.isCoolingDown = d.isCoolingDown && !p.isDue(d.cooldownTime, now)
+	if d.estimate == 0 && !d.isCoolingDown {
+		d.checkTime, d.checkCount, d.hasLatePing = time.Time{}, 0, false
+	}
+}
+
+// checkSharedDelay pings the members at doubling intervals, because a quiet client has no other samples. It pings one at a time, so
+// that a check costs an overload one ping. If no response is slow, it clears the estimate: a silent member has a fault of its own.
+func (p *Policy) checkSharedDelay(now time.Time, plan *Plan) {
+	d := &p.sharedDelay
+	if d.estimate <= 2*minSharedDelay {
+		return
+	}
+	isChecked := func(m *Member) bool { return !m.isPingPending && !m.pingTime.Before(d.checkTime) }
+	if d.checkTime.IsZero() {
+		interval := min(max(getMaxSharedDelay(p.quietInterval), longInactivity)<<min(d.checkCount, maxCheckDoublings), sharedDelayHalfLife)
+		d.checkTime = now.Add(interval/2 + p.drawDuration(interval/2))
+	}
+	isAwaited := func(m *Member) bool {
+		return m.isPingPending && !p.isDue(m.pingTime.Add(minStallTimeout), now)
+	}
+	if !p.isDue(d.checkTime, now) || slices.ContainsFunc(p.members, isAwaited) {
+		return
+	}
+	if m := p.selectMemberWhere(func(m *Member) bool { return !m.isPingPending && !isChecked(m) }); m != nil {
+		m.isPingPending, m.pingTime, plan.Pings = true, now, append(plan.Pings, m)
+		d.checkCount++
+		p.wakeAt(now.Add(longInactivity))
+		return
+	}
+	// If all redirect, the whole cluster may lack a quorum.
+	if !slices.ContainsFunc(p.members, func(m *Member) bool { return isChecked(m) && m.redirectTime.IsZero() }) {
+		if slices.ContainsFunc(p.members, isChecked) {
+			d.checkTime = time.Time{}
+			p.wakeAt(now)
+		}
+		return
+	}
+	explainsPenalties := d.estimate >= longInactivity && d.hasLatePing
+	*d = sharedDelay{checkCount: d.checkCount, isCoolingDown: true, cooldownTime: now.Add(sharedDelayHalfLife)}
+	for _, m := range p.members {
+		// The probes of a whole fleet would renew the delay.
+		if explainsPenalties && !m.isPingPending && m.redirectTime.IsZero() {
+			m.penalty = 0
+		}
+		p.scheduleProbe(m, now)
 	}
 }

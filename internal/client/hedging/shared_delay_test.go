@@ -100,3 +100,45 @@ func TestQuietClientLearnsTheLatencyOfItsClusterFromFewCalls(t *testing.T) {
 		t.Errorf("delay=%v, expected at least the 35ms of the slowest call", delay)
 	}
 }
+
+// This is the test of bugs 1930 and 1931.
+func TestFleetLeavesFrozenMembersAfterASharedDelay(t *testing.T) {
+	frozen := newDelay(never)
+	frozen.isFrozen = true
+	for _, frozenCount := range []int{1, 2} {
+		w := newModel(sidecarCount/4, 200*time.Millisecond, allURLs...).setFleetSize()
+		w.runFor(5 * time.Second)
+		for _, fault := range []modelFault{newDelay(time.Second), {}} {
+			for index := range w.faults {
+				w.setFault(index, fault)
+			}
+			w.runFor(time.Second)
+		}
+		w.runFor(3 * time.Second)
+		for index := range frozenCount {
+			w.setFault(index, frozen)
+		}
+		w.runFor(30 * time.Second)
+		if latency := slices.Max(slices.Concat(w.latencies...)); latency > time.Duration(frozenCount)*time.Second {
+			t.Errorf("a call took %v with %d frozen members", latency, frozenCount)
+		}
+	}
+}
+
+func TestPromptRedirectsDoNotEndASharedDelay(t *testing.T) {
+	for _, isRedirected := range []bool{false, true} {
+		p, _ := connectTwoOfThree()
+		p.RecordSlowConnect(startTime)
+		for now := startTime; now.Before(startTime.Add(5 * time.Second)); now = now.Add(10 * time.Millisecond) {
+			for _, m := range p.Maintain(now).Pings {
+				p.RecordPing(m, now)
+				if isRedirected {
+					p.RecordRedirectedPing(m, now)
+				}
+			}
+		}
+		if hasEstimate := p.sharedDelay.estimate > 0; hasEstimate != isRedirected {
+			t.Errorf("estimate=%v with isRedirected=%v", p.sharedDelay.estimate, isRedirected)
+		}
+	}
+}

@@ -132,6 +132,7 @@ func (c *Cluster) maintain() {
 	for _, e := range plan.Abandoned {
 		c.dials[e]()
 	}
+	c.startPings(plan.Pings)
 	for _, m := range plan.Probes {
 		c.probeCount++
 		go c.runProbe(m)

@@ -103,6 +103,22 @@ func TestIdleRouteLeavesAHungMember(t *testing.T) {
 	waitUntil(t, "the route has moved", func() bool { return errors.Is(context.Cause(route.Context()), ErrMoved) })
 }
 
+// This is a test of bug 1931.
+func TestSharedDelayDoesNotExtendTheIdleTimer(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startFakeCluster(t)
+	route := openRoute(t, cluster, "")
+	cluster.update(cluster.policy.RecordSlowConnect)
+	route.SetIdleTimeout(time.Second)
+	route.link.checkIdle()
+	cluster.update(func(time.Time) {
+		probe := route.link.idleProbe
+		if _, interval := probe.Advance(route.link.CountReads()+1, time.Hour); interval > 500*time.Millisecond {
+			t.Errorf("interval=%v, expected at most half of the idle timeout of 1s", interval)
+		}
+	})
+}
+
 func TestRouteWithJWTOutlastsAShortSilence(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startFakeCluster(t)

@@ -46,6 +46,7 @@ type link struct {
 	hasMovableRoutes bool
 	// hasFinalRoutes is false only if all routes without a JWT accept a redirect.
 	hasFinalRoutes bool
+	pingTime       time.Time
 	idleProbe      hedging.IdleProbe
 	// idleTimer runs while idleTimeout is not 0.
 	idleTimer   *time.Timer
@@ -195,7 +196,9 @@ func (l *link) endRoutes(cause error) {
 // startPings requires the mutex.
 func (c *Cluster) startPings(members []*hedging.Member) {
 	for _, m := range members {
-		go c.findLink(m).ping()
+		l := c.findLink(m)
+		l.pingTime = time.Now()
+		go l.ping()
 	}
 }
 

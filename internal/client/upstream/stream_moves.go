@@ -71,7 +71,11 @@ func (l *link) checkIdle() {
 		}
 		quietInterval := time.Duration(l.idleTimeout.Load())
 		c.policy.RecordQuietInterval(quietInterval)
-		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), quietInterval+c.policy.GetProbeBackoff())
+		shouldPing, interval := l.idleProbe.Advance(l.CountReads(), quietInterval)
+		// The backoff skips pings and does not extend the timer, because it may end before the timer would.
+		if shouldPing = shouldPing && now.Sub(l.pingTime) >= c.policy.GetProbeBackoff(); shouldPing {
+			l.pingTime = now
+		}
 		if shouldPing && !l.isProbing.Swap(true) {
 			go l.probe()
 		} else if shouldPing {

@@ -139,6 +139,7 @@ func (x *proxy) maintain() {
 	for _, member := range plan.Retired {
 		x.findConnection(member).isRetired = true
 	}
+	x.sendPings(plan.Pings)
 	for _, member := range plan.Probes {
 		x.count("proxy trial")
 		x.startCall(&proxyCall{
