@@ -274,10 +274,12 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 		if sent.member == nil || sent.member.isRetired {
 			continue
 		}
-		if c.kind != KindScan && c.kind != KindOnce && now.Sub(sent.sendTime) >= p.GetStallTimeout() {
+		// A scan may take long on a healthy member, but that one redirects no ping.
+		hasRedirectedPing := sent.member.redirectTime.After(sent.sendTime)
+		if (c.kind != KindScan && c.kind != KindOnce || hasRedirectedPing) && now.Sub(sent.sendTime) >= p.GetStallTimeout() {
 			p.SuspectMember(sent.member, now)
 		}
-		isStranded := target != nil && target.redirectTime.IsZero() && sent.member.redirectTime.After(sent.sendTime) && now.Sub(sent.sendTime) >= inactivityTimeout
+		isStranded := target != nil && target.redirectTime.IsZero() && hasRedirectedPing && now.Sub(sent.sendTime) >= inactivityTimeout
 		areAllUnresponsive = (p.checkInactivity(sent.member, inactivityTimeout, now) || isStranded) && areAllUnresponsive
 		minPenalty = min(minPenalty, sent.member.penalty)
 	}

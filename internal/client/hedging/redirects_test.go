@@ -37,3 +37,23 @@ func TestFleetLeavesTwoMembersThatKeepRedirecting(t *testing.T) {
 	w.runFor(10 * time.Second)
 	w.assertEvenSpread(t, 2, 3, 4)
 }
+
+// This is the test of bug 1932.
+func TestStalledScanSuspectsOnlyAMemberThatRedirectsPings(t *testing.T) {
+	for _, isRedirected := range []bool{false, true} {
+		p, _ := connectTwoOfThree()
+		call := p.NewCall(KindScan, startTime)
+		target := p.Advance(&call, startTime).Target
+		for now := startTime; now.Before(startTime.Add(2 * time.Second)); now = now.Add(10 * time.Millisecond) {
+			for _, m := range p.Advance(&call, now).Pings {
+				p.RecordPing(m, now)
+				if isRedirected {
+					p.RecordRedirectedPing(m, now)
+				}
+			}
+		}
+		if target.IsSuspect() != isRedirected {
+			t.Errorf("IsSuspect()=%v with isRedirected=%v", target.IsSuspect(), isRedirected)
+		}
+	}
+}
