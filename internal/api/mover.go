@@ -185,13 +185,13 @@ func computeStopMoveRate(ctx context.Context, connectionCount int) float64 {
 	return max(minStopMoveRate, float64(connectionCount)/duration.Seconds())
 }
 
-// drainAllConnections drains the gRPC connections and ends their streams. The clients that cannot move are served until the others have.
+// drainAllConnections drains the gRPC connections and ends their streams. The clients that may be unable to move are served until the others have.
 func (s *Server) drainAllConnections(ctx context.Context) {
 	movable, drained := s.frontend.ListMovableConnections(), make(chan struct{})
 	go func() {
 		defer close(drained)
-		s.frontend.DrainForStop(ctx, movable, computeStopMoveRate(ctx, len(movable)))
-		// The others cannot reconnect before the restart, so the first of them should not wait long for the last.
+		s.frontend.DrainForStop(ctx, movable, computeStopMoveRate(ctx, s.frontend.CountConnections()))
+		// The others may be unable to reconnect before the restart, so the first of them should not wait long for the last.
 		s.frontend.DrainAll(ctx, max(routing.ClusterMoveRate, computeStopMoveRate(ctx, s.frontend.CountConnections())))
 	}()
 	for {

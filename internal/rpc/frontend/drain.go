@@ -176,11 +176,17 @@ func (f *Frontend) CountDrainedConnections() uint64 { return f.drainedCount.Load
 // CountHeldConnections returns the number of connections that a drain holds now.
 func (f *Frontend) CountHeldConnections() int { return int(f.heldCount.Load()) }
 
-// ListMovableConnections returns the connections whose clients may reach another server after a GOAWAY.
+// ListMovableConnections returns the connections whose clients are known to reach another server after a GOAWAY.
+// It omits the doubtful ones, because a client without an alternative has no connection from its GOAWAY until the restart.
 func (f *Frontend) ListMovableConnections() []*Connection {
 	endpoints := f.config.ListEndpoints()
 	return slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
-		return conn.countByCertificate().peer == 0 && !conn.mayReachOtherServer(endpoints)
+		counts := conn.countByCertificate()
+		// The counts cannot say which of several clients with one key has the connection to a peer.
+		hasOtherEndpoint := conn.hasAlternativeWith(counts) && (counts.local == 1 || conn.client.check.hasLeft.Load())
+		// An :authority that no peer has seen may be an alias of this server.
+		isBalanced := conn.countByAuthority().peer > 0 && conn.mayReachOtherServer(endpoints)
+		return !hasOtherEndpoint && !isBalanced
 	})
 }
 

@@ -108,9 +108,42 @@ func TestClientOfABalancerIsMovableAndNotAwaited(t *testing.T) {
 	if f.drained.GetBalancerDelay(1) != healthCheckDelay || f.drained.GetBalancerDelay(2) != 0 {
 		t.Error("GetBalancerDelay does not count exactly one connection")
 	}
+	if count := len(f.drained.ListMovableConnections()); count != 1 {
+		t.Errorf("%d connections are movable, expected 1", count)
+	}
 	fetchConnectionCounts(t, f.drained.connectionCounts, newConnectionCounts(""))
-	if movableCount, pendingCount := len(f.drained.ListMovableConnections()), f.drained.CountReconnections(1).PendingCount; movableCount != 1 || pendingCount != 0 {
-		t.Errorf("%d connections are movable and %d pending, expected 1 and 0", movableCount, pendingCount)
+	if count := f.drained.CountReconnections(1).PendingCount; count != 0 {
+		t.Errorf("%d connections are pending, expected 0", count)
+	}
+}
+
+// Bug 1940: an early GOAWAY leaves such a client without a connection for the whole stop.
+func TestClientOfAnAliasIsNotMovable(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.callUntilServed(f.newBalancedClient(f.drained), f.drained, "")
+	fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
+	if count := len(f.drained.ListMovableConnections()); count != 0 {
+		t.Errorf("%d connections are movable, expected 0", count)
+	}
+}
+
+// Bug 1940: the counts cannot say which client of a shared key has the connection to the peer.
+func TestClientOfASharedKeyIsMovableOnlyWithProof(t *testing.T) {
+	f := newRestartFixture(t)
+	f.addClient("exclusive", f.connectionCounts, f.third)
+	f.addClient("shared", f.connectionCounts)
+	for range 3 {
+		f.addClient("shared", f.connectionCounts, f.third)
+	}
+	f.fetchCounts()
+	if movable := f.ListMovableConnections(); len(movable) != 1 || movable[0].commonName != "exclusive" {
+		t.Errorf("%d connections are movable, expected only that of the exclusive key", len(movable))
+	}
+	for conn := range f.connections {
+		conn.client.check.hasLeft.Store(true)
+	}
+	if count := len(f.ListMovableConnections()); count != len(f.connections) {
+		t.Errorf("%d connections are movable after their endpoint checks, expected %d", count, len(f.connections))
 	}
 }
 
