@@ -46,7 +46,7 @@ other connection, or if it reached the peer under the same `:authority`, as thro
 | Below cluster version 5 and beside 64 connections, readiness waits until no connection has been added for 2 s | 15 s | A member of 0.5.0 neither waits nor answers. |
 | With 64 connections through a balancer, a stop serves for 7 s after failing `/readyz` | 7 s | The balancer's health check must fail before the port closes. |
 | A stop moves its clients over 5.5 s, at 400 a second or more | 6 s | A fixed 3,000 a second was the full fleet's pace, and overloaded a smaller fleet on smaller machines. |
-| Clients without another member get their GOAWAY last | | They wait for the restart in any case. |
+| Clients that are not known to have another member get their GOAWAY last, at 3,000 a second | | They may have to wait for the restart ([bug 1940](bugs/bug-1940-early-goaway-for-one-endpoint.md)). |
 
 Without clients nothing waits. `can-stop` still means only that the quorum survives: the procedure that uses it also waits for readiness, and a pod's stop has the delay.
 
