@@ -46,6 +46,19 @@ The rules were not measured apart, except in the steps below. In the second row 
 | The window followed the last 100 ms | A burst filled the followers' queues: voters' p99 274-532 ms | The average of 1 s: 133-303 ms |
 | Silence during an election | All learners left at once | A source that probes in a new term gets the longer timeout |
 
+## A delayed zone
+
+[Bug 1081](bugs/bug-1081-delayed-zone-of-a-large-fleet.md) added three rules.
+
+| Rule | Reason | Evidence |
+|---|---|---|
+| The window of entries from the disk holds a round trip at 64 MiB/s, up to 16 MiB. | It was 4 MiB: 10 MB/s at 400 ms, and 20 at 200. | The earlier replicas received 7-20 MB/s. Only a unit test shows the gain. |
+| On a link of over 10 ms, a source that probes may be silent for four more round trips. | Each new source restarts the growth of its link's window. | At 21 MB/s on one machine, a replica left seven sources in 4 s and imported. In one run afterwards none imported, but the CPUs were saturated and 7% of the writes failed. |
+| Up to three subscribers that are 100 ms farther than the nearest do not count against a source's limit. | The delayed zone's replicas held 7 of the 12 places at the healthy voters. | [53 failed writes with it and 9,646 without](replica-fleet.md#third-series), in single runs of which the second had a voter with steal. It adds up to three copies to a voter that the quorum may need. |
+
+The second rule first used the latest round trip. That includes a voter's pause, and failed `TestStarvedLearnersDelayNoCommit`. The limit of one TCP connection was a wrong guess: the channel moves to UDP.
+At 400 ms, the window of 16 MiB still bounds a feed at 42 MB/s.
+
 ## On separate machines
 
 The feed was not the only cause. These runs had 9,000 agents of the Go package, 75,000 writes/s, and 36 or 39 replicas. Sets of machines differ, and no pair was alternated three times.

@@ -13,6 +13,57 @@ and a write p99 within 100 ms or twice the network's own? If not, what is the hi
 but its CPUs saturate with nine members that each apply 21 MB/s. The agents need over 100 cores, and each process has 20,000 descriptors,
 so that 36 replicas must remain beside the delayed zone. The smallest set is therefore five voters, 54 replicas and 48 generators.
 
+## Third series
+
+**No. 200,000 agents failed writes even without a fault. The highest count that failed no write beside a delayed zone is 50,000, in one run:** p99 was 287 ms in the first 17 s and 127 ms afterwards.
+That is within twice the echo's p99, but the echo includes the delayed zone. Against the healthy echo of 17 ms, or against 100 ms, no count held.
+100,000 had a p99 of 101-242 ms without a failure in six of eight healthy windows. A model ran and read all of this, on three sets of machines like the earlier ones, in 450 core-hours.
+
+Each row is one window of 15-17 s with 0.375 writes/s for each agent, and 0.5 to 1.5 million keys. The leader's zone delays all that its members send by 200 ms, and "then" is the next window under the same delay. Times are in ms.
+Nothing was alternated, and every window is tainted: the worst generator had 23-58% steal, and a schedule lag p99 of 3-75 ms. No lease or event was lost, and no answer was wrong. The runs of 200,000 on set I and with a slow shared key were stopped before their last checks.
+
+| Set, replicas, build | Agents | Fault | Write p50, p99 | Failed writes | Dials | Echo p99 |
+|---|---|---|---|---|---|---|
+| H, 54, 49f41a1a | 200,000 | None | 51, fail | 60,865 (5%) | 136,000 | 43 |
+| | | Delay; then | 1,114, fail; 909, fail | 443,511; 528,548 | 167,000 each | 713; 688 |
+| | | None, and the shared key every 5 s | fail | 60,019 calls | 142,000 | |
+| I, 48, 40957474 | 200,000 | None | fail | 389,305 calls | 102,000 | |
+| | 100,000 | None, three windows | 44, 172; 40, 143; 38, 101 | 0 | 24,000-29,000 | 34-42 |
+| | | Delay of a zone with two voters, in the last 7 s | 48, 2,654 | 512 | 43,000 | 252 |
+| J, 48, 05aadf08 | 100,000 | None, two windows; three generators had over 50% steal | 36, 2,982; 34, 242 | 3,174; 0 | 12,000; 17,000 | 24; 16 |
+| | | Delay of a zone with one voter; then | 71, 1,917; 43, 434 | 53; 0 | 105,000; 72,000 | 291; 215 |
+| | **50,000** | None, two windows, without the six noisiest generators from here on | 25, 80; 25, 66 | 0 | 1,800; 2,200 | 17 |
+| | | Delay of a zone with one voter; then | 31, 287; 31, 127 | **0; 0** | 48,000; 26,000 | 283; 227 |
+| | 100,000 | None, two windows | 30, 131; 29, 102 | 0 | 15,000; 18,000 | 25; 23 |
+| | | Delay of a zone with two voters, beside a voter with 51-72% steal; then | 786, fail; 299, 1,638 | 51,284; 109 | 94,000; 66,000 | 287; 291 |
+| J, 47, without the room for distant subscribers | 100,000 | None; a voter had 54% steal | 43, 1,999 | 345 | 51,000 | 49 |
+| | | Delay of a zone with one voter; then | 93, fail; 88, 1,851 | 9,646; 319 | 121,000; 119,000 | 311; 328 |
+
+### Where the time goes
+
+This is set J's second run of 100,000, in its second healthy window. The limits are counted as in the second series, for 3,333 agents on a generator and 2,083 on a replica.
+
+| Phase | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|
+| Connecting, by generator | About 5 s | 30 s | 35 s | | 51 s |
+| A write, by request | 9.5 ms | 29 ms | 47 ms | 102 ms | 1,212 ms |
+| The shared key, by agent and update | 47 ms | 104 ms | 168 ms | 213 ms | 860 ms |
+
+| Means over the machines, for the whole window | Computing | Sending | Waiting for the disk | Steal | Idle |
+|---|---|---|---|---|---|
+| Healthy: voters, replicas, generators | 10%, 12%, 23% | 17%, 20%, 25% | 1%, 1%, 0% | 13%, 10%, 9% | 60%, 58%, 43% |
+| The first window of the delay | 9%, 13%, 25% | 16%, 21%, 24% | 0% | 14%, 10%, 12% | 60%, 55%, 39% |
+
+The machines mostly wait, for the round trips between a replica, its sources and the quorum. The last generator to connect had 31% steal. Two of the four with the highest write p99 had 42%, and the other two had 4-8%, which was not explained.
+
+### What stands in the way
+
+- **The feed's tree.** Four followers feed at most 20 replicas, and the others depend on the replicas of their group with the lowest IDs, whatever their steal. At 42 MB/s, such a source sends up to 210 MB/s beside its clients' packets.
+  With 200,000 agents on set I, three quarters of the replicas fell 2 s behind, and each changed its source 14-67 times. Sources that are chosen by their headroom, or fewer bytes than 560 for a write of 256, were not built.
+- **A zone with two voters leaves no spare.** Every commit then waits for the noisiest of the other three, which also feed all groups.
+- **Steal moves.** A test of 6 s predicted little of a machine's steal under load, so spare machines help only after a first run.
+- **Admission** rejected 5% of the writes on set H ([bug 1850](bugs/bug-1850-replica-window-shrinks-for-its-sources.md)), while the echo shows that the network had room. The fix was not seen to suffice, because set I failed in the feed first.
+
 ## Second series
 
 **No. 200,000 agents collapsed in two runs. 100,000 completed, with a write p99 of 114-295 ms, and failed 13% of their writes beside a slow zone. No count met every goal on these machines.**

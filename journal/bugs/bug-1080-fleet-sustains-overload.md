@@ -1,4 +1,4 @@
-# Bug 1080: the probes and dials of 200,000 agents sustain an overload (open)
+# Bug 1080: the probes and dials of 200,000 agents sustain an overload (reduced, open)
 
 - **Found by** a model, in two runs of two [on separate machines](../replica-fleet.md#second-series) whose network carries about 110,000 packets a second for each.
 - **Effect.** Within 3 s of the start of 75,000 writes/s, the replicas' networks were saturated. 5 s later the clients also dialed the voters, leaders changed at least five times, and no write succeeded. The runs were stopped before their checks.
@@ -6,4 +6,6 @@
 - **Probable cause.** A quiet client probes a suspect member four times a second, however rarely it calls, and dials within a second once both are suspect. It prefers a voter to a replica in a zone with a suspect member.
 - **Tried.** 39fc6b40 slowed both by the member's number of streams, and spared the voters. The leader stayed, and a third of one generator's writes succeeded, but the reads did not fall.
   It also failed `failover.TestQuietClientLeavesADelayedZoneAndReturns`, so 8d1bfe49 removed it. The probes of idle streams and the copies of calls were not counted apart.
-- **Test.** None reproduces it on one machine.
+- **Reduced.** It was reproduced on one machine. Clients now [back off from a delay that their members share](../shared-delay.md), which cuts their dials and probes to a third, and their pings to a quarter.
+- **Open.** 200,000 agents [still fail writes](../replica-fleet.md#third-series) on such machines, now in the replicas' feed. A capped network on one machine still needs over 10 s to recover.
+- **Tests.** `hedging.TestFleetAddsLittleToASaturatedNetwork`, `TestFleetKeepsAMemberThatRedirectsBriefly` and `upstream.TestPingsForAnUnansweredRenewalBackOff` fail without the changes. No test shows the open part.
