@@ -23,6 +23,8 @@ const (
 	// fleet of any size. Their return has the same pace. No fleet needs a rate below minStopMoveRate.
 	stopMoveDuration = 5500 * time.Millisecond
 	minStopMoveRate  = 400
+	// targetStopDuration, from the start of DelayStop to the last GOAWAY, fits into the 10 s after which Docker kills a container by default.
+	targetStopDuration = 9 * time.Second
 )
 
 // moveQueue holds the streams that wait for their move.
@@ -185,12 +187,21 @@ func computeStopMoveRate(ctx context.Context, connectionCount int) float64 {
 	return max(minStopMoveRate, float64(connectionCount)/duration.Seconds())
 }
 
+// computeTargetMoveRate returns the rate that meets targetStopDuration, up to routing.ClusterMoveRate, or 0 if stopDelay has exceeded that.
+func computeTargetMoveRate(connectionCount int, stopDelay time.Duration) float64 {
+	if stopDelay >= targetStopDuration {
+		return 0
+	}
+	return min(routing.ClusterMoveRate, float64(connectionCount)/(targetStopDuration-stopDelay).Seconds())
+}
+
 // drainAllConnections drains the gRPC connections and ends their streams. The clients that may be unable to move are served until the others have.
 func (s *Server) drainAllConnections(ctx context.Context) {
 	movable, drained := s.frontend.ListMovableConnections(), make(chan struct{})
 	go func() {
 		defer close(drained)
-		s.frontend.DrainForStop(ctx, movable, computeStopMoveRate(ctx, s.frontend.CountConnections()))
+		count := s.frontend.CountConnections()
+		s.frontend.DrainForStop(ctx, movable, max(computeStopMoveRate(ctx, count), computeTargetMoveRate(count, s.stopDelay)))
 		// The others may be unable to reconnect before the restart, so the first of them should not wait long for the last.
 		s.frontend.DrainAll(ctx, max(routing.ClusterMoveRate, computeStopMoveRate(ctx, s.frontend.CountConnections())))
 	}()

@@ -92,3 +92,12 @@ func TestStopMovesTheSameShareOfAnyFleetPerSecond(t *testing.T) {
 		t.Errorf("rate=%v misses the deadline", rate)
 	}
 }
+
+// Bug 1942: the delay for a balancer and the moves together exceeded Docker's stop timeout.
+func TestDelayedStopMovesClientsWithinTheTargetDuration(t *testing.T) {
+	for stopDelay, expectedRate := range map[time.Duration]float64{0: 500, 7 * time.Second: 2250, 8 * time.Second: routing.ClusterMoveRate, maxStopDelay: 0} {
+		if rate := computeTargetMoveRate(4500, stopDelay); rate != expectedRate {
+			t.Errorf("after a delay of %v, 4500 connections move at %v per second, expected %v", stopDelay, rate, expectedRate)
+		}
+	}
+}

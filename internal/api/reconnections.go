@@ -31,6 +31,8 @@ const (
 	// A peer of release 0.5.0 neither delays its stop nor reports reconnections. If it has a fleet,
 	// readiness waits until this member's connections have not grown for arrivalGap, or for maxStopDelay.
 	arrivalGap = 2 * time.Second
+	// maxUnheardDuration is how long after the first check a member that is not heard may be such a peer. Then it counts as stopped.
+	maxUnheardDuration = time.Second
 )
 
 // reconnectionRequest takes the place of the version in a request of transport.ServiceConnectionCounts. Integers are little-endian.
@@ -56,7 +58,8 @@ func (s *Server) DelayStop() {
 	for mustWait() && wait.Sleep(ctx, reconnectionPollInterval) == nil {
 		pendingCount = s.countPendingReconnections(ctx)
 	}
-	s.logger.Info("continuing the stop", "delay", time.Since(startTime).String(), "pending_connections", pendingCount)
+	s.stopDelay = time.Since(startTime)
+	s.logger.Info("continuing the stop", "delay", s.stopDelay.String(), "pending_connections", pendingCount)
 }
 
 // countPendingReconnections fetches the counts first, because a peer may have restarted since the periodic fetch.
@@ -124,7 +127,7 @@ func (s *Server) CheckClientsReturned(ctx context.Context) error {
 	} else if r.err == nil || time.Since(r.checkTime) < reconnectionPollInterval {
 		return r.err
 	}
-	strandedCount, hasUnansweredFleet := s.askForStrandedClients(context.WithoutCancel(ctx))
+	strandedCount, hasUnansweredFleet := s.askForStrandedClients(context.WithoutCancel(ctx), time.Since(r.startTime) < maxUnheardDuration)
 	r.checkTime, r.err = time.Now(), nil
 	if count := s.frontend.CountConnections(); count > r.highestCount {
 		r.highestCount, r.arrivalTime = count, r.checkTime
@@ -139,26 +142,36 @@ func (s *Server) CheckClientsReturned(ctx context.Context) error {
 }
 
 // askForStrandedClients sends a reconnectionRequest to each serving peer that has clients.
-// hasUnansweredFleet means that a peer has minFleetConnections, and that some member may be unable to respond.
-func (s *Server) askForStrandedClients(ctx context.Context) (strandedCount int, hasUnansweredFleet bool) {
+// hasUnansweredFleet means that a peer has minFleetConnections, and that some peer has not responded, or with
+// countsUnheardPeers, is not heard below cluster version 5.
+func (s *Server) askForStrandedClients(ctx context.Context, countsUnheardPeers bool) (strandedCount int, hasUnansweredFleet bool) {
 	status, connectionCounts, hasFleet := s.admin.Status(), make(map[uint64]int), false
 	for _, known := range status.Members {
 		connectionCounts[known.ID] = known.Health.Report.Clients.ConnectionCount
 		hasFleet = hasFleet || known.ID != status.ID && connectionCounts[known.ID] >= minFleetConnections
 	}
-	ids := slices.DeleteFunc(s.member.ListServingPeers(), func(id uint64) bool { return connectionCounts[id] == 0 })
+	servingIDs := slices.DeleteFunc(s.member.ListServingPeers(), func(id uint64) bool { return connectionCounts[id] == 0 })
+	ids, hasUnheardPeer := servingIDs, false
+	if hasFleet && status.ClusterVersion < version.Cluster5 {
+		// A member of an earlier release may not serve at this moment, or may not have been heard yet.
+		ids = s.member.ListReachablePeers()
+		hasUnheardPeer = countsUnheardPeers && len(ids) < len(status.Members)-1
+	}
 	request := binary.LittleEndian.AppendUint64([]byte{reconnectionRequest}, status.ID)
 	var total, answerCount atomic.Int64
 	visitMembers(ctx, ids, func(ctx context.Context, id uint64) bool {
-		// That peer may be the next to stop, before the periodic fetch.
-		_ = s.fetchConnectionCounts(ctx, id)
-		response, err := s.sendCountsRequest(ctx, id, request)
-		if err == nil {
-			total.Add(int64(wire.NewReader(response).Uint32()))
+		isServing := slices.Contains(servingIDs, id)
+		if isServing {
+			// That peer may be the next to stop, before the periodic fetch.
+			_ = s.fetchConnectionCounts(ctx, id)
+		}
+		if response, err := s.sendCountsRequest(ctx, id, request); err == nil {
 			answerCount.Add(1)
+			if isServing {
+				total.Add(int64(wire.NewReader(response).Uint32()))
+			}
 		}
 		return false
 	})
-	// A member of an earlier release may not have been heard yet, or may not serve at this moment.
-	return int(total.Load()), hasFleet && (int(answerCount.Load()) < len(ids) || status.ClusterVersion < version.Cluster5)
+	return int(total.Load()), hasFleet && (int(answerCount.Load()) < len(ids) || hasUnheardPeer)
 }

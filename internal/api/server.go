@@ -69,6 +69,7 @@ type Server struct {
 	// callLoadPeer and callCountsPeer are nil until the member belongs to a cluster.
 	callLoadPeer, callCountsPeer atomic.Pointer[member.PeerCall]
 	clientReturn                 clientReturn
+	stopDelay                    time.Duration // The time that DelayStop has waited.
 
 	inflightRequests, inflightBytes atomic.Int64
 	overload                        *overloadGuard

@@ -87,13 +87,7 @@ func TestStoppingMemberAcceptsTheFleetOfABalancer(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	stopping := cluster.Members[0]
-	connectThroughBalancer := func() {
-		client, err := load.NewClient([]string{stopping.ClientURL}, nil, grpc.WithAuthority("balancer.test:2379"))
-		harness.RequireNoError(t, err)
-		t.Cleanup(func() { client.Close() })
-		_, err = client.Get(harness.NewContext(t), "key")
-		harness.RequireNoError(t, err)
-	}
+	connectThroughBalancer := func() { connectClient(t, stopping, grpc.WithAuthority("balancer.test:2379")) }
 	for range 64 {
 		connectThroughBalancer()
 	}
@@ -105,4 +99,41 @@ func TestStoppingMemberAcceptsTheFleetOfABalancer(t *testing.T) {
 	})
 	connectThroughBalancer()
 	harness.RequireNoError(t, <-terminated)
+}
+
+// Bug 1941. Peers that answer delay their own stops. After a power loss, all members would otherwise be unready together.
+func TestReadinessIgnoresArrivalsBesideCurrentMembersInClusterVersion4(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=4"}})
+	leader := cluster.WaitForLeader()
+	restarted := cluster.ListOthers(leader)[0]
+	for range 64 {
+		connectClient(t, leader)
+	}
+	harness.RequireNoError(t, restarted.Terminate(harness.Timeout))
+	harness.RequireNoError(t, restarted.Start())
+	const maxDelayedProbeCount = 25
+	delayedProbeCount := 0
+	harness.WaitUntil(t, "the member is ready while its connections grow", func() bool {
+		connectClient(t, restarted)
+		time.Sleep(100 * time.Millisecond)
+		_, err := restarted.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
+		if err != nil && strings.Contains(err.Error(), "clients are still reconnecting") {
+			delayedProbeCount++
+		}
+		if delayedProbeCount > maxDelayedProbeCount {
+			t.Fatalf("%d probes have failed for arriving clients: %v", delayedProbeCount, err)
+		}
+		return err == nil
+	})
+}
+
+// connectClient adds a client of member that has completed a call.
+func connectClient(t *testing.T, member *harness.Member, options ...grpc.DialOption) {
+	t.Helper()
+	client, err := load.NewClient([]string{member.ClientURL}, nil, options...)
+	harness.RequireNoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	_, err = client.Get(harness.NewContext(t), "key")
+	harness.RequireNoError(t, err)
 }

@@ -39,6 +39,12 @@ func isName(authority string) bool {
 	return err != nil && host != "localhost"
 }
 
+func isLoopbackAuthority(authority string) bool {
+	host := (&url.URL{Host: authority}).Hostname()
+	address, _ := netip.ParseAddr(host)
+	return host == "localhost" || address.IsLoopback()
+}
+
 // isEndpointOfOneServer is false for the endpoint of a balancer that several servers advertise.
 func isEndpointOfOneServer(endpoints []string, authority string) bool {
 	index := slices.Index(endpoints, authority)
@@ -50,8 +56,10 @@ func isEndpointOfOneServer(endpoints []string, authority string) bool {
 func (f *Frontend) GetBalancerDelay(minConnectionCount int) time.Duration {
 	endpoints := f.config.ListEndpoints()
 	balanced := slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
-		// A client that reaches peers under other names uses an alias of this server.
-		return !conn.mayReachOtherServer(endpoints) || conn.countByCertificate().peer > 0 && conn.countByAuthority().peer == 0
+		authority, _ := conn.grpc.GetAuthority()
+		// An :authority that no peer has seen is an alias of this server if it is loopback, or the client reaches peers under other names.
+		isAlias := conn.countByAuthority().peer == 0 && (isLoopbackAuthority(authority) || conn.countByCertificate().peer > 0)
+		return isAlias || !conn.mayReachOtherServer(endpoints)
 	})
 	if len(balanced) < minConnectionCount {
 		return 0
