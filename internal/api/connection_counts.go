@@ -9,8 +9,10 @@ import (
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/rpc/frontend"
+	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
 const (
@@ -114,8 +116,13 @@ func (c *call) describeClient() {
 	if c.method.stream.ClientStreams {
 		c.connection.RecordStream()
 	}
+	if !c.connection.NeedsClientKind() {
+		return
+	}
+	if grpcserver.GetMetadata(c.ctx).Get(requestid.ProxyKey) != "" {
+		c.connection.RecordProxyCall()
+	}
 	switch {
-	case !c.connection.NeedsClientKind():
 	case serving.IsClientV3(c.ctx) && c.method.routing != routeToThisMember:
 		c.connection.SetClientKind(frontend.ClientRetrying)
 	default:

@@ -29,6 +29,8 @@ type client struct {
 	// hasReturnedRequest is set by a request that an earlier probe redirected.
 	hasReturnedRequest atomic.Bool
 	isSingleEndpoint   atomic.Bool
+	// isProxy is set by RecordProxyCall.
+	isProxy atomic.Bool
 	// hasStream is set by the first watch or keepalive stream.
 	hasStream atomic.Bool
 	// hasRenewed is set by RecordRenewal.
@@ -62,6 +64,9 @@ func (c *Connection) SetClientKind(kind ClientKind) {
 
 // RecordGatewayCall notes a call of a JSON client, which fails if a connection is rejected.
 func (c *Connection) RecordGatewayCall(now time.Time) { c.listener.gatewayTime.Store(&now) }
+
+// RecordProxyCall notes that the client is a proxy or the Go package, which chooses its servers itself and has no backoff of gRPC.
+func (c *Connection) RecordProxyCall() { c.client.isProxy.Store(true) }
 
 // SetSingleEndpoint says whether the client's redirected calls return on this connection.
 func (c *Connection) SetSingleEndpoint(isSingle bool) { c.client.isSingleEndpoint.Store(isSingle) }

@@ -85,8 +85,8 @@ func (f *Frontend) CountReconnections(id uint64) (result Reconnections) {
 	endpoints := f.config.ListEndpoints()
 	for _, conn := range f.ListConnections() {
 		isPending, isStranded, sharesAuthority := c.classifyReconnection(conn, id, restart.previous)
-		// The client of a balancer or a DNS name has replaced its connection to the peer with this one.
-		if !isPending || sharesAuthority && conn.mayReachOtherServer(endpoints) {
+		// A proxy, and the client of a balancer or a DNS name, has replaced its connection to the peer with another.
+		if !isPending || conn.client.isProxy.Load() || sharesAuthority && conn.mayReachOtherServer(endpoints) {
 			continue
 		}
 		result.PendingCount++

@@ -164,3 +164,14 @@ func TestLoopbackAuthorityIsNoBalancer(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1943: a proxy, or the Go package, replaces a lost connection with one to any member, and may never return.
+func TestProxyIsNotAwaited(t *testing.T) {
+	f := newRestartFixture(t)
+	f.addClient("proxy", f.connectionCounts, f.restarted)
+	for conn := range f.connections {
+		conn.RecordProxyCall()
+	}
+	f.restartPeer(time.Minute)
+	f.assertCounts(0, 0)
+}
