@@ -40,7 +40,8 @@ func (c *Cluster) HangDiskWithWriter(hung *Member, writer *clientv3.Client) {
 		_, err := writer.Put(ctx, "large", string(value))
 		RequireNoError(c.t, err)
 		// A member that has campaigned during a pause of the leader follows nobody until its new term is synced.
-		if status := c.ReadStatus(hung); status.Leader == 0 && status.Mode == "unavailable" {
+		// One that has fallen behind a small --max-log-bytes imports instead, and receives no entries that could fill its buffer.
+		if status := c.ReadStatus(hung); status.Mode == "unavailable" && (status.Leader == 0 || status.ModeReason == "catching up") {
 			c.SetFault(hung, Fault{})
 			WaitUntil(c.t, "the member serves again", func() bool { return c.ReadStatus(hung).Mode == "serve" })
 			c.SetFault(hung, Fault{Disk: vfs.DiskFault{Hang: true}})
