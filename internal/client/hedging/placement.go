@@ -88,13 +88,21 @@ func (p *Policy) planDials(now time.Time, plan *Plan) {
 			respondingCount++
 		}
 	}
-	if respondingCount == 0 {
+	// Until dials have confirmed the shared delay, it postpones no dial of a client whose members are all silent.
+	isUnconfirmed := p.sharedDelay.isUnconfirmed()
+	mayRespond := func(m *Member) bool {
+		return !m.isPingPending || !p.isDue(m.pingTime.Add(minStallTimeout+p.ownDelay.getMargin()), now)
+	}
+	if respondingCount == 0 || isUnconfirmed && !slices.ContainsFunc(p.members, mayRespond) {
 		parallelCount := 1
 		if p.clusterID == 0 {
 			parallelCount = max(1, targetMembers-len(p.arrivals))
 		}
 		// A saturated network silences members that are healthy.
-		if backoff := p.getDialBackoff(); len(p.members) > 0 && backoff > 0 && !p.isDue(p.SelectMember().pingTime.Add(backoff), now) {
+		if backoff := p.getDialBackoff(); len(p.members) > 0 && backoff > 0 && !isUnconfirmed && !p.isDue(p.SelectMember().pingTime.Add(backoff), now) {
+			return
+		}
+		if isUnconfirmed && len(p.members) > 0 && !p.isDue(p.sharedDelay.redialTime, now) {
 			return
 		}
 		for p.canDial(parallelCount, now) && p.startDial(p.selectEndpoint(outageBackoff, nil, now), now, plan) {

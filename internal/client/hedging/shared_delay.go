@@ -26,6 +26,8 @@ const (
 	sharedTimeoutFactor, sharedIntervalFactor, sharedDialFactor = 2, 8, 32
 	// maxCheckDoublings bounds the growth of the time between two checks, which is also at most sharedDelayHalfLife.
 	maxCheckDoublings = 7
+	// confirmingConnectCount slow sockets precede the dial backoff of a client whose members are all silent.
+	confirmingConnectCount = 3
 )
 
 // sharedDelay estimates the delay that different members have had recently.
@@ -41,6 +43,9 @@ type sharedDelay struct {
 	checkCount int
 	// hasLatePing is set if a ping was longInactivity late. Members that lack a quorum fail their probes without that.
 	hasLatePing bool
+	// slowConnectCount dials have found a further member slow too. The next such dial waits until redialTime.
+	slowConnectCount int
+	redialTime       time.Time
 	// isCoolingDown is set from the check that cleared the estimate until cooldownTime. A delay meanwhile continues the series.
 	isCoolingDown bool
 	cooldownTime  time.Time
@@ -64,6 +69,11 @@ func (p *Policy) getDialBackoff() time.Duration {
 // isCongested suspends the dials and stream moves that only return to a preferred member.
 func (d *sharedDelay) isCongested() bool { return d.estimate >= longInactivity || d.isCoolingDown }
 
+// isUnconfirmed reports whether the delay may have ended, and the members have failed since. Only a dial can show that.
+func (d *sharedDelay) isUnconfirmed() bool {
+	return d.estimate > 0 && d.slowConnectCount < confirmingConnectCount
+}
+
 // mustSpareVoters reports whether the replicas may only be overloaded, so that their clients would cost the voters their quorum.
 // If all members are silent, the first dial tests that.
 func (p *Policy) mustSpareVoters() bool {
@@ -78,15 +88,25 @@ func (p *Policy) mustSpareVoters() bool {
 //
 // Two faulty members look like a saturated network. The socket of a third tells them apart with a tenth of the packets of a connection.
 func (p *Policy) GetConnectTimeout() time.Duration {
-	if p.quietInterval <= maxSmallFleetInterval || len(p.members) == 0 || p.members.hasUnsuspectedMember() {
+	isUnconfirmed := p.sharedDelay.isUnconfirmed()
+	seemsHealthy := func(m *Member) bool { return !m.IsSuspect() && (!isUnconfirmed || !m.isPingPending) }
+	if p.quietInterval <= maxSmallFleetInterval || len(p.members) == 0 || slices.ContainsFunc(p.members, seemsHealthy) {
 		return 0
 	}
 	farthest := slices.MaxFunc(p.members, func(a, b *Member) int { return cmp.Compare(a.minRoundTrip, b.minRoundTrip) })
+	if isUnconfirmed {
+		return longInactivity + 2*farthest.minRoundTrip + p.ownDelay.getMargin()
+	}
 	return longInactivity + 2*farthest.minRoundTrip + p.getMargin()
 }
 
 // RecordSlowConnect precedes the RecordDialFailure of a dial that has missed the result of GetConnectTimeout.
-func (p *Policy) RecordSlowConnect(now time.Time) { p.raiseSharedDelay(maxSharedDelay, now) }
+func (p *Policy) RecordSlowConnect(now time.Time) {
+	d := &p.sharedDelay
+	d.slowConnectCount++
+	d.redialTime = now.Add(minStallTimeout/2 + p.drawDuration(minStallTimeout))
+	p.raiseSharedDelay(maxSharedDelay, now)
+}
 
 // recordPingDelay samples the response of m, and the pings that the other members have not answered meanwhile.
 func (p *Policy) recordPingDelay(m *Member, now time.Time) {
@@ -163,7 +183,7 @@ func (p *Policy) decaySharedDelay(now time.Time) {
 	}
 	d.isCoolingDown = d.isCoolingDown && !p.isDue(d.cooldownTime, now)
 	if d.estimate == 0 && !d.isCoolingDown {
-		d.checkTime, d.checkCount, d.hasLatePing = time.Time{}, 0, false
+		d.checkTime, d.checkCount, d.hasLatePing, d.slowConnectCount = time.Time{}, 0, false, 0
 	}
 }
 

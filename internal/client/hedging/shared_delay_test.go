@@ -142,3 +142,27 @@ func TestPromptRedirectsDoNotEndASharedDelay(t *testing.T) {
 		}
 	}
 }
+
+// This is a test of bug 1930. The members freeze before a check can end the shared delay.
+func TestSilentMembersCauseFewDialsBeforeTheDialBackoff(t *testing.T) {
+	p, _ := connectTwoOfThree()
+	p.RecordQuietInterval(fleetQuietInterval)
+	p.dialing.backoffShare = 1
+	p.raiseSharedDelay(maxSharedDelay, startTime)
+	p.StartPings(0, startTime)
+	var dialTimes []time.Duration
+	for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 10 * time.Millisecond {
+		now := startTime.Add(elapsed)
+		for _, e := range p.Maintain(now).Dials {
+			if timeout := p.GetConnectTimeout(); timeout == 0 || timeout >= maxSharedDelay {
+				t.Errorf("the connect timeout is %v, expected one without the shared delay", timeout)
+			}
+			dialTimes = append(dialTimes, elapsed)
+			p.RecordSlowConnect(now)
+			p.RecordDialFailure(e, now)
+		}
+	}
+	if len(dialTimes) != confirmingConnectCount || dialTimes[0] > minStallTimeout {
+		t.Errorf("dialTimes=%v, expected %d from %v", dialTimes, confirmingConnectCount, minStallTimeout)
+	}
+}
