@@ -53,7 +53,7 @@ No call failed, and streams leave as fast as before. **The write p99 is 7-20 ms 
 
 - **The overload's failed writes did not fall:** 1,940, 7,314 and 707 of 15,200 before, and 3,050, 2,840 and 2,911 after. The old clients escaped to the voters, which had no cap and got 4,500-9,500 client packets a second each, against 1,000 now.
   The new ones were recovering at the end of each run, and two of the old ones were not. The offered packets still exceeded the cap throughout, because TCP and the peer links retransmit.
-- **Two slow members are left later** by the quiet clients of a large fleet, by up to 32 times the shared delay. So is one that hangs within a minute after an overload, by its streams, by up to 2 s.
+- **Two slow members are left later** by the quiet clients of a large fleet, by up to 32 times the shared delay. An earlier delay also postponed the reaction to a later fault, until [bug 1930](bugs/bug-1930-earlier-delay-postpones-a-dial.md), whose fix came after this file's figures.
 - **A quorum loss of 3 s** still costs each client ten stream moves and 1.4 dials: both members redirect its streams, `no leader` repeats the keepalive stream, and a stream that accepts no redirect is opened again afterwards.
   With 1,600 agents on the members' five CPUs, the package failed no call and sidecars 88. Both failed none in a rolling restart. A reconnection failed 0 and 26, with four dials for each agent where two are needed. These are single runs.
 
