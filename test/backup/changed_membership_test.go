@@ -139,6 +139,47 @@ func TestRestoreStopsClusterThatResumesBeforeTheLastMemberStarts(t *testing.T) {
 	}
 }
 
+// startUnformedMajority starts all members of restored but the first, which form no cluster until the call of formCluster.
+func startUnformedMajority(t *testing.T, restored *harness.Cluster) (formCluster func()) {
+	t.Helper()
+	harness.RequireNoError(t, restored.Members[1].Start())
+	time.Sleep(time.Second)
+	resume := pauseMembers(t, restored.Members[1])
+	harness.RequireNoError(t, restored.Members[2].Start())
+	time.Sleep(time.Second)
+	return func() {
+		resume()
+		restored.WaitForMembers(restored.Members[1:]...)
+	}
+}
+
+// Bug 1950: the restored processes start while the earlier cluster serves. The restart shows that the late member has recorded the formation's time.
+func TestRestoreStopsClusterThatPausedBetweenItsStartAndItsFormation(t *testing.T) {
+	earlier, restored := startClusterWithLaterURL(t, 3)
+	interruptCluster(t, earlier, "pause", startUnformedMajority(t, restored))
+	unblock := blockLearner(t, earlier)
+	restored.StartMembers(restored.Members[0])
+	restored.Kill()
+	restored.StartMembers(restored.Members...)
+	unblock()
+	harness.WaitUntil(t, "most members of the replaced cluster have exited", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(earlier.Members), (*harness.Member).IsRunning)) >= 2
+	})
+	requireServing(t, restored, restored.Members...)
+}
+
+// Bug 1950.
+func TestDrillDoesNotStopProductionThatResumedBetweenItsStartAndItsFormation(t *testing.T) {
+	production, drill := startClusterWithLaterURL(t, 3)
+	var formCluster func()
+	interruptCluster(t, production, "pause", func() { formCluster = startUnformedMajority(t, drill) })
+	time.Sleep(time.Second)
+	formCluster()
+	drill.StartMembers(drill.Members[0])
+	time.Sleep(3 * time.Second)
+	requireServing(t, production, production.Members...)
+}
+
 // startHiddenDrill returns a drill whose stopped first member has run at a peer URL of production, which has not reached it.
 func startHiddenDrill(t *testing.T) (production, drill *harness.Cluster) {
 	production, drill = startClusterWithLaterURL(t, 3)

@@ -62,6 +62,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 	if reader.Remaining() > 0 {
 		identity.ServingPredecessor = ServingPredecessor{ClusterID: reader.Uint64(), MemberName: reader.Text()}
 	}
+	identity.HasLocalSuccessionAge = identity.StopsIfReplaced && reader.Remaining() == 0
 	if reader.Remaining() > 0 {
 		identity.EarlierServingPeriods = readServingPeriods(reader)
 	}

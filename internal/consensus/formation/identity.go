@@ -44,7 +44,7 @@ type Identity struct {
 	TokenDigest uint64
 	// StopsIfReplaced is false for releases before 0.5.0, which report none of the following fields.
 	StopsIfReplaced bool
-	// Succession is a proposal until IsFormed. SuccessionAge is the time since the member adopted it.
+	// Succession is a proposal until IsFormed. SuccessionAge is the time since the first member adopted it.
 	Succession    Succession
 	SuccessionAge time.Duration
 	// ServingDuration is the time for which the member has served without an outage.
@@ -57,8 +57,12 @@ type Identity struct {
 	URLListings URLListings
 	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
 	ServingPredecessor ServingPredecessor
-	// EarlierServingPeriods has the ended periods that this process has measured or inherited. It is nil up to release 0.5.0.
+	// EarlierServingPeriods has the ended periods that this process has measured or inherited, relative to DescribedAt. It is nil up to release 0.5.0.
 	EarlierServingPeriods ServingPeriods
+	// HasLocalSuccessionAge is true for release 0.5.0, whose SuccessionAge begins when the member itself has adopted the succession.
+	HasLocalSuccessionAge bool
+	// DescribedAt is the local time to which the ages and periods refer. It is not encoded, and is zero for a dial or a host record.
+	DescribedAt time.Time
 }
 
 // AppendIdentity appends the encoding of identity:

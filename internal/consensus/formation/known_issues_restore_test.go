@@ -58,3 +58,23 @@ func TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation(t *testing
 		t.Errorf("the remaining majority has formed no cluster in %d rounds", roundCount)
 	}
 }
+
+// The restore forms a minute after the listing of its peer URL, on machines whose clocks are two minutes behind.
+func TestRestoreWithALateClockReplacesClusterThatListedItsURL(t *testing.T) {
+	knownbug.ExpectFailure(t, 1990, "does not stop the earlier cluster")
+	listingTime := formationTime.Add(time.Hour)
+	own := createCluster(t, listPeers(3), 1, false, nil, formationTime)[1]
+	// The restore does not know this ID.
+	FindByPeerURLs(own.Position.Configuration, listPeers(1)[0].PeerURLs).ID++
+	own.URLListings = own.URLListings.Update(own.Position.Configuration, listingTime)
+	stopsOwn := func(clockOffset time.Duration) bool {
+		restored := createCluster(t, listPeers(1), 2, true, nil, listingTime.Add(time.Minute+clockOffset))
+		return Survey{Own: own, Responses: restored, IsStarting: true}.FindReplacement() != nil
+	}
+	if !stopsOwn(0) {
+		t.Fatal("a restore with a correct clock replaces nothing")
+	}
+	if !stopsOwn(-2 * time.Minute) {
+		t.Error("the restore does not stop the earlier cluster")
+	}
+}

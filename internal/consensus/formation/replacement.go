@@ -99,8 +99,6 @@ type Survey struct {
 	// ConnectedIDs has the peers with which Own has a session. It is incomplete while IsStarting.
 	ConnectedIDs []uint64
 	IsStarting   bool
-	// Now is the time at which Own was described.
-	Now time.Time
 	// Reinstatement has an Epoch if the operator has overridden a stop. That holds unless the other cluster serves.
 	Reinstatement Succession
 }
@@ -118,11 +116,18 @@ func (s Survey) listMembers() []Identity {
 
 // hasServedAtFormation reports whether a member is known to have served when restored's cluster formed, which is then a drill.
 func (s Survey) hasServedAtFormation(restored Identity) bool {
-	// The epoch is the same for a member that joined late. No cluster forms after a member has joined, even if its clock is ahead.
-	formedAt := min(restored.Succession.Epoch, NewSuccession(s.Now.Add(-restored.SuccessionAge)).Epoch)
+	formedAt := restored.getAdoptionTime()
+	if restored.HasLocalSuccessionAge {
+		// Only the epoch is the same for a member of release 0.5.0 that joined late.
+		epochTime := time.UnixMilli(int64(restored.Succession.Epoch)) //nolint:forbidigo // That release reports no other time of the formation.
+		if epochTime.Before(formedAt) {
+			formedAt = epochTime
+		}
+	}
 	return slices.ContainsFunc(s.listMembers(), func(member Identity) bool {
-		isInCurrentPeriod := member.ServingDuration > 0 && NewSuccession(s.Now.Add(-member.ServingDuration)).Epoch <= formedAt
-		return isInCurrentPeriod || member.EarlierServingPeriods.containsTime(formedAt)
+		offset := formedAt.Sub(member.DescribedAt)
+		isInCurrentPeriod := member.ServingDuration > 0 && -member.ServingDuration <= offset
+		return isInCurrentPeriod || member.EarlierServingPeriods.containsTime(offset)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -11,8 +12,8 @@ import (
 // maxServingPeriods bounds ServingPeriods. Beyond it, the shortest outage counts as served, because a restore needs a long one.
 const maxServingPeriods = 32
 
-// ServingPeriod is an interval of Unix times in milliseconds in which a cluster served without an outage.
-type ServingPeriod struct{ Start, End uint64 }
+// ServingPeriod is an interval in which a cluster served without an outage. Its bounds are offsets from a reference time, so machines need no common clock.
+type ServingPeriod struct{ Start, End time.Duration }
 
 // ServingPeriods is disjoint, and in ascending order. The slice is not changed after its creation.
 type ServingPeriods []ServingPeriod
@@ -41,25 +42,33 @@ func (p ServingPeriods) Merge(other ServingPeriods) (merged ServingPeriods) {
 	return merged
 }
 
-func (p ServingPeriods) containsTime(millis uint64) bool {
-	return slices.ContainsFunc(p, func(period ServingPeriod) bool { return period.Start <= millis && millis <= period.End })
+// AddOffset returns p relative to a reference time that is earlier by offset.
+func (p ServingPeriods) AddOffset(offset time.Duration) (shifted ServingPeriods) {
+	for _, period := range p {
+		shifted = append(shifted, ServingPeriod{Start: period.Start + offset, End: period.End + offset})
+	}
+	return shifted
+}
+
+func (p ServingPeriods) containsTime(offset time.Duration) bool {
+	return slices.ContainsFunc(p, func(period ServingPeriod) bool { return period.Start <= offset && offset <= period.End })
 }
 
 // appendServingPeriods appends:
 //
 //	count uvarint | periods
-//	period: start, end uint64
+//	period: start, end in nanoseconds int64
 func appendServingPeriods(destination []byte, periods ServingPeriods) []byte {
 	destination = binary.AppendUvarint(destination, uint64(len(periods)))
 	for _, period := range periods {
-		destination = appendUint64s(destination, period.Start, period.End)
+		destination = appendUint64s(destination, uint64(period.Start), uint64(period.End))
 	}
 	return destination
 }
 
 func readServingPeriods(reader *wire.Reader) (periods ServingPeriods) {
 	for range reader.Count() {
-		periods = append(periods, ServingPeriod{Start: reader.Uint64(), End: reader.Uint64()})
+		periods = append(periods, ServingPeriod{Start: time.Duration(reader.Uint64()), End: time.Duration(reader.Uint64())})
 	}
 	return periods
 }

@@ -34,7 +34,7 @@ type ReplacedMember struct{ ID, Generation uint64 }
 // Lineage is what a data directory records about the clusters before and after its own.
 type Lineage struct {
 	Succession Succession
-	// AdoptedAt is the local time at which Succession took effect.
+	// AdoptedAt is the local time at which Succession took effect in the cluster, which can be before this member joined.
 	AdoptedAt time.Time
 	// Reinstatement, unless its Epoch is 0, replaces Succession if the operator overrides the stop of this member.
 	Reinstatement Succession
@@ -93,6 +93,20 @@ func (i Identity) MergeSuccessions(responses []Identity) Succession {
 		}
 	}
 	return merged
+}
+
+func (i Identity) getAdoptionTime() time.Time { return i.DescribedAt.Add(-i.SuccessionAge) }
+
+// FindAdoptionTime returns the earliest local time at which a member of i's cluster among responses had the epoch of i.Succession, or else now.
+func (i Identity) FindAdoptionTime(responses []Identity, now time.Time) time.Time {
+	earliest := now
+	for _, response := range responses {
+		hasSameEpoch := response.IsFormed && response.ClusterID == i.ClusterID && response.Succession.Epoch == i.Succession.Epoch
+		if hasSameEpoch && !response.DescribedAt.IsZero() && response.getAdoptionTime().Before(earliest) {
+			earliest = response.getAdoptionTime()
+		}
+	}
+	return earliest
 }
 
 // appendSuccession appends:

@@ -30,15 +30,16 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		later := createCluster(t, listPeers(1), 2, test.isRestored, nil, restoreTime)[0]
 		later.URLListings = later.URLListings.Update(later.Position.Configuration, restoreTime)
 		later.IsServing = true
+		own.DescribedAt, peer.DescribedAt, later.DescribedAt = now, now, now
 		checkStop := func(state string, own, peer Identity, isStarting, expected bool) {
-			if isReplaced := (Survey{Now: now, Own: own, Responses: []Identity{peer, later}, IsStarting: isStarting}).FindReplacement() != nil; isReplaced != expected {
+			if isReplaced := (Survey{Own: own, Responses: []Identity{peer, later}, IsStarting: isStarting}).FindReplacement() != nil; isReplaced != expected {
 				t.Errorf("%s, %s: the earlier cluster stops: %t, expected %t", name, state, isReplaced, expected)
 			}
 		}
 		servingPeer, renewedPeer := peer, peer
 		servingPeer.IsServing, servingPeer.ServingDuration = true, time.Hour
-		renewedPeer.URLListings = Survey{Now: now, Own: servingPeer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
-		peer.URLListings = Survey{Now: now, Own: peer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
+		renewedPeer.URLListings = Survey{Own: servingPeer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
+		peer.URLListings = Survey{Own: peer, Responses: []Identity{later}}.RenewListings(peer.URLListings)
 		checkStop("starting", own, peer, true, test.isReplaced)
 		checkStop("starting beside a serving peer", own, servingPeer, true, false)
 		checkStop("starting beside a peer that has served since", own, renewedPeer, true, false)
@@ -49,18 +50,25 @@ func TestRestoreReplacesClusterThatListedItsURLEarlier(t *testing.T) {
 		checkStop("running and serving", servingOwn, peer, false, false)
 		checkStop("running and serving beside a serving peer", servingOwn, servingPeer, false, false)
 		servingOwn.ServingDuration, servingPeer.ServingDuration = later.SuccessionAge/2, later.SuccessionAge/2
-		servingOwn.URLListings = Survey{Now: now, Own: servingOwn, Responses: []Identity{later}}.RenewListings(own.URLListings)
+		servingOwn.URLListings = Survey{Own: servingOwn, Responses: []Identity{later}}.RenewListings(own.URLListings)
 		checkStop("serving after an outage", servingOwn, servingPeer, false, test.isReplaced)
 		checkStop("without a leader after an outage", own, servingPeer, false, false)
 		epoch := later.Succession.Epoch
-		later.SuccessionAge = time.Second
-		checkStop("serving again before a late member joined", servingOwn, servingPeer, false, test.isReplaced)
+		// Bug 1951.
+		later.Succession.Epoch, servingPeer.ServingDuration = epoch-50_000, 70*time.Second
+		checkStop("serving since before the formation, with the restored clock behind", servingOwn, servingPeer, false, false)
+		later.Succession.Epoch, servingPeer.ServingDuration = epoch, servingOwn.ServingDuration
+		later.SuccessionAge, later.HasLocalSuccessionAge = time.Second, true
+		checkStop("serving again before a late member of release 0.5.0 joined", servingOwn, servingPeer, false, test.isReplaced)
 		later.SuccessionAge, later.Succession.Epoch = time.Minute, epoch+50_000
 		checkStop("serving after an outage, with the restored clock ahead", servingOwn, servingPeer, false, test.isReplaced)
-		later.Succession.Epoch, servingPeer.EarlierServingPeriods = epoch, ServingPeriods{{1, epoch - 1}, {epoch + 1, epoch + 2}}
+		later.Succession.Epoch, later.HasLocalSuccessionAge = epoch-50_000, false
+		servingPeer.EarlierServingPeriods = ServingPeriods{{-time.Hour, -time.Minute - 1}, {-time.Minute + 1, -time.Minute + 2}}
 		checkStop("serving after an outage at the formation", servingOwn, servingPeer, false, test.isReplaced)
-		servingPeer.EarlierServingPeriods = ServingPeriods{{1, epoch}}
+		servingPeer.EarlierServingPeriods = ServingPeriods{{-time.Hour, -time.Minute}}
 		checkStop("serving after a later outage", servingOwn, servingPeer, false, false)
+		servingPeer.DescribedAt = now.Add(-time.Second)
+		checkStop("serving after an outage at the formation, with an earlier response", servingOwn, servingPeer, false, test.isReplaced)
 		servingPeer.ServingDuration, servingPeer.EarlierServingPeriods = time.Hour, nil
 		checkStop("serving beside a peer without an outage", servingOwn, servingPeer, false, false)
 		if own.Replaces(later) || own.isRestoredAtListedURL(later) {

@@ -103,7 +103,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 	}
-	if err := m.lineage.adoptSuccession(store, identity.Succession); err != nil {
+	if err := m.lineage.adoptSuccession(store, identity.Succession, m.lineage.current.Load().AdoptedAt); err != nil {
 		return nil, err
 	}
 	restored.HardState.Term = m.selectFirstTerm(identity, store.Machine(), restored.HardState.Term)
@@ -143,8 +143,9 @@ func (m *Member) describeSelf() *formation.Identity {
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
 	lineage := m.lineage.current.Load()
 	identity.StopsIfReplaced, identity.Succession = true, lineage.Succession
-	identity.SuccessionAge, identity.ServingDuration = max(time.Since(lineage.AdoptedAt), 0), m.guard.serving.getDuration(time.Now())
-	identity.EarlierServingPeriods = m.guard.serving.listEarlierPeriods(time.Now())
+	now := time.Now()
+	identity.SuccessionAge, identity.ServingDuration = max(now.Sub(lineage.AdoptedAt), 0), m.guard.serving.getDuration(now)
+	identity.EarlierServingPeriods, identity.HasLocalSuccessionAge, identity.DescribedAt = m.guard.serving.listEarlierPeriods(now), false, now
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		current := n.replica.GetStatus()
 		status := current.Raft

@@ -125,7 +125,7 @@ func (n *node) checkReplacementAtStart() error {
 	record, _ := n.hostRecords.readMembershipRecord()
 	own, reinstatement := *n.member.describeSelf(), n.lineage.current.Load().Reinstatement
 	n.location.updateLocation(append(responses, own)...)
-	survey := formation.Survey{Own: own, Responses: responses, HostRecord: record.Identity, IsStarting: true, Now: time.Now()}
+	survey := formation.Survey{Own: own, Responses: responses, HostRecord: record.Identity, IsStarting: true}
 	if reinstatement.Epoch != 0 {
 		survey.Reinstatement = reinstatement.Merge(formation.NewSuccession(time.Now()))
 	}
@@ -136,7 +136,9 @@ func (n *node) checkReplacementAtStart() error {
 	if succession.Equal(own.Succession) {
 		return nil
 	}
-	if err := n.lineage.adoptSuccession(n.storage, succession); err != nil {
+	updated := own
+	updated.Succession = succession
+	if err := n.lineage.adoptSuccession(n.storage, succession, updated.FindAdoptionTime(append(responses, own), time.Now())); err != nil {
 		n.logger.Warn("cannot record which clusters this one has replaced", "error", err)
 	}
 	return nil
@@ -153,7 +155,7 @@ func (n *node) detectReplacement(ctx context.Context) error {
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
 		survey.Responses, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
-		survey.Own, survey.Now = *n.member.describeSelf(), time.Now()
+		survey.Own = *n.member.describeSelf()
 		_, survey.ConnectedIDs = n.listUnconnectedPeers()
 		n.network.history.renewListings(survey)
 		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {

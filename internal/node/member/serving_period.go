@@ -17,7 +17,8 @@ const maxServingGap = discoveryTimeout
 type servingPeriod struct {
 	mutex      sync.Mutex
 	start, end time.Time
-	earlier    formation.ServingPeriods
+	// earlier is relative to start.
+	earlier formation.ServingPeriods
 }
 
 // recordServing reports whether a new period has begun.
@@ -37,16 +38,18 @@ func (p *servingPeriod) extendStart(start time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if start.Before(p.start) {
-		p.start = start
+		p.earlier, p.start = p.earlier.AddOffset(p.start.Sub(start)), start
 	}
 }
 
-func (p *servingPeriod) addEarlierPeriods(periods formation.ServingPeriods) {
+// addEarlierPeriods takes periods that are relative to describedAt. It must follow recordServing.
+func (p *servingPeriod) addEarlierPeriods(periods formation.ServingPeriods, describedAt time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.earlier = p.earlier.Merge(periods)
+	p.earlier = p.earlier.Merge(periods.AddOffset(describedAt.Sub(p.start)))
 }
 
+// listEarlierPeriods returns the ended periods relative to now.
 func (p *servingPeriod) listEarlierPeriods(now time.Time) formation.ServingPeriods {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -54,10 +57,11 @@ func (p *servingPeriod) listEarlierPeriods(now time.Time) formation.ServingPerio
 }
 
 func (p *servingPeriod) listEarlierPeriodsLocked(now time.Time) formation.ServingPeriods {
-	if p.end.IsZero() || now.Sub(p.end) <= maxServingGap {
-		return p.earlier
+	periods := p.earlier
+	if !p.end.IsZero() && now.Sub(p.end) > maxServingGap {
+		periods = periods.Merge(formation.ServingPeriods{{End: p.end.Sub(p.start)}})
 	}
-	return p.earlier.Merge(formation.ServingPeriods{{Start: formation.NewSuccession(p.start).Epoch, End: formation.NewSuccession(p.end).Epoch}})
+	return periods.AddOffset(p.start.Sub(now))
 }
 
 func (p *servingPeriod) getDuration(now time.Time) time.Duration {
@@ -89,8 +93,8 @@ func (n *node) inheritServingPeriod(ctx context.Context) {
 	defer cancel()
 	n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(response formation.Identity) bool {
 		if response.ClusterID == n.identity.ClusterID {
-			n.guard.serving.extendStart(time.Now().Add(-response.ServingDuration))
-			n.guard.serving.addEarlierPeriods(response.EarlierServingPeriods)
+			n.guard.serving.extendStart(response.DescribedAt.Add(-response.ServingDuration))
+			n.guard.serving.addEarlierPeriods(response.EarlierServingPeriods, response.DescribedAt)
 		}
 		return false
 	})
