@@ -213,6 +213,58 @@ func TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtItsPeerURL(t *testing.T) {
 	h.requireNoLead()
 }
 
+func TestRestoreIgnoresTheRecordOfADrillAtAnotherPeerURL(t *testing.T) {
+	knownbug.ExpectFailure(t, 1953, "the revision is ahead of the clock")
+	h := startRevisionHistory(t)
+	h.reboot()
+	path, productionURL := saveSnapshot(t, h.Cluster), h.Members[0].PeerURL
+	h.restart("drill at another peer URL", func(member *harness.Member) {
+		h.changePeerURL(member)
+		restoreMembers(t, path, h.Members, largeBumpFlags...)
+	})
+	h.revision = 0
+	h.restart("restore of production", func(member *harness.Member) {
+		member.PeerURL = productionURL
+		member.InitialCluster = localcluster.FormatInitialCluster(h.Members)
+		restoreMembers(t, path, h.Members)
+	})
+	h.requireNoLead()
+}
+
+// replaceMember adds a voter, and removes the only other one.
+func (h *revisionHistory) replaceMember() {
+	removed := h.Members[0]
+	removedID := h.GetMemberID(removed)
+	added, err := h.NewMember()
+	harness.RequireNoError(h.t, err)
+	_, err = h.NewClient(removed).MemberAdd(harness.NewContext(h.t), []string{added.PeerURL})
+	harness.RequireNoError(h.t, err)
+	added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(h.Members), "existing"
+	h.StartMembers(added)
+	client := h.NewClient(added)
+	harness.WaitUntil(h.t, "the first member is removed", func() bool {
+		_, _ = client.MemberRemove(harness.NewContext(h.t), removedID)
+		members, err := client.MemberList(harness.NewContext(h.t))
+		return err == nil && len(members.Members) == 1
+	})
+	removed.Kill()
+	h.Members = h.Members[1:]
+	added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(h.Members), "new"
+}
+
+func TestRestoreOfAnOlderMembershipAtANewPeerURLExceedsAHistoryAheadOfTheClock(t *testing.T) {
+	knownbug.ExpectFailure(t, 1952, "restore of the older backup")
+	h := startRevisionHistory(t)
+	h.reboot()
+	olderPath := saveSnapshot(t, h.Cluster)
+	h.replaceMember()
+	h.restore(saveSnapshot(t, h.Cluster), false, largeBumpFlags...)
+	h.restart("restore of the older backup", func(member *harness.Member) {
+		h.changePeerURL(member)
+		restoreMembers(t, olderPath, h.Members)
+	})
+}
+
 func TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	knownbug.ExpectFailure(t, 1203, "the revision fell by")
 	h := startRevisionHistory(t)
