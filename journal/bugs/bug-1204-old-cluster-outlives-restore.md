@@ -9,7 +9,7 @@
 - **Rejected.** Any restored cluster at a listed URL: a `member update` to a drill's machine would stop production. A time in the configuration: it needs a new cluster version, and old members need no agreement on it.
 - **Tests.** `backup.TestRestoreStopsClusterWhoseMembershipChangedAfterBackup` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`. The model and the simulator have no formation.
 - **Cost.** One small file, written when a peer URL changes, which earlier releases ignore.
-- **Limit.** The new rule compares two machines' clocks, and needs old members that ran this release before the restore. Otherwise only the IDs count.
+- **Limit.** The new rule compares two machines' clocks ([bug 1990](bug-1990-listings-by-wall-clocks.md)), and needs old members that ran this release before the restore. Otherwise only the IDs count.
 - **Second fix.** Old members that were paused, or that served again before they reached the restore, kept serving. A serving member now also stops unless its cluster served when the restored one formed.
   Only a cluster that did renews its listings. The first version had [bug 1890](bug-1890-late-founder-hides-outage.md) and [bug 1893](bug-1893-drill-after-earlier-pause.md).
   The test is `backup.TestRestoreAtURLThatItsBackupLacksStopsPausedCluster`.

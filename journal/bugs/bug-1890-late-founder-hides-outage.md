@@ -6,5 +6,5 @@
 - **Fix** (`Survey.hasServedAtFormation`). It uses the epoch, which every member inherits when it joins. The member's own age is an upper bound, in case the restored clock is ahead.
 - **Rejected.** An inherited age: it also changes `YieldsTo` and `HasServedSinceBefore`, and 0.5.0 would not report it.
   Either change alone would have widened [bug 1893](bug-1893-drill-after-earlier-pause.md), so both were fixed together.
-- **Limit.** The rule compares two machines' clocks, as the listings do. An error that moves the formation out of the outage leaves both clusters serving.
+- **Superseded.** The epoch caused [bug 1950](bug-1950-epoch-precedes-formation.md) and [bug 1951](bug-1951-outage-by-wall-clocks.md). The age is now inherited, and the epoch counts only for 0.5.0.
 - **Tests.** `backup.TestRestoreStopsClusterThatResumesBeforeTheLastMemberStarts` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`. The model and the simulator have no formation.

@@ -10,5 +10,6 @@
 - **Open.** A restore still applies any record of its own peer URLs, because it takes over the clients of those addresses whatever its backup is.
 - **Why one voter's record still suffices.** Without that, one new machine lowers the revision at the first restore after a bump (bug 1556), which is worse.
   What is open here needs an unrelated bump at the same URL, a restore, and then another on new machines within the lead.
+  A drill of the same backup does it at any URL ([bug 1953](bug-1953-record-of-a-drill.md)).
 - **Tests.** `backup.TestRebootIgnoresTheRecordOfAnUnrelatedCluster`, `TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL` and `formation.TestRevisionRecordAppliesOnlyToRelatedClusters`.
   `backup.TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtItsPeerURL` is the expected failure. The model and the simulator have no host records.
