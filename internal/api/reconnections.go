@@ -58,8 +58,25 @@ func (s *Server) DelayStop() {
 	for mustWait() && wait.Sleep(ctx, reconnectionPollInterval) == nil {
 		pendingCount = s.countPendingReconnections(ctx)
 	}
+	s.refreshCountsOnPeers(ctx)
 	s.stopDelay = time.Since(startTime)
 	s.logger.Info("continuing the stop", "delay", s.stopDelay.String(), "pending_connections", pendingCount)
+}
+
+// refreshCountsOnPeers makes the peers fetch this member's counts. Their periodic fetch ended with
+// its serving, and they take the time since their last fetch for the duration of the outage.
+func (s *Server) refreshCountsOnPeers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconnectionPollInterval)
+	defer cancel()
+	request := encodeReconnectionRequest(s.admin.Status().ID)
+	visitMembers(ctx, s.member.ListServingPeers(), func(ctx context.Context, id uint64) bool {
+		_, _ = s.sendCountsRequest(ctx, id, request) // A failure only lengthens that peer's next delay.
+		return false
+	})
+}
+
+func encodeReconnectionRequest(id uint64) []byte {
+	return binary.LittleEndian.AppendUint64([]byte{reconnectionRequest}, id)
 }
 
 // countPendingReconnections fetches the counts first, because a peer may have restarted since the periodic fetch.
@@ -157,7 +174,7 @@ func (s *Server) askForStrandedClients(ctx context.Context, countsUnheardPeers b
 		ids = s.member.ListReachablePeers()
 		hasUnheardPeer = countsUnheardPeers && len(ids) < len(status.Members)-1
 	}
-	request := binary.LittleEndian.AppendUint64([]byte{reconnectionRequest}, status.ID)
+	request := encodeReconnectionRequest(status.ID)
 	var total, answerCount atomic.Int64
 	visitMembers(ctx, ids, func(ctx context.Context, id uint64) bool {
 		isServing := slices.Contains(servingIDs, id)

@@ -60,12 +60,7 @@ func TestReadinessAwaitsClientsAfterALongOutage(t *testing.T) {
 	second := cluster.WaitForLeader()
 	first := cluster.ListOthers(second)[0]
 	var isInBackoff atomic.Bool
-	connection := connectToBoth(t, first, second, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		if isInBackoff.Load() {
-			return nil, net.ErrClosed
-		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
-	}))
+	connection := connectToBoth(t, first, second, withBackoffSwitch(&isInBackoff))
 	isInBackoff.Store(true)
 	harness.RequireNoError(t, first.Terminate(harness.Timeout))
 	time.Sleep(15 * time.Second) // The backoff can then outlast the delay of a stop.
@@ -136,4 +131,40 @@ func connectClient(t *testing.T, member *harness.Member, options ...grpc.DialOpt
 	t.Cleanup(func() { client.Close() })
 	_, err = client.Get(harness.NewContext(t), "key")
 	harness.RequireNoError(t, err)
+}
+
+// Bug 1943. The 7 s of the stop's delay and an outage of 4 s would together be a long outage.
+func TestDelayOfAStopIsNoPartOfTheOutage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	second := cluster.WaitForLeader()
+	first := cluster.ListOthers(second)[0]
+	var isInBackoff atomic.Bool
+	for range 64 {
+		connectClient(t, first, grpc.WithAuthority("balancer.test:2379"), withBackoffSwitch(&isInBackoff))
+	}
+	connectClient(t, second, grpc.WithAuthority("balancer.test:2379"))
+	connectToBoth(t, first, second, withBackoffSwitch(&isInBackoff))
+	isInBackoff.Store(true)
+	earliestDrainTime := time.Now().Add(7 * time.Second)
+	harness.RequireNoError(t, first.Terminate(harness.Timeout))
+	time.Sleep(4 * time.Second)
+	harness.RequireNoError(t, first.Start())
+	harness.WaitUntil(t, "the member is ready", func() bool {
+		_, err := first.Request(harness.NewContext(t), http.MethodGet, "/readyz", nil)
+		if outage := time.Since(earliestDrainTime); err != nil && strings.Contains(err.Error(), "have not reconnected") && outage < 8*time.Second {
+			t.Fatalf("readiness waits after an outage of at most %v: %v", outage, err)
+		}
+		return err == nil
+	})
+}
+
+// withBackoffSwitch fails every dial while isInBackoff is set.
+func withBackoffSwitch(isInBackoff *atomic.Bool) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		if isInBackoff.Load() {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	})
 }
