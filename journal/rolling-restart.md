@@ -36,14 +36,14 @@ The limit for the duration is about 10 s: [4.3 s for 80,000 handshakes](fleet-re
 ## Design
 
 Members already exchange connection counts by address and certificate. When a peer's incarnation changes, a member keeps the previous counts (`frontend/peer_restart.go`).
-A client is *pending* if it had more connections to that peer than it has now, and is still connected here. It is exempt if it has a third member and shares its key with no
+A client is *pending* if it had more connections to that peer than it has now, and is still connected here. It is exempt if it is a proxy or the Go package, if it has a third member and shares its key with no
 other connection, or if it reached the peer under the same `:authority`, as through a balancer. The counts expire after the outage's duration and 1.5 s, which bounds gRPC's next backoff, unless connections are still arriving.
 
 | Rule (`api/reconnections.go`, `api/mover.go`) | Bound | Why |
 |---|---|---|
 | A stop hands off, fails `/readyz`, and serves until no client is pending | 15 s | It works whatever signal the operator waits for. With the handoff and the drain it fits Kubernetes' 30 s. |
 | The check `clients` of `/readyz`, and systemd's notification, wait while a peer has pending clients without a third member, whose backoff may last over 10 s more | 75 s | A stop cannot cover a reboot. Only a member that has run for longer can make one wait, so they never all wait for each other. |
-| Below cluster version 5 and beside 64 connections, readiness waits until no connection has been added for 2 s | 15 s | A member of 0.5.0 neither waits nor answers. |
+| Beside 64 connections and a peer that does not answer, readiness waits until no connection has been added for 2 s | 15 s | A member of 0.5.0 neither waits nor answers. |
 | With 64 connections through a balancer, a stop serves for 7 s after failing `/readyz` | 7 s | The balancer's health check must fail before the port closes. |
 | A stop moves its clients over 5.5 s, at 400 a second or more | 6 s | A fixed 3,000 a second was the full fleet's pace, and overloaded a smaller fleet on smaller machines. |
 | Clients that are not known to have another member get their GOAWAY last, at 3,000 a second | | They may have to wait for the restart ([bug 1940](bugs/bug-1940-early-goaway-for-one-endpoint.md)). |
@@ -65,7 +65,7 @@ The worst seconds of the third row came at the end of each window, with the gene
 The second of 303 ms came with 1,190 redirects and is not explained.
 
 **The upgrade from 0.5.0 still failed calls.** The steal saturated the machine during the handshakes, with a generator lag of up to 800 ms. And one upgraded member was ready after 1.8 s, without waiting.
-The wait then depended on a failed request to a serving peer, and ended at any drain. It now depends on the cluster version, and survives a drain; that was not run at full size.
+The wait then depended on a failed request to a serving peer, and ended at any drain. It now asks every peer below cluster version 5 ([bug 1941](bugs/bug-1941-all-unready-in-version-4.md)), and survives a drain; that was not run at full size.
 A run with three members and pauses of 10 s ended before the first stop, probably because 26,667 connections exceed the descriptor limit.
 
 Most resynchronizations went with the stalls, and the rest with bug 1841.
@@ -107,5 +107,6 @@ The slower pace had kept the port closed for longer while the balancer still use
 
 - Clients that share an address and a certificate are told apart only by counts. A stop waits for them, but readiness does not if a third member has that key. After an outage of over about 20 s, some can still lose their last connection.
 - A client that never returns delays a stop until the counts expire.
-- `docker stop` kills after 10 s, which can end a delayed stop early. That is a crash, and costs the calls in flight.
+- `docker stop` kills after 10 s by default. A delayed stop speeds up to end before that, but [cannot always](bugs/bug-1942-stop-outlasts-docker.md). The kill is a crash, and costs the calls in flight.
+- A URL whose clients are moving refuses new connections for up to 5.5 s, also those of a client that has no other member.
 - A peer that is not heard yet when a member becomes ready is not asked for pending clients.

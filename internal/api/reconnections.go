@@ -30,9 +30,8 @@ const (
 	minFleetConnections = 64
 	// A peer of release 0.5.0 neither delays its stop nor reports reconnections. If it has a fleet,
 	// readiness waits until this member's connections have not grown for arrivalGap, or for maxStopDelay.
+	// A member that is not heard counts as such a peer for the first arrivalGap, and then as stopped.
 	arrivalGap = 2 * time.Second
-	// maxUnheardDuration is how long after the first check a member that is not heard may be such a peer. Then it counts as stopped.
-	maxUnheardDuration = time.Second
 )
 
 // reconnectionRequest takes the place of the version in a request of transport.ServiceConnectionCounts. Integers are little-endian.
@@ -144,7 +143,7 @@ func (s *Server) CheckClientsReturned(ctx context.Context) error {
 	} else if r.err == nil || time.Since(r.checkTime) < reconnectionPollInterval {
 		return r.err
 	}
-	strandedCount, hasUnansweredFleet := s.askForStrandedClients(context.WithoutCancel(ctx), time.Since(r.startTime) < maxUnheardDuration)
+	strandedCount, hasUnansweredFleet := s.askForStrandedClients(context.WithoutCancel(ctx), time.Since(r.startTime) < arrivalGap)
 	r.checkTime, r.err = time.Now(), nil
 	if count := s.frontend.CountConnections(); count > r.highestCount {
 		r.highestCount, r.arrivalTime = count, r.checkTime

@@ -10,6 +10,7 @@ So these clients got the first GOAWAY, and gRPC's dials after 1, 2.6 and often 5
 
 **Fix.** A connection is movable only with evidence about its own client: its address and certificate have one connection here and one to a peer, an endpoint check has seen it leave,
 or a peer has connections from its address under the same `:authority`. All others follow at 3,000 a second, as before the paced stop.
+A listener without movable connections stays open until then.
 
 | Server | Failed calls of 20 clients at an alias | At a shared address | Longest call |
 |---|---|---|---|
@@ -23,5 +24,5 @@ A rolling restart under 3,200 agents failed no call, with a write p99 of 430 ms 
 
 **Limit.** Two clients with one address and certificate, each with a different single member, look like one client with both until one of them reads.
 
-**Tests.** `TestClientOfAnAliasIsNotMovable` and `TestClientOfASharedKeyIsMovableOnlyWithProof` in `internal/rpc/frontend`.
+**Tests.** `TestStopClosesOnlyTheListenersOfMovedConnectionsFirst`, `TestClientOfAnAliasIsNotMovable` and `TestClientOfASharedKeyIsMovableOnlyWithProof` in `internal/rpc/frontend`.
 `TestClientOfABalancerIsMovableAndNotAwaited` now expects a movable connection while the peer has the balancer's connections, and no longer after that only peer has lost them all.

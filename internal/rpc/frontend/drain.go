@@ -190,9 +190,13 @@ func (f *Frontend) ListMovableConnections() []*Connection {
 	})
 }
 
-// DrainForStop rejects new connections and sends GOAWAY on connections, at ratePerSecond, until ctx ends.
+// DrainForStop closes the listeners of connections and sends GOAWAY on those, at ratePerSecond, until ctx ends.
 func (f *Frontend) DrainForStop(ctx context.Context, connections []*Connection, ratePerSecond float64) {
-	f.beginStop()
+	for _, l := range f.listeners {
+		if slices.ContainsFunc(connections, func(conn *Connection) bool { return conn.listener == l }) {
+			l.close()
+		}
+	}
 	visitAtRate(ctx, sortBusyFirst(connections), ratePerSecond, (*Connection).drainForStop)
 }
 
@@ -203,7 +207,7 @@ func (f *Frontend) beginStop() {
 	f.isStopping = true
 }
 
-// DrainAll prepares a stop. It is DrainForStop for every gRPC connection.
+// DrainAll prepares a stop. It closes all listeners, and is DrainForStop for every gRPC connection.
 func (f *Frontend) DrainAll(ctx context.Context, ratePerSecond float64) {
 	f.beginStop() // The list is complete only afterwards.
 	f.DrainForStop(ctx, f.ListConnections(), ratePerSecond)

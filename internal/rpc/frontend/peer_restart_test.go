@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"math"
+	"net/url"
 	"testing"
 	"time"
 
@@ -174,4 +176,20 @@ func TestProxyIsNotAwaited(t *testing.T) {
 	}
 	f.restartPeer(time.Minute)
 	f.assertCounts(0, 0)
+}
+
+// Bug 1940: a new client, such as etcdctl on the loopback URL, need not wait for the moves of another URL's fleet.
+func TestStopClosesOnlyTheListenersOfMovedConnectionsFirst(t *testing.T) {
+	f := newDrainFixture(t, false)
+	f.connect(f.drained)
+	f.requireNoError(f.drained.Listen([]url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}, PortShared, nil))
+	moved, other := f.drained.listeners[0], f.drained.listeners[1]
+	f.drained.DrainForStop(t.Context(), f.drained.ListConnections(), math.Inf(1))
+	if !moved.isClosed || other.isClosed {
+		t.Errorf("isClosed is %t for the listener of the moved connection and %t for the other, expected true and false", moved.isClosed, other.isClosed)
+	}
+	f.drained.DrainAll(t.Context(), math.Inf(1))
+	if !other.isClosed {
+		t.Error("DrainAll has left a listener open")
+	}
 }
