@@ -22,7 +22,7 @@ type connection struct {
 	outageClient atomic.Pointer[outageClient]
 	// minLeaseTTL is set by recordLeaseTTL, or 0.
 	minLeaseTTL atomic.Int64
-	// leftGroup is the clientGroup in whose hold a trial of this connection has left, or nil.
+	// leftGroup is the clientGroup in whose hold a trial of this connection has left, or whose check has found a single endpoint, or nil.
 	leftGroup atomic.Pointer[clientGroup]
 	// rejectedWatches belongs to delayReturningWatch.
 	rejectedWatches rejectedWatches

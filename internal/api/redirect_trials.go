@@ -44,6 +44,10 @@ const (
 
 func isSampled(hash uint64) bool { return hash%sampleDivisor == 0 }
 
+func hasTimeForTrial(arrived attempt) bool {
+	return arrived.timeout == 0 || arrived.timeout >= retryReserve/2
+}
+
 // trialKey identifies a request and its retries.
 type trialKey struct {
 	connection  *connection
@@ -71,6 +75,7 @@ func (t *trial) hasReturned() bool { return t.returnCount >= t.getRequiredReturn
 type clientGroup struct {
 	// holdTime is the start of the hold, or nil.
 	holdTime atomic.Pointer[time.Time]
+	check    groupCheck
 
 	mutex sync.Mutex
 	// trials is in order of startTime.
@@ -88,7 +93,7 @@ type clientGroup struct {
 
 // isHeld accepts a nil group.
 func (g *clientGroup) isHeld(now time.Time) bool {
-	if g == nil {
+	if g == nil || g.check.hasFailed.Load() {
 		return false
 	}
 	holdTime := g.holdTime.Load()

@@ -86,7 +86,7 @@ func (c *call) redirectOnArrival() bool {
 	hold := getHold(c, c.server.routes.state.Load())
 	isTrial := hold.recordAttempt()
 	switch {
-	case isTrial && !c.isWatch():
+	case hold.checkGroup(), isTrial && !c.isWatch():
 		return true
 	case !hold.isActive(), hold.isTrialStream(), c.isWatch() && serving.RequiresLeader(c.ctx):
 		return c.redirectIfBlocked() || c.rejectDeferredWatch()

@@ -34,6 +34,8 @@ type outageClient struct {
 	// group is nil for a client that is never held.
 	group *clientGroup
 	hash  uint32
+	// hasPeers means that the client's identity also has connections to other members.
+	hasPeers bool
 }
 
 // callHold applies the hold of a client's group to one of its calls.
@@ -54,10 +56,13 @@ func getHold(c *call, state *routeState) callHold {
 		client = &outageClient{outage: state.outage}
 		if c.server.frontend.CountConnections() > routing.MoveBurst && !conn.MayReachOtherServer() {
 			if identity, isKnown := conn.IdentifyClient(state.outage.startTime.Add(-2 * fetchInterval)); isKnown {
-				client.group, client.hash = state.outage.getGroup(identity.PeerSetHash), identity.Hash
+				client.group, client.hash, client.hasPeers = state.outage.getGroup(identity.PeerSetHash), identity.Hash, identity.PeerSetHash != 0
 			}
 		}
 		conn.outageClient.Store(client)
+	}
+	if client.group == nil || client.group.check.hasFailed.Load() {
+		return callHold{}
 	}
 	if conn.IsDraining() || conn.IsProbed() || conn.leftGroup.Load() == client.group || isRenewal(c) && getRenewalHold(c, time.Since(client.outage.startTime)) == 0 {
 		return callHold{}
@@ -69,21 +74,21 @@ func (h callHold) isActive() bool { return h.group.isHeld(time.Now()) }
 
 // isTrialStream reports whether the call is a watch stream that all members keep rejecting. Its requests differ between attempts.
 func (h callHold) isTrialStream() bool {
-	return h.group != nil && h.call.isWatch() && isSampled(uint64(h.hash))
+	return h.group != nil && !h.hasPeers && h.call.isWatch() && isSampled(uint64(h.hash))
 }
 
 // recordAttempt follows the arrival of the call, or the end of a watch stream, and reports whether to redirect it as a trial.
-// A keepalive stream is no trial, because clientv3 reopens it late.
+// A keepalive stream is no trial, because clientv3 reopens it late. Nor is a watch stream of a client with peers, because a groupCheck needs calls.
 func (h callHold) recordAttempt() (needsRedirect bool) {
 	c := h.call
-	if h.group == nil || c.method.unaryHandler == nil && !c.isWatch() {
+	if h.group == nil || c.method.unaryHandler == nil && (!c.isWatch() || h.hasPeers) {
 		return false
 	}
 	arrived, requestHash := c.describeAttempt()
 	// All clients may send the same request.
 	isInSample := h.isTrialStream() || !c.isWatch() && isSampled(requestHash+uint64(h.hash))
 	isActive := h.group.isHeld(arrived.time)
-	mayStart := (arrived.timeout == 0 || arrived.timeout >= retryReserve/2) && (isActive || c.canRedirect(arrived.time))
+	mayStart := hasTimeForTrial(arrived) && (isActive || c.canRedirect(arrived.time))
 	return h.group.recordAttempt(trialKey{c.connection, requestHash}, arrived, isInSample, mayStart) && isActive
 }
 

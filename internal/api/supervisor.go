@@ -105,6 +105,11 @@ func (s *Server) selectCheckTurn(decision routing.Decision) (index, memberCount 
 	if decision.Mode != routing.ModeServe {
 		return 0, 0
 	}
+	return s.getMemberIndex()
+}
+
+// getMemberIndex returns zeros if the member has no configuration.
+func (s *Server) getMemberIndex() (index, memberCount int) {
 	configuration, id := s.reader.GetConfiguration(), s.reader.GetView().ID
 	if configuration == nil {
 		return 0, 0

@@ -10,14 +10,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
+// Bug 1912.
 func TestClientLeavesAnIsolatedMemberBesideHostsWithAClientForEachMember(t *testing.T) {
 	t.Parallel()
-	// On a busy machine the trials may not start a hold.
-	knownbug.AllowFailure(t, 1912, "puts of a client with all endpoints have failed")
 	const hostCount = routing.MoveBurst + 16
 	members, ctx := startCluster(t, 3), newContext(t)
 	_, followers := findLeader(members)
