@@ -35,7 +35,7 @@ The clients can tell the two cases apart, because a redirected request returns u
 | Ask the peers at their client URLs | Not built. The links usually fail together, and it needs client credentials. |
 | **Redirect first, hold once trials return, and share a sample by hash** | **Chosen.** The hold begins 80-190 ms after the first redirect. |
 
-Clients are grouped by the peers to which they are connected, so those with one endpoint do not speak for the others. That fails where the counts cannot tell clients apart:
+Clients are grouped by the peers to which they are connected, so those with one endpoint do not speak for the others. The counts cannot tell all clients apart, which needed the rules of
 bugs [1910](bugs/bug-1910-hold-behind-a-shared-address.md) and [1912](bugs/bug-1912-hosts-with-a-client-for-each-member.md). [Bug 1911](bugs/bug-1911-hold-without-trials.md) is about the hold's end.
 
 ## Steps

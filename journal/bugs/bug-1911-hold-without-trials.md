@@ -7,5 +7,5 @@
 - **Fix.** The sample also depends on the client, and a hold ends after 3 s without a returned trial. A lease with a TTL under 20 s is held only until the outage has lasted a third of it.
 - **Measured.** With the polling clients, 35 and 63 calls failed and no lease expired; 34 failed without holds. The split cost 3 and 13 leases, against 3 and 10.
 - **Test.** `TestHoldEndsWithoutTrials`, `TestShortLeaseIsHeldOnlyEarlyInAnOutage`.
-- **Cost.** A fleet that makes no calls repeats its trials every 3 s, with a few hundred watch streams on each member.
+- **Cost.** A fleet that makes no calls repeats its trials every 3 s, with a few hundred watch streams on each member. Since [bug 1912](bug-1912-hosts-with-a-client-for-each-member.md), only one with single endpoints does.
 - **Left.** The hold still ends 1-3 s after the quorum's return. With a TTL of 5 s, one run lost 1 of 400 leases that way.
