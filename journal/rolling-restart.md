@@ -105,6 +105,7 @@ The slower pace had kept the port closed for longer while the balancer still use
 
 ## Limits
 
+- Since [bug 2000](bugs/bug-2000-loopback-clients-on-every-member.md), the pace applies only to clients with their own certificate, a passed endpoint check or a balancer. The figures with passwords precede that.
 - Clients that share an address and a certificate are told apart only by counts. A stop waits for them, but readiness does not if a third member has that key. After an outage of over about 20 s, some can still lose their last connection.
 - A client that never returns delays a stop until the counts expire.
 - `docker stop` kills after 10 s by default. A delayed stop speeds up to end before that, but [cannot always](bugs/bug-1942-stop-outlasts-docker.md). The kill is a crash, and costs the calls in flight.

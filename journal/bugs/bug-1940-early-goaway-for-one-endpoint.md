@@ -22,7 +22,7 @@ A rolling restart under 3,200 agents failed no call, with a write p99 of 430 ms 
 
 **Cost.** A fleet that shares one address and one certificate, and has not passed endpoint checks, moves at 3,000 a second again. The waits for returning clients still apply to it.
 
-**Limit.** Two clients with one address and certificate, each with a different single member, look like one client with both until one of them reads.
+**Later.** [Bug 2000](bug-2000-loopback-clients-on-every-member.md) narrowed that evidence.
 
 **Tests.** `TestStopClosesOnlyTheListenersOfMovedConnectionsFirst`, `TestClientOfAnAliasIsNotMovable` and `TestClientOfASharedKeyIsMovableOnlyWithProof` in `internal/rpc/frontend`.
 `TestClientOfABalancerIsMovableAndNotAwaited` now expects a movable connection while the peer has the balancer's connections, and no longer after that only peer has lost them all.

@@ -182,11 +182,10 @@ func (f *Frontend) ListMovableConnections() []*Connection {
 	endpoints := f.config.ListEndpoints()
 	return slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
 		counts := conn.countByCertificate()
-		// The counts cannot say which of several clients with one key has the connection to a peer.
-		hasOtherEndpoint := conn.hasAlternativeWith(counts) && (counts.local == 1 || conn.client.check.hasLeft.Load())
-		// An :authority that no peer has seen may be an alias of this server.
-		isBalanced := conn.countByAuthority().peer > 0 && conn.mayReachOtherServer(endpoints)
-		return !hasOtherEndpoint && !isBalanced
+		// The counts cannot say which of several clients with one key has the connection to a peer, and an address alone may be that of several.
+		isIdentified := counts.local == 1 && conn.commonName != ""
+		hasOtherEndpoint := conn.hasAlternativeWith(counts) && (isIdentified || conn.client.check.hasLeft.Load())
+		return !hasOtherEndpoint && !conn.isBalanced(endpoints)
 	})
 }
 

@@ -39,6 +39,15 @@ func isName(authority string) bool {
 	return err != nil && host != "localhost"
 }
 
+// isBalanced reports whether the address of c reaches a peer under the same :authority. Each server has its own clients of a loopback URL.
+func (c *Connection) isBalanced(endpoints []string) bool {
+	if c.countByAuthority().peer == 0 || !c.mayReachOtherServer(endpoints) {
+		return false
+	}
+	authority, _ := c.grpc.GetAuthority()
+	return !c.getSource().IsLoopback() || !isLoopbackAuthority(authority)
+}
+
 func isLoopbackAuthority(authority string) bool {
 	host := (&url.URL{Host: authority}).Hostname()
 	address, _ := netip.ParseAddr(host)
@@ -57,9 +66,9 @@ func (f *Frontend) GetBalancerDelay(minConnectionCount int) time.Duration {
 	endpoints := f.config.ListEndpoints()
 	balanced := slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
 		authority, _ := conn.grpc.GetAuthority()
-		// An :authority that no peer has seen is an alias of this server if it is loopback, or the client reaches peers under other names.
-		isAlias := conn.countByAuthority().peer == 0 && (isLoopbackAuthority(authority) || conn.countByCertificate().peer > 0)
-		return isAlias || !conn.mayReachOtherServer(endpoints)
+		// An :authority is an alias of this server if it is loopback, or the client reaches peers under other names.
+		isAlias := isLoopbackAuthority(authority) || conn.countByCertificate().peer > 0
+		return !conn.isBalanced(endpoints) && (isAlias || !conn.mayReachOtherServer(endpoints))
 	})
 	if len(balanced) < minConnectionCount {
 		return 0

@@ -18,3 +18,14 @@ func TestDrainHoldsNoClientWithOneEndpoint(t *testing.T) {
 		t.Error("the drain holds a client that has no other endpoint")
 	}
 }
+
+func TestStopMovesNoClientWithOneEndpointEarly(t *testing.T) {
+	knownbug.ExpectFailure(t, 1970, "has no other endpoint")
+	f := newRestartFixture(t)
+	f.addClient("host", f.connectionCounts)
+	f.addClient("host", f.third)
+	f.fetchCounts()
+	if len(f.ListMovableConnections()) > 0 {
+		t.Error("a stop begins with a client that has no other endpoint")
+	}
+}

@@ -193,3 +193,27 @@ func TestStopClosesOnlyTheListenersOfMovedConnectionsFirst(t *testing.T) {
 		t.Error("DrainAll has left a listener open")
 	}
 }
+
+// Bug 2000: every member has clients of its own loopback URL.
+func TestLoopbackClientsOfSeveralServersAreNotBalanced(t *testing.T) {
+	f := newDrainFixture(t, false)
+	for _, server := range []*testServer{f.drained, f.peer} {
+		state := resolver.State{Addresses: []resolver.Address{{Addr: server.address, ServerName: "127.0.0.1:2379"}}}
+		f.callUntilServed(f.newClient(state, grpc.WithNoProxy()), server, "")
+	}
+	fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
+	if count, delay := len(f.drained.ListMovableConnections()), f.drained.GetBalancerDelay(1); count != 0 || delay != 0 {
+		t.Errorf("%d connections are movable and the stop is delayed by %v, expected neither", count, delay)
+	}
+}
+
+// Bug 2000: a host may have one client for each member.
+func TestAddressWithoutACertificateDoesNotIdentifyAClient(t *testing.T) {
+	f := newRestartFixture(t)
+	f.addClient("", f.connectionCounts)
+	f.addClient("", f.third)
+	f.fetchCounts()
+	if count := len(f.ListMovableConnections()); count != 0 {
+		t.Errorf("%d connections are movable, expected 0", count)
+	}
+}
