@@ -38,7 +38,7 @@ type sharedDelay struct {
 	endpoint   *Endpoint
 	peak       time.Duration
 	sampleTime time.Time
-	// checkTime is the start of the current or next check of the estimate, or zero. checkCount counts the pings for the checks of a series of delays.
+	// checkTime is the start of the current or next check of the estimate, or zero. checkCount counts the pings for checks since all members passed one.
 	checkTime  time.Time
 	checkCount int
 	// hasLatePing is set if a ping was longInactivity late. Members that lack a quorum fail their probes without that.
@@ -218,6 +218,10 @@ func (p *Policy) checkSharedDelay(now time.Time, plan *Plan) {
 			p.wakeAt(now)
 		}
 		return
+	}
+	// An overload can drop the ping of one member and not that of another. Only a check without a silent member ends the series of checks.
+	if !slices.ContainsFunc(p.members, func(m *Member) bool { return m.isPingPending }) {
+		d.checkCount = 0
 	}
 	explainsPenalties := d.estimate >= longInactivity && d.hasLatePing
 	*d = sharedDelay{checkCount: d.checkCount, isCoolingDown: true, cooldownTime: now.Add(sharedDelayHalfLife)}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // fleetQuietInterval is that of a member with 5,600 streams.
@@ -164,5 +166,59 @@ func TestSilentMembersCauseFewDialsBeforeTheDialBackoff(t *testing.T) {
 	}
 	if len(dialTimes) != confirmingConnectCount || dialTimes[0] > minStallTimeout {
 		t.Errorf("dialTimes=%v, expected %d from %v", dialTimes, confirmingConnectCount, minStallTimeout)
+	}
+}
+
+// This is the test of bug 2001.
+func TestEndedSharedDelaysDoNotPostponeTheNextCheck(t *testing.T) {
+	p, _ := connectTwoOfThree()
+	p.RecordQuietInterval(fleetQuietInterval)
+	now := startTime
+	for delayIndex := range 6 {
+		p.raiseSharedDelay(maxSharedDelay, now)
+		delayTime := now
+		for ; p.sharedDelay.estimate > 0; now = now.Add(10 * time.Millisecond) {
+			for _, m := range p.Maintain(now).Pings {
+				p.RecordPing(m, now)
+			}
+		}
+		if elapsed, limit := now.Sub(delayTime), maxSharedDelay+longInactivity; elapsed > limit {
+			t.Errorf("the estimate of delay %d lasted %v, expected at most %v", delayIndex, elapsed, limit)
+		}
+		now = now.Add(3 * time.Second)
+	}
+}
+
+// The members freeze before a check can end the shared delay. The limits are those of TestFleetLeavesFrozenMembersAfterASharedDelay.
+func TestFleetLeavesMembersThatFreezeJustAfterASharedDelay(t *testing.T) {
+	for name, frozenCount := range map[string]int{"one member": 1, "two members": 2} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, 1931, "a range read took")
+			// The clients make no writes, whose latency estimate would learn the delay.
+			w := newModel(sidecarCount/4, 1000*time.Hour, allURLs...).setFleetSize()
+			for _, p := range w.proxies {
+				var readRange func()
+				readRange = func() {
+					p.runCall(p.NewCall(KindScan, w.now), 5*time.Second)
+					p.schedule(500*time.Millisecond, readRange)
+				}
+				p.schedule(p.drawDuration(500*time.Millisecond), readRange)
+			}
+			w.runFor(5 * time.Second)
+			recoveryTime := w.now.Add(1500 * time.Millisecond)
+			for index := range w.faults {
+				w.setFault(index, modelFault{getDelay: func(w *model) time.Duration { return max(recoveryTime.Sub(w.now), 0) }})
+			}
+			w.runFor(1800 * time.Millisecond)
+			frozen := newDelay(never)
+			frozen.isFrozen = true
+			for index := range frozenCount {
+				w.setFault(index, frozen)
+			}
+			w.runFor(15 * time.Second)
+			if latency := slices.Max(slices.Concat(w.latencies...)); latency > time.Duration(frozenCount)*time.Second {
+				t.Errorf("a range read took %v with %d frozen members", latency, frozenCount)
+			}
+		})
 	}
 }
