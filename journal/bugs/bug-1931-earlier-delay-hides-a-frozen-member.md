@@ -1,4 +1,4 @@
-# Bug 1931: after a short loss of its link, a fleet's client missed a frozen member for up to 10 s (fixed)
+# Bug 1931: after a short loss of its link, a fleet's client missed a frozen member for up to 10 s (partly fixed)
 
 **Found by** a model tester, on real processes, as a regression of [the backoff from a shared delay](../shared-delay.md). No release has it.
 
@@ -12,3 +12,10 @@ In the tester's case the slowest range read took 36 ms, the latest event 0.8 s, 
 A member that freezes within 0.4 s of the link's recovery still delays calls by up to 1.6 s, against 22 ms. No call or lease failed. These are single runs.
 
 **Tests.** `hedging.TestFleetLeavesFrozenMembersAfterASharedDelay` and `upstream.TestSharedDelayDoesNotExtendTheIdleTimer` fail without the fix.
+
+**Open.** Members that freeze before the first check, which comes up to 1 s after the delay, are still left later than at 89e5b5f4. `hedging.TestFleetLeavesMembersThatFreezeJustAfterASharedDelay` is the expected failure. Its 250 modeled clients lose their link for 1.5 s, and the members freeze 0.3 s later:
+
+| Frozen members | Slowest range read | 89e5b5f4 |
+|---|---|---|
+| 1 | 1.7 s | 27 ms |
+| 2 | 5 reads time out after 5 s | 1.2 s |
