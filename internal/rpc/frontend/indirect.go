@@ -45,13 +45,13 @@ func (c *Connection) isBalanced(endpoints []string) bool {
 		return false
 	}
 	authority, _ := c.grpc.GetAuthority()
-	return !c.getSource().IsLoopback() || !isLoopbackAuthority(authority)
+	return !isLoopbackAuthority(authority)
 }
 
+// isLoopbackAuthority accepts the usual names of a machine's own member. Any other loopback address may be a balancer's.
 func isLoopbackAuthority(authority string) bool {
 	host := (&url.URL{Host: authority}).Hostname()
-	address, _ := netip.ParseAddr(host)
-	return host == "localhost" || address.IsLoopback()
+	return host == "localhost" || host == "127.0.0.1" || host == "::1"
 }
 
 // isEndpointOfOneServer is false for the endpoint of a balancer that several servers advertise.

@@ -157,7 +157,7 @@ func (f *drainFixture) newBalancedClient(server *testServer) grpc_health_v1.Heal
 
 // Bug 1942: kubeadm's API server has over 64 connections to 127.0.0.1.
 func TestLoopbackAuthorityIsNoBalancer(t *testing.T) {
-	for authority, expected := range map[string]time.Duration{"127.0.0.1:1": 0, "[::1]:1": 0, "localhost:1": 0, "10.0.0.1:1": healthCheckDelay} {
+	for authority, expected := range map[string]time.Duration{"127.0.0.1:1": 0, "[::1]:1": 0, "localhost:1": 0, "10.0.0.1:1": healthCheckDelay, "127.0.0.100:1": healthCheckDelay} {
 		f := newDrainFixture(t, false)
 		state := resolver.State{Addresses: []resolver.Address{{Addr: f.drained.address, ServerName: authority}}}
 		f.callUntilServed(f.newClient(state, grpc.WithNoProxy()), f.drained, "")
