@@ -47,7 +47,7 @@ In `TestFleetAddsLittleToASaturatedNetwork`, the first four rules cut the handsh
 | Isolation | 26, 22; 336*, 42 | 688, 672; 2,949*, 721 |
 | 200 ms of delay | 29, 38; 49, 45 | 606, 639; 623, 631 |
 
-No call failed, and streams leave as fast as before. **The write p99 is 7-20 ms higher.** The probable cause is that a new client now learns the latency of this busy machine at once, and so copies later. That was not confirmed.
+No call failed, and streams leave as fast as before. **The write p99 is 7-20 ms higher.** A new client now learns the latency of this busy machine at once, and so copies later ([bug 2002](bugs/bug-2002-fast-learning-delays-copies.md)).
 
 ## What it does not do
 

@@ -222,3 +222,14 @@ func TestFleetLeavesMembersThatFreezeJustAfterASharedDelay(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSlowEarlyCallRaisesTheCopyDelayLittle(t *testing.T) {
+	knownbug.ExpectFailure(t, 2002, "after one slow call")
+	estimator := delayEstimator{quantile: initialWriteDelay}
+	for _, latency := range []time.Duration{7, 7, 30, 7, 7, 7} {
+		estimator.recordLatency(latency * time.Millisecond)
+	}
+	if delay, limit := estimator.getDelay(), initialWriteDelay+initialWriteDelay/raiseDivisor; delay > limit {
+		t.Errorf("delay=%v after one slow call, expected at most %v", delay, limit)
+	}
+}
