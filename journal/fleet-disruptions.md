@@ -36,3 +36,35 @@ Shares of all CPU time during the disruption, from `mpstat`. Nothing waited for 
 - `overload` does not exceed this machine's capacity without CPU steal.
 
 A wrong guess was that the generator serializes, because the report of `connect` showed 76% busy CPUs. That is the mean of the window, which includes 10 quiet seconds.
+
+## After the changes
+
+[A lost quorum](quorum-loss.md), [a rolling restart](rolling-restart.md), [a reconnection](fleet-reconnection.md), [resumed watches](unverified-watchers.md), [an overload](overload-capacity.md)
+and [delays that members share](shared-delay.md) each have a file. These runs of `6da50a6a` alternated with 0.5.0 on an idle machine, with the same generator, and with the command in `docs/performance.md`.
+The commit precedes the fixes of bugs 1912, 2000 and part of 1943, which change holds and stops. Cells are in the order of the runs.
+
+| Window | Server | Failed calls | Write p99 | Watch p99 | Recovery of writes | Redirects | CPU s: members; generator | Busy | Steal | Lag p99 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `quorum-loss` | 0.5.0 | 124,040, 114,779, 75,573 | fail | 9,306, 8,651, 6,947 | fail, fail, 5,391 | 231,000-235,000 | 37-38; 78-83 | 91-93% | 7, 1, 0% | 1,851, 442, 393 |
+| | After | 109, 69, 98 | 4,260, 4,260, 4,030 | 4,194, 4,260, 4,030 | 2,439, 1,757, 2,426 | 21,000-25,000 | 14-16; 23-24 | 35-37% | 0% | 10, 9, 9 |
+| `overload` | 0.5.0 | 94,426, 0, 0 | fail, 133, 295 | 1,917, 133, 295 | 1,376, 0, 0 | 10,455, 0, 0 | 67-71; 68-76 | 89-93% | 12, 0, 0% | 57, 26, 45 |
+| | After | **4,210**, 0, 0 | **fail, 504**, 252 | 786, 483, 254 | 149, 0, 0 | **15,088, 8,935**, 0 | 70-72; 74-75 | 91-92% | 0% | 80, 61, 45 |
+| `rolling-restart` | 0.5.0 | 54,512, 4,674, 2,830 | fail, 4,063, 3,113 | 10,617, 4,653, 3,932 | 2,852, 1,444, 1,765 | 0 | 373-499; 467-565 | 81-86% | 10, 0, 0% | 283, 6, 5 |
+| | After | 0, 0, 0 | 30, 25, 24 | 31, 25, 24 | 0 | 0 | 514-519; 624-631 | 74-75% | 0% | 5, 4, 4 |
+
+- **The rolling restart meets its goal,** with exactly the 80,000 handshakes that it needs. It takes 48-49 s instead of 33-34.
+- **The lost quorum misses narrowly.** Nothing saturates during the loss any more, and the slowest calls are the oldest. About 100 of 165,000 calls fail, and the backlog needs 1.8-2.4 s against a limit of about 1.1.
+- **The overload may have become worse.** At 91-93% busy it is on the edge of this machine's capacity. Without steal, two of three runs redirected calls and one failed 4,210, which neither run of 0.5.0 did. The cause was not examined, and five runs do not establish a regression.
+
+The target load, in three alternating runs of `e2f55477` with windows of 4 s and at most 1% steal. The generator's lag, and the worst second beside a stalling leader, were not kept.
+
+| Fault | Figure | 0.5.0 | After |
+|---|---|---|---|
+| `disk-stall:leader` | Write p99 | 38.9, 15.7, 15.9 | 14.7, 15.6, 14.3 |
+| | Watch p99 | 39.9, 16.6, 17.2 | 15.9, 16.6, 15.4 |
+| | CPU per write | 0.24, 0.20, 0.20 | 0.20, 0.20, 0.18 |
+| `disk-stall:leader+dead` | Watch p99 | 135, 238, 98 | 162, 145, 186 |
+| `loss:leader+dead` | Watch p99 | 299, 256, 303 | 120, 186, 319 |
+| | Its worst second | 737, 631, 557 | 219, 319, 475 |
+
+The headline figure has not regressed. The worst second after a death is shorter beside a lossy leader, but misses its goal of 160 ms, and these runs show no gain beside a stalling one.
