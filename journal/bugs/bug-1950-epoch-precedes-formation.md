@@ -7,5 +7,5 @@
   `SuccessionAge` is thus the cluster's. A start that merges more replaced members into the same epoch no longer resets it.
 - **Other readers.** `YieldsTo` and `HasServedSinceBefore` ask whether a cluster has served since before the formation, so a late member now gives them a founder's answer.
 - **Rejected.** A second age: it must outlast a restart, and 0.5.0 rejects a lineage file with another field. A later epoch: every proposal must be public before the cluster ID.
-- **Limit.** Release 0.5.0 inherits no age, so its descriptions keep the earlier rule ([bug 1990](bug-1990-listings-by-wall-clocks.md)). After an upgrade, such a member still reports the time since it joined.
+- **Limit.** Release 0.5.0 inherits no age, so its descriptions keep the earlier rule ([bug 1990](bug-1990-listings-by-wall-clocks.md)). After an upgrade, such a member takes the age from its peers ([bug 2020](bug-2020-upgrade-keeps-late-adoption-time.md)).
 - **Tests.** `backup.TestRestoreStopsClusterThatPausedBetweenItsStartAndItsFormation` and `TestDrillDoesNotStopProductionThatResumedBetweenItsStartAndItsFormation`. The model and the simulator have no formation.

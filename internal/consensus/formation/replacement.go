@@ -119,8 +119,7 @@ func (s Survey) hasServedAtFormation(restored Identity) bool {
 	formedAt := restored.getAdoptionTime()
 	if restored.HasLocalSuccessionAge {
 		// Only the epoch is the same for a member of release 0.5.0 that joined late.
-		epochTime := time.UnixMilli(int64(restored.Succession.Epoch)) //nolint:forbidigo // That release reports no other time of the formation.
-		if epochTime.Before(formedAt) {
+		if epochTime := restored.Succession.getEpochTime(); epochTime.Before(formedAt) {
 			formedAt = epochTime
 		}
 	}

@@ -48,6 +48,10 @@ func NewSuccession(now time.Time) Succession {
 	return Succession{Epoch: uint64(max(now.UnixMilli(), 1))} //nolint:forbidigo // Clusters share no other clock. Known epochs and generations override it.
 }
 
+func (s Succession) getEpochTime() time.Time {
+	return time.UnixMilli(int64(s.Epoch)) //nolint:forbidigo // Release 0.5.0 has no other time of the formation.
+}
+
 // Merge returns the succession that has the information of both s and other, which belong to one cluster.
 func (s Succession) Merge(other Succession) Succession {
 	merged := Succession{Epoch: max(s.Epoch, other.Epoch), IsReinstated: s.IsReinstated || other.IsReinstated}
@@ -107,6 +111,19 @@ func (i Identity) FindAdoptionTime(responses []Identity, now time.Time) time.Tim
 		}
 	}
 	return earliest
+}
+
+// CorrectAdoptionTime returns adoptedAt, which is i's record, or an earlier time from responses: release 0.5.0 records when the member joined.
+// A correction stops at the epoch, which precedes the formation, so that a step of a peer's clock cannot move the time arbitrarily.
+func (i Identity) CorrectAdoptionTime(responses []Identity, adoptedAt time.Time) time.Time {
+	earliest := i.FindAdoptionTime(responses, adoptedAt)
+	if epochTime := i.Succession.getEpochTime(); earliest.Before(epochTime) {
+		earliest = epochTime
+	}
+	if earliest.Before(adoptedAt) {
+		return earliest
+	}
+	return adoptedAt
 }
 
 // appendSuccession appends:

@@ -64,6 +64,14 @@ func (l *lineageState) adoptSuccession(store *storage.Storage, succession format
 	return store.WriteLineage(formation.AppendLineage(nil, l.publishSuccession(succession, adoptedAt)))
 }
 
+// inheritAdoptionTime publishes the adoption time of own's cluster among responses if that is earlier. It records nothing.
+func (l *lineageState) inheritAdoptionTime(own formation.Identity, responses []formation.Identity) (hasChanged bool) {
+	current := l.current.Load()
+	updated := *current
+	updated.AdoptedAt = own.CorrectAdoptionTime(responses, current.AdoptedAt)
+	return updated.AdoptedAt.Before(current.AdoptedAt) && l.current.CompareAndSwap(current, &updated)
+}
+
 func (l *lineageState) newConflictError(store *storage.Storage, reason string) error {
 	return fmt.Errorf("data directory %q is kept, but must not serve: %s; to use this directory instead, stop every member of that cluster and delete %q",
 		l.config.DataDirectory, reason, store.GetConflictPath())

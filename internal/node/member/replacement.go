@@ -133,12 +133,18 @@ func (n *node) checkReplacementAtStart() error {
 		return n.stopAsReplaced(own, *replacement)
 	}
 	succession := own.MergeSuccessions(responses).Merge(survey.Reinstatement)
-	if succession.Equal(own.Succession) {
+	var adoptedAt time.Time
+	switch {
+	case !succession.Equal(own.Succession):
+		updated := own
+		updated.Succession = succession
+		adoptedAt = updated.FindAdoptionTime(append(responses, own), time.Now())
+	case n.lineage.inheritAdoptionTime(own, responses):
+		adoptedAt = n.lineage.current.Load().AdoptedAt
+	default:
 		return nil
 	}
-	updated := own
-	updated.Succession = succession
-	if err := n.lineage.adoptSuccession(n.storage, succession, updated.FindAdoptionTime(append(responses, own), time.Now())); err != nil {
+	if err := n.lineage.adoptSuccession(n.storage, succession, adoptedAt); err != nil {
 		n.logger.Warn("cannot record which clusters this one has replaced", "error", err)
 	}
 	return nil

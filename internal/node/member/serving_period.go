@@ -91,11 +91,15 @@ func (n *node) inheritServingPeriod(ctx context.Context) {
 	// An unreachable peer must not cause a gap in this member's own period.
 	ctx, cancel := context.WithTimeout(ctx, maxServingGap/2)
 	defer cancel()
-	n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(response formation.Identity) bool {
+	own := *n.member.describeSelf()
+	results := n.querier.queryEach(ctx, n.config.listOthers(own.ListPeers()), func(response formation.Identity) bool {
 		if response.ClusterID == n.identity.ClusterID {
 			n.guard.serving.extendStart(response.DescribedAt.Add(-response.ServingDuration))
 			n.guard.serving.addEarlierPeriods(response.EarlierServingPeriods, response.DescribedAt)
 		}
 		return false
 	})
+	// The survey at the start ends at the first serving peer, and may have reached none.
+	responses, _ := splitResults(results)
+	n.lineage.inheritAdoptionTime(own, responses)
 }
