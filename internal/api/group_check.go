@@ -1,10 +1,15 @@
 package api
 
 import (
+	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/rpc/frontend"
 )
 
@@ -84,6 +89,21 @@ func (g *groupCheck) recordArrival(key trialKey, clientHash uint32, arrived atte
 	return checkIgnores, true
 }
 
+// isRequestOwner selects one member by rendezvous hashing. Two members that list each
+// other never both own a request, even if their configurations differ otherwise.
+func isRequestOwner(configuration *raft.Configuration, memberID, requestHash uint64) bool {
+	if configuration == nil || configuration.FindMember(memberID) == nil {
+		return false
+	}
+	computeScore := func(id uint64) uint64 {
+		var input [8]byte
+		binary.LittleEndian.PutUint64(input[:], id^requestHash)
+		return xxhash.Sum64(input[:])
+	}
+	score := computeScore(memberID)
+	return !slices.ContainsFunc(configuration.Members, func(other raft.Member) bool { return computeScore(other.ID) > score })
+}
+
 // checkGroup follows the arrival of the call, and reports whether to redirect it for the groupCheck.
 func (h callHold) checkGroup() (needsRedirect bool) {
 	c := h.call
@@ -92,8 +112,7 @@ func (h callHold) checkGroup() (needsRedirect bool) {
 	}
 	// grpc-go repeats a call only once, and clientv3 no write after that, so only one member may reject a request.
 	arrived, requestHash := c.describeAttempt()
-	index, memberCount := c.server.getMemberIndex()
-	isOwner := memberCount > 0 && int((requestHash+uint64(h.hash))/sampleDivisor%uint64(memberCount)) == index
+	isOwner := isRequestOwner(c.server.reader.GetConfiguration(), c.server.reader.GetView().ID, requestHash+uint64(h.hash))
 	action, isSingleEndpoint := h.group.check.recordArrival(trialKey{c.connection, requestHash}, h.hash, arrived, isOwner && hasTimeForTrial(arrived), func() func() bool {
 		window := new(frontend.RetryWindow)
 		c.connection.OpenRetryWindow(window, streamRetryBackoff)

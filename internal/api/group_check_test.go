@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // checkedCall sends the attempts of one call to a groupCheck, on a simulated clock.
@@ -56,4 +59,39 @@ func TestGroupIsNotHeldIfItsClientsHaveOneEndpoint(t *testing.T) {
 			t.Errorf("%s: isHeld=%t after minSingleCount=%d checks", name, c.isHeld(), minSingleCount)
 		}
 	}
+}
+
+// assertSingleOwner compares member 1, which lists members 1 to 5, with members 2 to lastID, which list 1 to 6.
+func assertSingleOwner(t *testing.T, lastID uint64) {
+	const requestCount = 6000
+	current := &raft.Configuration{Members: []raft.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}}}
+	stale := &raft.Configuration{Members: current.Members[:5]}
+	sharedCount := 0
+	for id := uint64(2); id <= lastID; id++ {
+		ownedCount := 0
+		for requestHash := range uint64(requestCount) {
+			if isRequestOwner(current, id, requestHash) {
+				ownedCount++
+				if isRequestOwner(stale, 1, requestHash) {
+					sharedCount++
+				}
+			}
+		}
+		if ownedCount < requestCount/8 {
+			t.Fatalf("member %d owns %d of %d requests, expected about a sixth", id, ownedCount, requestCount)
+		}
+	}
+	if sharedCount > 0 {
+		t.Errorf("%d of %d requests have two owners", sharedCount, requestCount)
+	}
+}
+
+// Bug 2022.
+func TestMembersThatListEachOtherOwnDifferentRequests(t *testing.T) {
+	assertSingleOwner(t, 5)
+}
+
+func TestAddedMemberAndStaleMemberOwnDifferentRequests(t *testing.T) {
+	knownbug.ExpectFailure(t, 2022, "requests have two owners")
+	assertSingleOwner(t, 6)
 }

@@ -54,7 +54,7 @@ func getHold(c *call, state *routeState) callHold {
 	client := conn.outageClient.Load()
 	if client == nil || client.outage != state.outage {
 		client = &outageClient{outage: state.outage}
-		if c.server.frontend.CountConnections() > routing.MoveBurst && !conn.MayReachOtherServer() {
+		if c.server.frontend.CountConnections() > routing.MoveBurst && !conn.MayReachOtherServer() && !conn.IsBalancer() {
 			if identity, isKnown := conn.IdentifyClient(state.outage.startTime.Add(-2 * fetchInterval)); isKnown {
 				client.group, client.hash, client.hasPeers = state.outage.getGroup(identity.PeerSetHash), identity.Hash, identity.PeerSetHash != 0
 			}

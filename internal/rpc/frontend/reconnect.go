@@ -35,6 +35,9 @@ func (c *Connection) OpenRetryWindow(window *RetryWindow, backoff time.Duration)
 	return true
 }
 
+// IsBalancer reports whether the HTTP/2 settings of c are those of a balancer, which may not forward REFUSED_STREAM.
+func (c *Connection) IsBalancer() bool { return c.grpc.IsBalancer() }
+
 // MayReachOtherServer reports whether the :authority of c can be that of a balancer.
 func (c *Connection) MayReachOtherServer() bool {
 	return c.mayReachOtherServer(c.frontend.config.ListEndpoints())

@@ -21,6 +21,13 @@ func isBalancerSetting(setting http2.Setting) bool {
 	return setting.ID == http2.SettingMaxConcurrentStreams && setting.Val > 0
 }
 
+// IsBalancer reports whether the client has sent a setting for which isBalancerSetting holds.
+func (c *Connection) IsBalancer() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isBalancer
+}
+
 // confirmHeaders returns once the call may take effect. It requires the connection's mutex.
 func (s *stream) confirmHeaders() error {
 	c := s.connection
