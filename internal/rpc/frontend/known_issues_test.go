@@ -1,8 +1,12 @@
 package frontend
 
 import (
+	"net/netip"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/resolver"
 
 	"steadykv.example/steadykv/internal/testing/knownbug"
 )
@@ -27,5 +31,27 @@ func TestStopMovesNoClientWithOneEndpointEarly(t *testing.T) {
 	f.fetchCounts()
 	if len(f.ListMovableConnections()) > 0 {
 		t.Error("a stop begins with a client that has no other endpoint")
+	}
+}
+
+func TestBalancerAtTheLoopbackAddressOfAnotherHostIsDetected(t *testing.T) {
+	knownbug.ExpectFailure(t, 2003, "is not detected as a balancer")
+	f := newDrainFixture(t, false)
+	for _, server := range []*testServer{f.drained, f.peer} {
+		state := resolver.State{Addresses: []resolver.Address{{Addr: server.address, ServerName: "127.0.0.1:2379"}}}
+		f.callUntilServed(f.newClient(state, grpc.WithNoProxy()), server, "")
+	}
+	fetchConnectionCounts(t, f.drained.connectionCounts, f.peer.connectionCounts)
+	// The test has only loopback sockets, so remote is local with the source of another host.
+	local := f.drained.ListConnections()[0]
+	remote := &Connection{
+		Conn:     &polledSocket{remoteAddress: netip.MustParseAddrPort("10.0.0.1:1")},
+		listener: local.listener, grpc: local.grpc, frontend: local.frontend,
+	}
+	f.drained.connectionCounts.mutex.RLock()
+	remote.client.keys.authority = local.client.keys.authority
+	f.drained.connectionCounts.mutex.RUnlock()
+	if !remote.isBalanced(nil) {
+		t.Error("a host that reaches two servers with the :authority 127.0.0.1:2379 is not detected as a balancer")
 	}
 }
