@@ -105,7 +105,7 @@ Both new versions had the temporary counters.
 | 0.5.0 | 1,982, 1,737 | 155, 123 | 1,081, 737 | fail, fail | 84, 29 | 34%, 20% |
 | Final | 549, 1,147 | 65, 161 | 336, 795 | 549, fail | 28, 119 | 22%, 26% |
 
-**These are not three alternating pairs, and the final version has no full-size run without steal.** Three more runs of that series, two of them of the final version, exceeded their 140 s while the host stole a similar share.
+**These are not three alternating pairs;** [fleet-disruptions.md](fleet-disruptions.md#after-the-changes) has those, without steal. Three more runs of that series, two of them of the final version, exceeded their 140 s while the host stole a similar share.
 The runs of the first version were on another machine than the others. No completed run of 0.5.0 or the final version had a wrong answer or a resynchronized watch.
 
 **The goal of twice the limit, 160 ms, is missed.** The first version halved the worst second, to about three times the limit. What stands in the way:
