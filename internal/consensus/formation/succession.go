@@ -113,11 +113,18 @@ func (i Identity) FindAdoptionTime(responses []Identity, now time.Time) time.Tim
 	return earliest
 }
 
+// maxEpochSkew bounds the difference between synchronized clocks, by which a formation can seem to precede its epoch.
+const maxEpochSkew = time.Second
+
 // CorrectAdoptionTime returns adoptedAt, which is i's record, or an earlier time from responses: release 0.5.0 records when the member joined.
-// A correction stops at the epoch, which precedes the formation, so that a step of a peer's clock cannot move the time arbitrarily.
+// The epoch precedes the formation, so a time before it comes from a peer's wrong clock, and is ignored beyond maxEpochSkew.
 func (i Identity) CorrectAdoptionTime(responses []Identity, adoptedAt time.Time) time.Time {
+	epochTime := i.Succession.getEpochTime()
+	responses = slices.DeleteFunc(slices.Clone(responses), func(response Identity) bool {
+		return epochTime.Sub(response.getAdoptionTime()) > maxEpochSkew
+	})
 	earliest := i.FindAdoptionTime(responses, adoptedAt)
-	if epochTime := i.Succession.getEpochTime(); earliest.Before(epochTime) {
+	if earliest.Before(epochTime) {
 		earliest = epochTime
 	}
 	if earliest.Before(adoptedAt) {

@@ -5,16 +5,17 @@ import (
 	"time"
 )
 
-// Bug 2020.
+// Bugs 2020 and 2030.
 func TestCorrectAdoptionTime(t *testing.T) {
 	epochTime := time.Now().Truncate(time.Second)
 	own := Identity{IsFormed: true, ClusterID: 1, Succession: NewSuccession(epochTime)}
 	// The times are relative to the epoch.
 	for name, test := range map[string]struct{ recorded, reported, expected time.Duration }{
-		"earlier peer":          {time.Minute, time.Second, time.Second},
-		"later peer":            {time.Second, time.Minute, time.Second},
-		"peer before the epoch": {time.Second, -time.Hour, 0},
-		"both before the epoch": {-time.Second, -time.Hour, -time.Second},
+		"earlier peer":           {time.Minute, time.Second, time.Second},
+		"later peer":             {time.Second, time.Minute, time.Second},
+		"peer with a small skew": {time.Minute, -maxEpochSkew / 2, 0},
+		"peer before the epoch":  {time.Second, -time.Hour, time.Second},
+		"both before the epoch":  {-time.Second, -time.Hour, -time.Second},
 	} {
 		peer := own
 		peer.DescribedAt, peer.SuccessionAge = epochTime.Add(time.Hour), time.Hour-test.reported
