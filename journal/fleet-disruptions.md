@@ -68,3 +68,24 @@ The target load, in three alternating runs of `e2f55477` with windows of 4 s and
 | | Its worst second | 737, 631, 557 | 219, 319, 475 |
 
 The headline figure has not regressed. The worst second after a death is shorter beside a lossy leader, but misses its goal of 160 ms, and these runs show no gain beside a stalling one.
+
+One run of `7827d6a3`, which has all later fixes, on the first table's machine with 1% steal and a lag p99 of 11-12 ms: the rolling restart failed no call, with a write p99 of 55 ms and a worst second of 201 ms.
+The quorum loss failed 302 calls, 300 of them with `too many requests`, restarted 10 streams and recovered in 2.8 s. One run cannot show whether the fixes or the machine made the difference.
+
+## Under real steal
+
+The last alternating series, of `d49ce9d2`, met a host that stole 4-36% of the CPU time and varied within each run. It shows no order between the versions at the reference load, and its shares measure the host too.
+The first rows are from the command in [overload-capacity.md](overload-capacity.md#full-size), whose generator lagged by up to 1.5 s at the highest rate.
+
+| Figure | 0.5.0 | After |
+|---|---|---|
+| Commits/s at 170,000 offered, in thousands | 21, 90, 157 | 109, 80, 88 |
+| At 340,000 | 50, 70, 56 | 107, 159, 89 |
+| At 700,000 | 60, 45, 89 | 105, 94, 85 |
+| With 30% imitated steal, at 119,000 | 47, 41, 50 | 64, 54, 53 |
+| At 238,000 | 38, 23, 48 | 62, 54, 47 |
+| At 490,000 | 31, 26, 41 | 54, 37, 43 |
+| Share of the capacity at those last two rates | 0.80, 0.56, 0.96; 0.65, 0.62, 0.81 | 0.97, 1.00, 0.89; 0.84, 0.69, 0.82 |
+| Longest recovery, s | 1, over 2, 1 | 1, 1, 1 |
+| Reference load with a stalling leader: write p99 (steal) | 98 (19%), 532 (25%), 78 (4%) | 209 (19%), 59 (13%), 55 (17%) |
+| With a lossy leader | 1,475 and 977 failed (24%), 32 (6%), 504 (25%) | 76 (20%), 13,755 failed (36%), 52 (14%) |

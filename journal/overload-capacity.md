@@ -37,7 +37,7 @@ The final code, in three alternating pairs at 62,000 writes/s offered, and 43,00
 
 ## Full size
 
-Three alternating pairs on an idle machine with 32 CPUs. "After" is `d7ed4144`, which lacks the change of the serving modes and the corrections under "What failed". **The final code has not run at this size.**
+Three alternating pairs on an idle machine with 32 CPUs. "After" is `d7ed4144`, which lacks the change of the serving modes and the corrections under "What failed". The later code ran at this size only [under heavy real steal](fleet-disruptions.md#under-real-steal).
 
     taskset -c 15-31 steadykv-bench overload --lean-client --baseline-fsync --data-root /dev/shm --value-size 256 --member-cpus 0-2,3-5,6-8,9-11,12-14 \
       --keys 200000 --watches 30000 --leases 4000 --write-rate 20000 --read-rate 4000 --rates 170000,340000,700000 --warmup 2s --duration 4s
