@@ -5,6 +5,8 @@ OUTPUT_DIRECTORY ?= dist
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 6 ? cores : 6)))
 # A member drains only if its peers are faster, so these tests must not share saturated processors.
 DRAIN_TESTS = ^TestDrain|^TestWatchResumesAfterItsGoAwayWasLost
+# Its 50,000 sequential watch creations take over half of its timeout on idle processors, so it must not share them either.
+CANCELLATION_TEST = ^TestClientV3SurvivesRequestedProgressDuringCancellations
 
 .PHONY: build test test-quick release
 
@@ -20,8 +22,8 @@ test-quick:
 # Runs the unit tests and the simulator, then the multi-process tests.
 test:
 	go test ./...
-	cd test && go test -count=1 -timeout 30m -p $(TEST_JOBS) -parallel $(TEST_JOBS) -skip '^TestRandomMixesOfAbusiveClients|$(DRAIN_TESTS)' ./...
-	cd test && go test -count=1 -run '$(DRAIN_TESTS)' -p 1 ./...
+	cd test && go test -count=1 -timeout 30m -p $(TEST_JOBS) -parallel $(TEST_JOBS) -skip '^TestRandomMixesOfAbusiveClients|$(DRAIN_TESTS)|$(CANCELLATION_TEST)' ./...
+	cd test && go test -count=1 -run '$(DRAIN_TESTS)|$(CANCELLATION_TEST)' -p 1 ./...
 # This one saturates the processors and forbids an election, so it runs alone.
 	cd test && go test -count=1 ./abuse
 
