@@ -31,7 +31,8 @@ type Option func(*settings)
 
 type settings struct{ zone string }
 
-// WithZone prefers the members that run with --zone=name, and uses others only while those fail.
+// WithZone prefers the members that run with --zone=name. A member on the same machine, and replicas if there are
+// as many as voters, come before the zone. The standby connection goes to another zone.
 func WithZone(name string) Option { return func(s *settings) { s.zone = name } }
 
 // New is clientv3.New with the transport of this package. It connects in the

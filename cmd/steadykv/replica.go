@@ -35,7 +35,7 @@ func newReplicaCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replica --endpoints URLS [-- MEMBER_FLAGS]",
 		Short: "Run a replica, which serves clients but does not vote",
-		Long: `Run a replica: a permanent learner that serves every call and adds no load to the leader.
+		Long: `Run a replica: a permanent learner that serves every call and adds almost no load to the leader.
 
 With an empty data directory, it first adds itself to the cluster at --endpoints. Later starts
 use only the data directory. MEMBER_FLAGS and the ETCD_* variables are those of any member,
