@@ -15,6 +15,7 @@ import (
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
+	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/member"
 )
 
@@ -208,18 +209,19 @@ func checkStop(view *member.Status, stopped []member.MemberStatus) (summary stri
 // A voter with a cut link is healthy while another one relays for it. Probes carry the state of all links, so one status suffices.
 func checkQuorumLinks(voters []member.MemberStatus, quorum int) error {
 	var problems strings.Builder
-	for _, candidate := range voters {
-		connectedCount := 0 // It includes candidate.
+	var ids []uint64
+	cutLinks := map[[2]uint64]bool{}
+	for _, voter := range voters {
+		ids = append(ids, voter.ID)
 		for _, other := range voters {
-			if reportsUnresponsive(candidate, other.ID) {
-				fmt.Fprintf(&problems, "\n%s: receives no probes from %s", formatMemberName(candidate), formatMemberName(other))
-			} else if !reportsUnresponsive(other, candidate.ID) {
-				connectedCount++
+			if reportsUnresponsive(voter, other.ID) {
+				cutLinks[[2]uint64{voter.ID, other.ID}] = true
+				fmt.Fprintf(&problems, "\n%s: receives no probes from %s", formatMemberName(voter), formatMemberName(other))
 			}
 		}
-		if connectedCount >= quorum {
-			return nil
-		}
+	}
+	if raft.HasLinkedQuorum(ids, quorum, func(id, otherID uint64) bool { return cutLinks[[2]uint64{id, otherID}] }) {
+		return nil
 	}
 	return fmt.Errorf("none of the healthy voters has links to a quorum%s", &problems)
 }

@@ -19,13 +19,25 @@ func (m *Monitor) GetRoundTrip(id uint64) time.Duration {
 }
 
 // IsUnresponsiveFor reports whether the latest probe of the peer id says that it does not hear this member.
-func (m *Monitor) IsUnresponsiveFor(id uint64) bool {
+func (m *Monitor) IsUnresponsiveFor(id uint64) bool { return m.IsLinkCut(id, m.config.ID) }
+
+// IsLinkCut reports whether the latest probe of the member id, which may be this one, says that it does not hear otherID.
+func (m *Monitor) IsLinkCut(id, otherID uint64) bool {
+	if id == m.config.ID {
+		return !m.row.hears(otherID)
+	}
 	p := m.findPeer(id)
 	if p == nil {
 		return false
 	}
-	l := p.row.findLink(m.config.ID)
+	l := p.row.findLink(otherID)
 	return l != nil && l.isUnresponsive
+}
+
+// HasRoute reports whether this member has working links to destination, or to a peer that can relay to it.
+func (m *Monitor) HasRoute(now time.Duration, destination uint64) bool {
+	p := m.findPeer(destination)
+	return p != nil && (p.relayID != 0 || m.isConnected(now, p))
 }
 
 // GetIncarnation returns the incarnation in the latest probe of the peer id, or 0.

@@ -18,11 +18,21 @@ const congestionTimeouts = 2
 // SetDegraded makes the member decline leadership, for a limited time per election.
 func (c *Core) SetDegraded(isDegraded bool) { c.isDegraded = isDegraded }
 
+// SetCordoned makes the member decline leadership as SetDegraded does, but only while another voter can win.
+func (c *Core) SetCordoned(isCordoned bool) { c.isCordoned = isCordoned }
+
 // SetLeaderCongested reports whether the leader, which may be this member, is short of
 // CPU. Its pauses are then expected, and an election would only add to the load.
 func (c *Core) SetLeaderCongested(isCongested bool) { c.isLeaderCongested = isCongested }
 
 func (e *elector) declinesLeadership() bool { return e.isUnhealthy() || e.stall.hasFailedAsLeader }
+
+// isNeededAsCandidate reports whether this member declines only for its cordon, and the election waits for its log:
+// a voter with a shorter one has polled for a heartbeat interval and two round trips, and none with this log has.
+func (e *elector) isNeededAsCandidate() bool {
+	return e.isCordoned && !e.isDegraded && !e.isStalledOrDemoted() && !e.stall.hasFailedAsLeader && !e.hasDeferred &&
+		e.shorterPollTime > e.leaderContactTime && e.clock-e.shorterPollTime >= e.config.HeartbeatInterval+e.getTimeout(0)
+}
 
 func (e *elector) getDeclineDuration() time.Duration {
 	duration := e.getTimeout(1) + (declineTimeouts-1)*(e.config.getMarginUnit()+e.getTimeout(0))
@@ -49,7 +59,7 @@ func (e *elector) tickElection() {
 	if e.isPolling && e.isHandoff && e.clock >= e.handoffDeadline {
 		e.isPolling = false
 	}
-	if e.isElectionDue() {
+	if e.isElectionDue() || e.leaderID == 0 && !e.isPolling && !e.isCampaigning && e.isNeededAsCandidate() && e.canCampaign() {
 		e.handleElectionTimeout()
 	} else if e.clock >= e.nextRequestTime {
 		e.sendVoteRequests()
@@ -83,7 +93,7 @@ func (e *elector) handleElectionTimeout() {
 		}
 		e.recovery.endBlockingAcceptance()
 	}
-	isDeclining := e.declinesLeadership() && e.clock-e.leaderContactTime < e.getDeclineDuration()
+	isDeclining := e.declinesLeadership() && e.clock-e.leaderContactTime < e.getDeclineDuration() && !e.isNeededAsCandidate()
 	switch {
 	case !e.canCampaign():
 		for _, peer := range e.peers {
@@ -184,6 +194,9 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 	// A grant promises a prompt vote, which needs a working disk.
 	canVote := !e.isDiskStalled() && (isHandoff || e.clock >= e.rejectionDeadline)
 	isGranted := !hasLeader && canVote && request.Term >= e.term && e.isAcceptableCandidate(request)
+	if !hasLeader && e.shorterPollTime <= e.leaderContactTime && e.log.compareWith(request) < 0 {
+		e.shorterPollTime = e.clock
+	}
 	if isGranted && !isHandoff && !request.Flags.has(FlagCannotCampaign) {
 		if e.deferToCandidate(request) {
 			e.role = RoleFollower

@@ -32,6 +32,8 @@ type elector struct {
 	// supportedID is the member whose poll this one deferred to, or began itself, at supportTime.
 	supportedID uint64
 	supportTime time.Duration
+	// shorterPollTime, if after leaderContactTime, is when the first poll for a shorter log than this member's arrived since then.
+	shorterPollTime time.Duration
 	// grantedPolls has the latest granted pre-vote request of each peer.
 	grantedPolls []grantedPoll
 	// firstOwnEntry is the first entry of the latest term that this process has led, or zero.

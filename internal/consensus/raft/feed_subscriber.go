@@ -37,6 +37,9 @@ func (f *feedSubscriber) restartStream() { f.epoch, f.requestTime = f.epoch+1, 0
 // SetApplierFull closes a fed learner's window while the caller takes no further entries.
 func (c *Core) SetApplierFull(isFull bool) { c.subscriber.selector.isApplierFull = isFull }
 
+// ReportPartialFeed says that bytes of a message from this learner's source are arriving, so that it is not silent.
+func (c *Core) ReportPartialFeed() { c.subscriber.selector.contactTime = c.clock }
+
 // SetQueryAge says for how long this member's source or leader has not answered a query, or 0.
 func (c *Core) SetQueryAge(age time.Duration) { c.queryAge = age }
 

@@ -41,6 +41,7 @@ type memberState struct {
 	// lack of progress regards itself as unhealthy.
 	demotionDeadline  time.Duration
 	isDegraded        bool
+	isCordoned        bool
 	isLeaderCongested bool
 	isRemoved         bool
 	// failure, once set, ends all work of the core.
@@ -169,7 +170,9 @@ func (m *memberState) isDiskBehindQuorum() bool {
 	return m.log.commitIndex > m.log.disk.durableIndex && m.isDiskStalled()
 }
 
-func (m *memberState) isUnhealthy() bool { return m.isDegraded || m.isStalledOrDemoted() }
+func (m *memberState) isUnhealthy() bool {
+	return m.isDegraded || m.isCordoned || m.isStalledOrDemoted()
+}
 
 func (m *memberState) isStalledOrDemoted() bool {
 	return m.isDiskStalled() || m.clock < m.demotionDeadline

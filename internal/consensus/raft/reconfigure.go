@@ -133,11 +133,8 @@ func (r *reconfigurer) appendResizing(isResizing bool) {
 
 // checkVoterChange rejects a change after which the active voters that have synced minDurableIndex are no quorum.
 func (r *reconfigurer) checkVoterChange(change Change, next *Configuration, minDurableIndex uint64) error {
-	isReady := func(p *peer) bool {
-		return r.isPeerActive(p) && p.getQuorumStatus() == DiskVerified && !p.flags.has(FlagImporting|FlagNeedsSnapshot) && p.durableIndex >= minDurableIndex
-	}
 	if change.Type == ChangePromote {
-		if learner := r.findPeer(change.Member.ID); learner == nil || !isReady(learner) || !learner.isCaughtUp {
+		if learner := r.findPeer(change.Member.ID); learner == nil || !r.isPeerReady(learner, minDurableIndex) || !learner.isCaughtUp {
 			return fmt.Errorf("%w: %x", ErrLearnerNotReady, change.Member.ID)
 		}
 	}
@@ -145,22 +142,33 @@ func (r *reconfigurer) checkVoterChange(change Change, next *Configuration, minD
 		// The second voter cannot start before it is added.
 		return nil
 	}
-	activeCount := 0
-	if next.IsVoter(r.config.ID) && r.log.disk.durableIndex >= minDurableIndex {
-		activeCount++
-	}
 	for _, peer := range r.peers {
-		if r.members.voterCount == 2 && peer.isVoter && !isReady(peer) {
+		if r.members.voterCount == 2 && peer.isVoter && !r.isPeerReady(peer, minDurableIndex) {
 			return fmt.Errorf("%w: both of two voters must be active, and %x is not", ErrQuorumLoss, peer.id)
 		}
-		if next.IsVoter(peer.id) && isReady(peer) {
-			activeCount++
-		}
 	}
+	activeCount := len(r.listReadyVoters(next, minDurableIndex))
 	if voterCount := next.CountVoters(); activeCount <= voterCount/2 {
 		return fmt.Errorf("%w: %d of %d voters would be active, and a quorum needs %d", ErrQuorumLoss, activeCount, voterCount, voterCount/2+1)
 	}
 	return nil
+}
+
+func (r *reconfigurer) isPeerReady(p *peer, minDurableIndex uint64) bool {
+	return r.isPeerActive(p) && p.getQuorumStatus() == DiskVerified && !p.flags.has(FlagImporting|FlagNeedsSnapshot) && p.durableIndex >= minDurableIndex
+}
+
+// listReadyVoters returns the IDs of the active voters of next that have synced minDurableIndex, which may include this leader.
+func (r *reconfigurer) listReadyVoters(next *Configuration, minDurableIndex uint64) (ids []uint64) {
+	if next.IsVoter(r.config.ID) && r.log.disk.durableIndex >= minDurableIndex {
+		ids = append(ids, r.config.ID)
+	}
+	for _, peer := range r.peers {
+		if next.IsVoter(peer.id) && r.isPeerReady(peer, minDurableIndex) {
+			ids = append(ids, peer.id)
+		}
+	}
+	return ids
 }
 
 // maintainConfiguration appends the configuration entries that need no request.

@@ -19,7 +19,7 @@ func TestUnsafeRemovalIsRejectedInTimeWithAnyElectionTimeout(t *testing.T) {
 		var probe VoterProbe
 		var err error
 		c.runUntil("the removal has a result", 5*time.Second, func() bool {
-			err = leader.core.ProposeProbedChange(Change{Type: ChangeRemove, Member: Member{ID: followers[1].id}}, &probe)
+			err = leader.core.ProposeProbedChange(Change{Type: ChangeRemove, Member: Member{ID: followers[1].id}}, &probe, func(_, _ uint64) bool { return false })
 			return !errors.Is(err, ErrBusy)
 		})
 		if !errors.Is(err, ErrQuorumLoss) {

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -20,7 +21,9 @@ type VoterProbe struct {
 // ProposeProbedChange is ProposeChange, but changes the voters only after a quorum of the resulting
 // ones has synced an entry since the request. A member that answers heartbeats may have
 // a hung or full disk, and one that has just stopped still counts as active.
-func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
+//
+// A removed voter relays no more messages, so a removal also requires HasLinkedQuorum with isLinkCut.
+func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe, isLinkCut func(id, otherID uint64) bool) error {
 	if err := c.leader.checkCanAppend(); err != nil {
 		return err
 	}
@@ -52,6 +55,11 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 		probe.startTime = c.clock
 	}
 	err := c.leader.reconfigurer.checkVoterChange(change, next, minDurableIndex)
+	if err == nil && change.Type == ChangeRemove {
+		if ids, quorum := c.leader.reconfigurer.listReadyVoters(next, minDurableIndex), next.CountVoters()/2+1; !HasLinkedQuorum(ids, quorum, isLinkCut) {
+			err = fmt.Errorf("%w: without %x, none of the active voters %x has links to a quorum of %d", ErrQuorumLoss, change.Member.ID, ids, quorum)
+		}
+	}
 	switch {
 	case err == nil:
 		return c.ProposeChange(change)
@@ -60,4 +68,18 @@ func (c *Core) ProposeProbedChange(change Change, probe *VoterProbe) error {
 	default:
 		return err
 	}
+}
+
+// HasLinkedQuorum reports whether one of voterIDs has links in both directions to enough of the others to form a quorum.
+// isLinkCut reports whether the member with id receives no probes from the one with otherID.
+func HasLinkedQuorum(voterIDs []uint64, quorum int, isLinkCut func(id, otherID uint64) bool) bool {
+	return slices.ContainsFunc(voterIDs, func(id uint64) bool {
+		linkedCount := 0 // It includes id.
+		for _, otherID := range voterIDs {
+			if otherID == id || !isLinkCut(id, otherID) && !isLinkCut(otherID, id) {
+				linkedCount++
+			}
+		}
+		return linkedCount >= quorum
+	})
 }

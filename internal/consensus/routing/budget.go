@@ -65,13 +65,15 @@ func computeBudget(s *Signals, own condition) budget {
 	isOverdue := own.unavailableDuration >= maxUnavailableDuration && movingCount < presentCount
 	// Moving a few clients costs less than waiting for the end of a surge.
 	isDeferred := own.isSurging && s.Clients.ConnectionCount > MoveBurst
-	mayStayDrained := !isShared && 2*drainedCount < len(s.Peers)+1 && hasGroupCapacity(s)
+	// The operator has decided about a cordoned learner, whose clients the voters can always take.
+	isCordonedLearner := s.Self.IsLearner && s.getPlacement(s.Self.ID).IsCordoned
+	mayStayDrained := isCordonedLearner || !isShared && 2*drainedCount < len(s.Peers)+1 && hasGroupCapacity(s)
 	return budget{
 		// A client whose endpoints all redirect repeats each call up to 100 times. A second
 		// member therefore needs a symptom, and capacity for those repetitions.
 		mayRedirect:      own.isCutOff || isOnlySlowMember && presentCount > 1 || isFurthestBehind || isOwnFault && !own.isSurging,
 		mayMoveStreams:   own.isCutOff || isOverdue || isOwnFault && !isDeferred,
-		mayDrain:         mayStayDrained && (!isDeferred || isOnlySlowMember),
+		mayDrain:         mayStayDrained && (!isDeferred || isOnlySlowMember || isCordonedLearner),
 		mayStayDrained:   mayStayDrained,
 		mayReject:        mayReject,
 		mustPaceArrivals: own.isSurging && (own.hasSymptom || !isOnlySlowMember),

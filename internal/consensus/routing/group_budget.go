@@ -17,7 +17,7 @@ func hasGroupCapacity(s *Signals) bool {
 			continue
 		}
 		groupSize++
-		if !peer.IsReachable || !peer.Report.IsPromoted || peer.Report.RequestsDrain && peer.ID < s.Self.ID {
+		if !peer.IsReachable || !peer.Report.IsPromoted || peer.Report.RequestsDrain && (peer.ID < s.Self.ID || s.getPlacement(peer.ID).IsCordoned) {
 			drainedCount++
 		}
 	}

@@ -22,7 +22,7 @@ const (
 //
 //   - A handoff for a priority raises the leader's priority, so a series of them ends.
 //   - It waits until each voter with at least the successor's priority, or in its zone, is stable or lost. So it does not
-//     happen during the fault that moved the leadership away.
+//     happen during the fault that moved the leadership away. Any other fault of a reachable voter delays it only for a limited time.
 //   - A loss of the leadership counts as a fault, whatever its cause. A fault that recurs, even one that only a leader has, soon outlasts the wait.
 type preference struct {
 	voters []voterHistory
@@ -38,6 +38,8 @@ type voterHistory struct {
 	// faultTime is the last time at which the voter could not have led.
 	faultTime  time.Duration
 	faultCount int
+	// faultStartTime is the first faultTime since the voter was last settled, and deposedTime is when it last lost the leadership.
+	faultStartTime, deposedTime time.Duration
 }
 
 func canLead(peer *health.MemberStatus) bool {
@@ -63,7 +65,7 @@ func (p *preference) updateVoter(s *Signals, member *health.MemberStatus, depose
 	}
 	history, priority := p.findVoter(member.ID), s.getPlacement(member.ID).LeaderPriority
 	if history == nil {
-		p.voters = append(p.voters, voterHistory{id: member.ID, priority: priority, faultTime: s.Now})
+		p.voters = append(p.voters, voterHistory{id: member.ID, priority: priority, faultTime: s.Now, faultStartTime: s.Now})
 		return
 	}
 	if priority != history.priority { // The operator expects an effect soon.
@@ -75,6 +77,12 @@ func (p *preference) updateVoter(s *Signals, member *health.MemberStatus, depose
 	}
 	if canLead(member) && member.ID != deposedID {
 		return
+	}
+	if p.isSettled(s, history, holdDown) {
+		history.faultStartTime = s.Now
+	}
+	if member.ID == deposedID {
+		history.deposedTime = s.Now
 	}
 	if healthyTime >= holdDown {
 		history.faultCount = min(history.faultCount+1, maxFaultCount)
@@ -102,6 +110,23 @@ func (p *preference) isStable(s *Signals, id uint64, holdDown time.Duration) boo
 	return s.Now-history.faultTime >= holdDown
 }
 
+// isSettled is isStable with a bound, because the repeated faults of one voter must not keep another from leading for an hour.
+func (p *preference) isSettled(s *Signals, history *voterHistory, holdDown time.Duration) bool {
+	return s.Now-history.faultTime >= stabilityFactor*holdDown || p.isStable(s, history.id, holdDown)
+}
+
+// delaysHandoff reports whether a fault of the voter peer delays a handoff to another one.
+func (p *preference) delaysHandoff(s *Signals, peer *health.MemberStatus, holdDown time.Duration) bool {
+	history := p.findVoter(peer.ID)
+	if history == nil {
+		return true
+	}
+	// One fault causes at most one leader change. A fault that has caused none had time to reach the other voters of its zone.
+	hasMovedLeadership := history.deposedTime >= max(history.faultStartTime, p.changeTime)
+	isLasting := peer.IsReachable && !hasMovedLeadership && s.Now-history.faultStartTime >= stabilityFactor*holdDown
+	return !isLasting && !p.isSettled(s, history, holdDown)
+}
+
 // isPreferred reports whether the leader should hand off to the voter with id for its priority.
 func (p *preference) isPreferred(s *Signals, id uint64, holdDown time.Duration) bool {
 	priority := s.getPlacement(id).LeaderPriority
@@ -114,9 +139,7 @@ func (p *preference) isPreferred(s *Signals, id uint64, holdDown time.Duration) 
 		if peer.IsLearner || placement.IsCordoned || peer.Inactivity >= lostVoterTimeout || placement.LeaderPriority < priority && !s.isSameZone(peer.ID, id) {
 			continue
 		}
-		// The repeated faults of another voter must not keep a stable one from leading for an hour.
-		history := p.findVoter(peer.ID)
-		if history == nil || s.Now-history.faultTime < stabilityFactor*holdDown && !p.isStable(s, peer.ID, holdDown) {
+		if p.delaysHandoff(s, peer, holdDown) {
 			return false
 		}
 	}

@@ -134,7 +134,7 @@ func (l *leaderRole) proposeChange(pending *leaderChange) error {
 			return fmt.Errorf("%w: the limit is %d", raft.ErrTooManyLearners, l.config.MaxLearners)
 		}
 	}
-	err := l.core.ProposeProbedChange(*pending.change, &pending.probe)
+	err := l.core.ProposeProbedChange(*pending.change, &pending.probe, l.links.monitor.IsLinkCut)
 	if err == nil {
 		pending.index = l.core.Status().LastIndex
 	} else if errors.Is(err, raft.ErrBusy) || errors.Is(err, raft.ErrNotLeader) {

@@ -196,6 +196,24 @@ func TestFollowerWithoutAUsableClockSampleWritesPromptly(t *testing.T) {
 	}
 }
 
+// This is a test of bug 1280.
+func TestWriteOfAFollowerThatGetsNoClockSampleAppendsNothing(t *testing.T) {
+	c := newChangeCluster(t, 3)
+	c.interceptFrame = func(kind frameKind, deliver func()) {
+		if kind != frameProbe && kind != frameResponse {
+			deliver()
+		}
+	}
+	c.runFor(TickInterval)
+	clear(c.members[1].clocks.samples)
+	lastIndex := c.members[0].status.LastIndex
+	c.startGrant(1, Caller{Deadline: c.now + time.Second})
+	c.runFor(10 * TickInterval)
+	if count := c.members[0].status.LastIndex - lastIndex; count != 0 {
+		t.Errorf("the leader appended %d entries, expected 0", count)
+	}
+}
+
 func TestDelayedChangeIsNotAppliedAfterTheDeadlineOfItsCaller(t *testing.T) {
 	c := newChangeCluster(t, 3)
 	c.requests, c.delaysRequests = nil, true

@@ -170,6 +170,9 @@ func (r *Replica) updateFeed() {
 	if r.status.FeedSource == 0 {
 		return
 	}
+	if r.config.Network.HasPartialReceipt(r.status.FeedSource) {
+		r.core.ReportPartialFeed()
+	}
 	r.core.SetApplierFull(r.applier.IsFull())
 	r.core.SetCPUCongested(r.environment.IsCPUCongested)
 }

@@ -21,7 +21,8 @@ func (r *Replica) updateHealth() {
 	r.clocks.update()
 	r.updateHandoffSignals()
 	self := r.peers.FindMember(r.id)
-	r.core.SetDegraded(!r.monitor.GetHealthStatus().IsHealthy() || r.environment.IsStopping || self != nil && self.IsCordoned)
+	r.core.SetDegraded(!r.monitor.GetHealthStatus().IsHealthy() || r.environment.IsStopping)
+	r.core.SetCordoned(self != nil && self.IsCordoned)
 	r.core.SetQuorumSyncDuration(r.monitor.MeasureQuorumSyncDuration(r.now))
 	if r.environment.IsStopping {
 		r.core.AnnounceStop()

@@ -80,7 +80,10 @@ func (l *leaderRole) receiveProposal(payload []byte, deadlines batchDeadlines) e
 	header, err := state.DecodeBatchHeader(payload)
 	if err == nil && l.isLeader() {
 		l.clocks.supplyClock(header.Member, deadlines.earliest)
-		l.addToBacklog(header, payload, deadlines)
+		// Without this leader's clock every command would be skipped and proposed again at once. The sender repeats the batch with a sample.
+		if deadlines.earliest != expiredDeadline {
+			l.addToBacklog(header, payload, deadlines)
+		}
 		l.outbox.sendHeartbeatsAfterCopy(len(payload))
 	}
 	return err

@@ -128,3 +128,5 @@ func TestLeaderChangeKeepsWritesOutOfStalledLink(t *testing.T) {
 }
 
 func (discardNetwork) HasPartialProgress(uint64) bool { return false }
+
+func (discardNetwork) HasPartialReceipt(uint64) bool { return false }

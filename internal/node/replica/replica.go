@@ -62,6 +62,8 @@ type Network interface {
 	GetUnacknowledgedAge(peer uint64) time.Duration
 	// HasPartialProgress reports whether peer has just acknowledged a part of a sequenced message.
 	HasPartialProgress(peer uint64) bool
+	// HasPartialReceipt reports whether a part of an incomplete sequenced message has just arrived from peer.
+	HasPartialReceipt(peer uint64) bool
 	// DiscardUnsent drops the sequenced messages to peer that are not in transit yet.
 	DiscardUnsent(peer uint64)
 	// SetTopology replaces the IDs of the members that this one does not dial, and of those that it probes rarely.
@@ -344,7 +346,8 @@ func (r *Replica) refreshStatus() {
 	if r.status.CommittedConfiguration != previous.CommittedConfiguration {
 		r.hasCommittedVersion4.Store(r.status.CommittedConfiguration.GetVersion() >= version.Cluster4)
 	}
-	if r.status.LastLeaderContact != previous.LastLeaderContact {
+	// Another learner can feed one that reaches no voter, but relays neither the leader's clock nor the rare queries.
+	if r.status.LastLeaderContact != previous.LastLeaderContact && (r.status.FeedSource == 0 || r.monitor.HasRoute(r.now, r.status.Leader)) {
 		r.serving.leaderContactAt = r.runningTime
 	}
 	if r.status.FeedRoute != previous.FeedRoute {

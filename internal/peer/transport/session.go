@@ -49,6 +49,9 @@ type session struct {
 	decoder     packetCodec
 	reassembler reassembler
 
+	// partialReceiptUntil is partialProgressPeriod after the last payload if that left a message incomplete, and otherwise 0.
+	partialReceiptUntil atomic.Int64
+
 	// packetMutex makes packets leave in the order of their numbers.
 	packetMutex sync.Mutex
 	encoder     packetCodec
@@ -353,6 +356,16 @@ func (s *session) deliverPayload(isDatagram bool, offset uint64, payload []byte)
 		s.cancel(err)
 	}
 	s.publishOffset(0, s.reassembler.offset)
+	s.recordPartialReceipt()
+}
+
+// recordPartialReceipt follows each sequenced payload, and requires s.link.deliveryMutex.
+func (s *session) recordPartialReceipt() {
+	var deadline time.Duration
+	if s.reassembler.message != nil || len(s.reassembler.pending) > 0 {
+		deadline = s.transport.getTime() + partialProgressPeriod
+	}
+	s.partialReceiptUntil.Store(int64(deadline))
 }
 
 // publishOffset records that the stream's range [start, end) has arrived.

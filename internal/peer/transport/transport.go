@@ -339,6 +339,16 @@ func (t *Transport) HasPartialProgress(peer uint64) (hasProgress bool) {
 	return hasProgress
 }
 
+// HasPartialReceipt reports whether a part of an incomplete sequenced message has just arrived from peer.
+func (t *Transport) HasPartialReceipt(peer uint64) bool {
+	if l := t.getLink(peer); l != nil {
+		if s := l.getSession(); s != nil {
+			return t.getTime() < time.Duration(s.partialReceiptUntil.Load())
+		}
+	}
+	return false
+}
+
 // SetCPUCongested reports whether goroutines queue for a processor at either end of
 // the link to peer. It applies to the current session, so the caller repeats it.
 func (t *Transport) SetCPUCongested(peer uint64, isCongested bool) {

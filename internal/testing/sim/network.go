@@ -84,6 +84,9 @@ func (p *process) GetUnacknowledgedAge(peer uint64) time.Duration {
 // HasPartialProgress implements replica.Network. Simulated messages arrive whole.
 func (p *process) HasPartialProgress(uint64) bool { return false }
 
+// HasPartialReceipt implements replica.Network.
+func (p *process) HasPartialReceipt(uint64) bool { return false }
+
 // DiscardUnsent implements replica.Network. A random prefix of the queue is in transit.
 func (p *process) DiscardUnsent(peer uint64) {
 	l := p.getLink(peer)

@@ -8,11 +8,9 @@ import (
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/consensus/routing"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestFailoverIsFastIfOnlyACordonedVoterHasTheLog(t *testing.T) {
-	knownbug.ExpectFailure(t, 1321, "the failover beside a cordoned voter took")
 	runSeeded(t, 1, 3, func(p *parameters) {
 		p.raft, p.health, p.routing, p.requestTimeout, p.maxBatchDelay = raft.Config{}, health.Config{}, routing.Config{}, 0, 0
 		p.stepLatency, p.linkLatency, p.requestInterval = 100*time.Microsecond, 200*time.Microsecond, 40*time.Millisecond

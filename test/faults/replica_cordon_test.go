@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestAllCordonedReplicasDrain(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1318, "cordoned replicas still serve")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 4, nil))
 	for _, replica := range cluster.Replicas {
@@ -32,5 +30,11 @@ func TestAllCordonedReplicasDrain(t *testing.T) {
 	}
 	if servingCount > 0 {
 		t.Errorf("%d of %d cordoned replicas still serve", servingCount, len(cluster.Replicas))
+	}
+	// A client that has no other endpoints is still served.
+	client := cluster.NewClient(cluster.Replicas...)
+	for range 10 {
+		_, err := client.Put(harness.NewContext(t), "key", "value")
+		harness.RequireNoError(t, err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/peer/transport"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -24,9 +23,6 @@ func TestOnlyVoterThatConnectsTheOthersCannotBeStoppedOrRemoved(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "remove" {
-				knownbug.AllowFailure(t, 1281, "was approved")
-			}
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 			leader := cluster.WaitForLeader()
 			followers := cluster.ListOthers(leader)

@@ -8,30 +8,49 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"steadykv.example/steadykv/internal/peer/transport"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
+// startClusterWithNamespacedLearner requires harness.RunInPrivateNetwork. It returns a client of the three voters.
+func startClusterWithNamespacedLearner(t *testing.T) (*harness.Cluster, *harness.Member, *clientv3.Client) {
+	// Only an initial member has a network namespace, so one returns as a learner.
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 4, UseNamespaces: true})
+	learner := cluster.Members[3]
+	client, formerID := cluster.NewClient(cluster.ListOthers(learner)...), cluster.GetMemberID(learner)
+	harness.RequireNoError(t, learner.Erase())
+	harness.WaitUntil(t, "the member is a learner", func() bool {
+		_, _ = client.MemberRemove(harness.NewContext(t), formerID) // The addition fails until this has succeeded.
+		_, err := client.MemberAddAsLearner(harness.NewContext(t), []string{learner.PeerURL})
+		return err == nil
+	})
+	learner.InitialClusterState = "existing"
+	startWithoutWaiting(t, learner)
+	cluster.WaitForStatus(learner, "serves", func(status harness.Status) bool { return status.Mode == "serve" && status.Source != 0 })
+	return cluster, learner, client
+}
+
+// The value takes 8 s, which exceeds the longest timeout of a silent source.
+func TestLearnerReceivesAValueThatTakesLongerThanTheTimeoutOfItsSource(t *testing.T) {
+	t.Parallel()
+	const valueBytes, transferSeconds = 1 << 20, 8
+	harness.RunInPrivateNetwork(t, func() {
+		cluster, learner, client := startClusterWithNamespacedLearner(t)
+		cluster.SetFault(learner, harness.Fault{Link: transport.LinkFault{BytesPerSecond: valueBytes / transferSeconds}})
+		response, err := client.Put(harness.NewContext(t), "key", harness.NewRandomValue(valueBytes))
+		harness.RequireNoError(t, err)
+		cluster.WaitForStatus(learner, "has the value", func(status harness.Status) bool { return status.Revision >= response.Header.Revision })
+	})
+}
+
 func TestLearnerCatchesUpBehindALinkWithThriceTheWriteRate(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1279, "the learner lacks writes")
 	const valueBytes, pauseDuration, maxLag = 4000, 3 * time.Second, 4 * time.Second
 	harness.RunInPrivateNetwork(t, func() {
-		// Only an initial member has a network namespace, so one returns as a learner.
-		cluster := harness.StartCluster(t, harness.Options{MemberCount: 4, UseNamespaces: true})
-		learner := cluster.Members[3]
+		cluster, learner, client := startClusterWithNamespacedLearner(t)
 		voters := cluster.ListOthers(learner)
-		client, formerID := cluster.NewClient(voters...), cluster.GetMemberID(learner)
-		harness.RequireNoError(t, learner.Erase())
-		harness.WaitUntil(t, "the member is a learner", func() bool {
-			_, _ = client.MemberRemove(harness.NewContext(t), formerID) // The addition fails until this has succeeded.
-			_, err := client.MemberAddAsLearner(harness.NewContext(t), []string{learner.PeerURL})
-			return err == nil
-		})
-		learner.InitialClusterState = "existing"
-		startWithoutWaiting(t, learner)
-		cluster.WaitForStatus(learner, "serves", func(status harness.Status) bool { return status.Mode == "serve" && status.Source != 0 })
 		cluster.SetFault(learner, harness.Fault{Link: transport.LinkFault{BytesPerSecond: int64(3 * valueBytes / openLoopInterval.Seconds())}})
 		harness.RequireNoError(t, learner.Pause())
 		runOpenLoopPuts(t, client, valueBytes, pauseDuration, 0)
@@ -49,7 +68,6 @@ func hasRevision(status harness.Status) bool { return status.Revision > 0 }
 
 func TestReplicaThatReachesNoVoterWritesOrIsNotReady(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1280, "the replica is ready, and its put failed")
 	cluster := startClusterWithReplicas(t, 2)
 	// Only a replica with a lower ID can be the source of another.
 	replica := slices.MaxFunc(cluster.Replicas, func(a, b *harness.Member) int { return cmp.Compare(cluster.GetMemberID(a), cluster.GetMemberID(b)) })
