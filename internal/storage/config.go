@@ -28,7 +28,7 @@ const DefaultRestoredLogBytes = 64 << 20
 // Config configures a Storage. Only Directory is required. A deterministic
 // caller also sets FS, RunID and Now.
 type Config struct {
-	// FS defaults to vfs.OS.
+	// FS defaults to vfs.NewAnchoredOS.
 	FS        vfs.FS
 	Directory string
 	// OpenMarker returns the restart marker of the member that identity
@@ -37,7 +37,7 @@ type Config struct {
 	// disk is never verified.
 	OpenMarker func(identity []byte) (Marker, error)
 	// DeletesUnreadableFiles lets Open delete an unreadable file that the marker proves to be free.
-	// Open then also ignores an unreadable record of the last segment.
+	// Open then also deletes an unreadable record of the last segment.
 	// The caller sets it once a device error has outlasted one Open.
 	DeletesUnreadableFiles bool
 	// IsReplaceable, unless nil, is asked after a read error in the checkpoint or the log. If it
@@ -74,7 +74,7 @@ type Config struct {
 
 func (c Config) applyDefaults() Config {
 	if c.FS == nil {
-		c.FS = vfs.OS{}
+		c.FS = vfs.NewAnchoredOS()
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

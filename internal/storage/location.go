@@ -167,6 +167,9 @@ func (s *Storage) setQuarantineParent(parent string) {
 // AccessFile calls access with the path of the file name, which must be in stateNames.
 // That path is valid only until access returns, and access must not call s.
 func (s *Storage) AccessFile(name string, access func(path string) error) error {
+	if err := s.location.Check(); errors.Is(err, vfs.ErrDirectoryLost) {
+		return err
+	}
 	return s.location.files.Access(s.directory.getPath(name), access)
 }
 

@@ -156,7 +156,7 @@ func newMemberConfig(settings *config.Config, logger *slog.Logger) member.Config
 	limits := admission.ReadLimits()
 	memberConfig := member.Config{
 		Name:                    settings.Name,
-		FS:                      vfs.OS{},
+		FS:                      vfs.NewAnchoredOS(),
 		DataDirectory:           settings.DataDirectory,
 		MarkerDirectory:         settings.MarkerDirectory,
 		HostRecordDirectory:     settings.HostRecordDirectory,

@@ -12,19 +12,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// OS is the operating system's file system.
-type OS struct{}
+// OS is the operating system's file system. The zero value resolves every path from its start.
+type OS struct{ locked *lockedDirectories }
+
+// NewAnchoredOS returns an OS that opens and changes the paths below a directory that it has locked through
+// that lock's descriptor. No such call can affect another directory that has taken the locked one's path.
+func NewAnchoredOS() OS { return OS{&lockedDirectories{}} }
 
 // Open implements FS.
-func (OS) Open(path string, flags OpenFlags) (File, error) {
-	mode := os.O_RDWR
+func (o OS) Open(path string, flags OpenFlags) (File, error) {
+	mode := unix.O_RDWR | unix.O_CLOEXEC
 	if flags&Create != 0 {
-		mode |= os.O_CREATE
+		mode |= unix.O_CREAT
 	}
-	file, err := os.OpenFile(path, mode, 0o600)
+	var descriptor int
+	err := o.locked.runAt(path, func(directory int, name string) (err error) {
+		descriptor, err = unix.Openat(directory, name, mode, 0o600)
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
+	file := os.NewFile(uintptr(descriptor), path)
 	if flags&DropCache != 0 {
 		dropCachedPages(file)
 	}
@@ -36,17 +45,41 @@ func (OS) Open(path string, flags OpenFlags) (File, error) {
 }
 
 // Remove implements FS.
-func (OS) Remove(path string) error { return os.Remove(path) }
+func (o OS) Remove(path string) error {
+	err := o.locked.runAt(path, func(directory int, name string) error {
+		fileErr := unix.Unlinkat(directory, name, 0)
+		// The errno for a directory differs between systems.
+		if !matchesAny(fileErr, unix.EISDIR, unix.EPERM) {
+			return fileErr
+		}
+		if err := unix.Unlinkat(directory, name, unix.AT_REMOVEDIR); !errors.Is(err, unix.ENOTDIR) {
+			return err
+		}
+		return fileErr
+	})
+	if err != nil {
+		return &fs.PathError{Op: "remove", Path: path, Err: err}
+	}
+	return nil
+}
 
 // Rename implements FS. It rejects to move a relative symbolic link to another directory, where it would have another target.
-func (OS) Rename(oldPath, newPath string) error {
+func (o OS) Rename(oldPath, newPath string) error {
 	if filepath.Dir(oldPath) != filepath.Dir(newPath) {
 		target, err := os.Readlink(oldPath)
 		if err == nil && !filepath.IsAbs(target) {
 			return fmt.Errorf("%q is a symbolic link to the relative path %q; replace it with a link to the absolute path", oldPath, target)
 		}
 	}
-	return os.Rename(oldPath, newPath)
+	err := o.locked.runAt(oldPath, func(oldDirectory int, oldName string) error {
+		return o.locked.runAt(newPath, func(newDirectory int, newName string) error {
+			return unix.Renameat(oldDirectory, oldName, newDirectory, newName)
+		})
+	})
+	if err != nil {
+		return &os.LinkError{Op: "rename", Old: oldPath, New: newPath, Err: err}
+	}
+	return nil
 }
 
 // MakeDirectory implements FS.
@@ -59,8 +92,9 @@ func (o OS) MakeDirectory(path string) error {
 	if err := o.MakeDirectory(parent); err != nil {
 		return err
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	err := o.locked.runAt(path, func(directory int, name string) error { return unix.Mkdirat(directory, name, 0o700) })
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return &fs.PathError{Op: "mkdir", Path: path, Err: err}
 	}
 	return o.SyncDirectory(parent)
 }
@@ -85,7 +119,9 @@ func (OS) List(path string) ([]string, error) {
 }
 
 // Lock implements FS.
-func (OS) Lock(path string) (DirectoryLock, error) { return lockDirectory(path, os.O_RDWR|os.O_CREATE) }
+func (o OS) Lock(path string) (DirectoryLock, error) {
+	return lockDirectory(path, os.O_RDWR|os.O_CREATE, o.locked)
+}
 
 // GetSpace implements FS.
 func (OS) GetSpace(path string) (Space, error) {

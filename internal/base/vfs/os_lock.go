@@ -19,13 +19,16 @@ type osLock struct {
 	directory *os.File
 	// file is nil if a reader found no lock file.
 	file *os.File
+	// locked, unless nil, lists directory until Close.
+	locked *lockedDirectories
 }
 
 // lockDirectory opens the lock file with fileMode, which is O_RDONLY for a reader.
-func lockDirectory(path string, fileMode int) (DirectoryLock, error) {
-	lock := &osLock{}
+func lockDirectory(path string, fileMode int, locked *lockedDirectories) (DirectoryLock, error) {
+	lock := &osLock{locked: locked}
 	err := lock.acquire(path, fileMode)
 	if err == nil {
+		locked.add(lock.directory)
 		return lock, nil
 	}
 	lock.Close()
@@ -63,6 +66,7 @@ func (l *osLock) Check() error {
 }
 
 func (l *osLock) Close() error {
+	l.locked.remove(l.directory)
 	l.file.Close() // It is empty, or nil.
 	return l.directory.Close()
 }

@@ -43,7 +43,9 @@ func (ReadOnly) SyncDirectory(string) error { return nil }
 func (ReadOnly) List(path string) ([]string, error) { return OS{}.List(path) }
 
 // Lock implements FS.
-func (ReadOnly) Lock(path string) (DirectoryLock, error) { return lockDirectory(path, os.O_RDONLY) }
+func (ReadOnly) Lock(path string) (DirectoryLock, error) {
+	return lockDirectory(path, os.O_RDONLY, nil)
+}
 
 // GetSpace implements FS.
 func (ReadOnly) GetSpace(path string) (Space, error) { return OS{}.GetSpace(path) }
