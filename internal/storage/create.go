@@ -98,9 +98,6 @@ func (c *Creation) Finish(identity []byte, fill func(machine *state.Machine, wri
 	if err := s.maintenance.writeCheckpointNow(); err != nil {
 		return err
 	}
-	if err := s.syncLastSegment(); err != nil {
-		return err
-	}
 	if identity != nil {
 		if err := s.WriteIdentity(identity); err != nil {
 			return err

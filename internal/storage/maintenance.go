@@ -227,9 +227,6 @@ func (m *maintainer) stepJobs(now time.Duration) (bool, error) {
 	if m.mayShortenLog() {
 		return true, m.beginCheckpoint(causeLogSize)
 	}
-	if err := m.storage.syncLastSegment(); err != nil {
-		return false, err
-	}
 	return m.stepVerification()
 }
 

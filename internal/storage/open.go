@@ -164,8 +164,8 @@ func (s *Storage) prepareWrite() error {
 // beginRun classifies the disk and buffers the start record, which holds the health status
 // so that nothing can become durable, or reach the marker, before it.
 func (s *Storage) beginRun(end wal.End) error {
-	isTruncated, err := s.directory.isLastSegmentMissing(s.format.salt, end.Address)
-	if err != nil && (!vfs.IsDeviceFailure(err) || !s.config.DeletesUnreadableFiles) {
+	isTruncated, err := s.resumeLastSegment(end.Address)
+	if err != nil {
 		return err
 	}
 	marker := s.marker.load()

@@ -177,7 +177,7 @@ func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, reader *directory
 		}
 		return nil
 	})
-	isTruncated, readErr := reader.directory.isLastSegmentMissing(reader.logConfig.Salt, t.end)
+	lastSegment, readErr := reader.directory.readLastSegment(reader.logConfig.Salt)
 	if cause != nil {
 		entries := fmt.Sprintf("any log entries from %d on", firstIndex)
 		if lastIndex >= firstIndex {
@@ -187,7 +187,7 @@ func (t *tolerantReplay) describeUnreachable(opened *ReadOnly, reader *directory
 	} else if hasFrames {
 		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because the log ends in an unreadable write; "+
 			"a crash leaves one, unacknowledged, but later damage to acknowledged writes looks the same", firstIndex))
-	} else if isTruncated {
+	} else if lastSegment > wal.GetSegmentNumber(t.end) {
 		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because the log's last segment is missing or empty", firstIndex))
 	} else if t.consensus.isStaleAfterUse() {
 		opened.Losses = append(opened.Losses, fmt.Sprintf("any writes from log entry %d on, because a start found this directory stale, "+

@@ -170,8 +170,13 @@ func (s *Storage) Pending() <-chan struct{} { return s.log.Pending() }
 // WriteBatch writes the oldest buffered records and reports whether a batch
 // awaits SyncBatch. After an error for which vfs.IsTransient is true, nothing is
 // lost and it can be called again. Any other error is final.
-func (s *Storage) WriteBatch() (bool, error) {
-	didWrite, err := s.log.WriteBatch()
+func (s *Storage) WriteBatch() (didWrite bool, err error) {
+	if err = s.log.Err(); err == nil {
+		err = s.syncLastSegment()
+	}
+	if err == nil {
+		didWrite, err = s.log.WriteBatch()
+	}
 	s.isWriterFull.Store(vfs.IsNoSpace(err))
 	if vfs.IsNoSpace(err) {
 		s.maintenance.writerNeedsSpace.Store(true)
@@ -181,12 +186,17 @@ func (s *Storage) WriteBatch() (bool, error) {
 }
 
 // SyncBatch syncs the written batch, updates the marker and returns the batch's
-// highest write ID, or 0 if it has none. An error is final.
+// highest write ID, or 0 if it has none. An error is final. After a transient
+// one it returns 0 instead, and leaves the batch and the retry to WriteBatch.
 func (s *Storage) SyncBatch() (writeID uint64, err error) {
-	return s.log.SyncBatch(func(syncedAddress uint64) {
+	writeID, err = s.log.SyncBatch(func(syncedAddress uint64) error {
 		s.marker.recordSync(wal.End{RunID: s.config.RunID, Address: syncedAddress})
-		s.recordLastSegment(syncedAddress)
+		return s.recordLastSegment(syncedAddress)
 	})
+	if vfs.IsTransient(err) {
+		return 0, s.log.Err()
+	}
+	return writeID, err
 }
 
 // WriteInitialStatus makes restored.DiskStatus durable in restored.HardState, while
@@ -195,11 +205,7 @@ func (s *Storage) SyncBatch() (writeID uint64, err error) {
 func (s *Storage) WriteInitialStatus(restored *raft.Restored) error {
 	restored.HardState.DiskStatus = restored.DiskStatus
 	s.Append(&restored.HardState, nil, 0)
-	if _, err := s.WriteBatch(); err != nil {
-		return err
-	}
-	_, err := s.SyncBatch()
-	return err
+	return s.flushLog()
 }
 
 // flushLog writes and syncs until nothing is buffered.
@@ -338,9 +344,6 @@ func (s *Storage) Close() error {
 		// A separate last frame proves to recovery that all before it was synced.
 		s.LogApplied()
 		err = s.flushLog()
-	}
-	if err == nil {
-		err = s.syncLastSegment()
 	}
 	if errors.Is(err, wal.ErrClosed) {
 		return nil

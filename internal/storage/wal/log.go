@@ -327,8 +327,9 @@ func (l *Log) wakeWaiters() {
 
 // SyncBatch syncs the batch that WriteBatch wrote and returns its highest tag,
 // or 0. It calls beforePublish with the new synced address before anyone can
-// observe it. An error is final, because the kernel may have dropped the data.
-func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64)) (tag uint64, err error) {
+// observe it. After a transient error of beforePublish, the batch awaits another
+// call. Any other error is final, because the kernel may have dropped the data.
+func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64) error) (tag uint64, err error) {
 	writer := &l.writer
 	if len(writer.batch) == 0 {
 		return 0, l.Err()
@@ -338,7 +339,12 @@ func (l *Log) SyncBatch(beforePublish func(syncedAddress uint64)) (tag uint64, e
 	if err := writer.file.Sync(); err != nil {
 		return 0, l.recordFailure(fmt.Errorf("sync the log: %w", err))
 	}
-	beforePublish(writer.last.end)
+	if err := beforePublish(writer.last.end); vfs.IsTransient(err) {
+		writer.batch = batch
+		return 0, err
+	} else if err != nil {
+		return 0, l.recordFailure(err)
+	}
 	now := l.config.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

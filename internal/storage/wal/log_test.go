@@ -85,7 +85,7 @@ func (f *fixture) flush() (tag uint64, err error) {
 		if didWrite, err := f.log.WriteBatch(); !didWrite {
 			return tag, err
 		}
-		if tag, err = f.log.SyncBatch(func(uint64) {}); err != nil {
+		if tag, err = f.log.SyncBatch(func(uint64) error { return nil }); err != nil {
 			return 0, err
 		}
 	}
@@ -150,7 +150,7 @@ func runCrashScenario(t *testing.T, seed uint64) (cutTailCount int) {
 			_, err := f.log.WriteBatch()
 			f.requireNoError(err)
 		case action < 15:
-			_, err := f.log.SyncBatch(func(uint64) {})
+			_, err := f.log.SyncBatch(func(uint64) error { return nil })
 			f.requireNoError(err)
 		case action < 16:
 			_, err := f.log.RefillPool()
