@@ -24,7 +24,7 @@ import (
 //	         mod revision minus create revision, varint lease, uvarint stored
 //	         length and 4-byte digest
 //
-// Bits 32 to 39 of the sequence are the repeat count. Releases before 0.5.0 ignore them.
+// Bits 32 to 63 of the sequence are the result of encodeRepeatCount. Releases before 0.5.0 ignore them.
 const checkpointFormatVersion = 1
 
 const (
@@ -113,9 +113,9 @@ func readChangeID(reader *wire.Reader) changeID {
 	return changeID{revision: readRevision(reader), sequence: uint32(reader.Uvarint())}
 }
 
-func appendVersion(destination []byte, version *versionRecord) []byte {
+func appendVersion(destination []byte, version *versionRecord, repeatCounts *repeatCountTable) []byte {
 	destination = binary.AppendUvarint(destination, uint64(version.modRevision))
-	destination = binary.AppendUvarint(destination, uint64(version.repeatCount)<<32|uint64(version.sequence))
+	destination = binary.AppendUvarint(destination, uint64(encodeRepeatCount(repeatCounts.getCount(version)))<<32|uint64(version.sequence))
 	destination = binary.AppendUvarint(destination, uint64(version.version))
 	if version.isTombstone() {
 		return destination
@@ -125,9 +125,10 @@ func appendVersion(destination []byte, version *versionRecord) []byte {
 	return littleEndian.AppendUint32(destination, version.digest)
 }
 
-func readVersion(reader *wire.Reader) versionRecord {
+func readVersion(reader *wire.Reader) (record versionRecord, repeatCount uint32) {
 	revision, sequence := readRevision(reader), reader.Uvarint()
-	record := versionRecord{modRevision: revision, sequence: uint32(sequence), repeatCount: uint8(sequence >> 32), version: readRevision(reader)}
+	repeatCount = decodeRepeatCount(uint32(sequence >> 32))
+	record = versionRecord{modRevision: revision, sequence: uint32(sequence), repeatCount: packRepeatCount(repeatCount), version: readRevision(reader)}
 	if !record.isTombstone() {
 		record.createRevision, record.lease = record.modRevision-readRevision(reader), reader.Varint()
 		record.length, record.digest = uint32(reader.Uvarint()), reader.Uint32()
@@ -135,20 +136,20 @@ func readVersion(reader *wire.Reader) versionRecord {
 	if record.modRevision == 0 || record.createRevision < 0 || record.length > maxValueBytes {
 		reader.Fail("invalid revision or value length")
 	}
-	return record
+	return record, repeatCount
 }
 
 // readCheckpointVersion reads the part of an entry that follows its key.
-func readCheckpointVersion(reader *wire.Reader, hasLengths bool) versionRecord {
-	record := readVersion(reader)
+func readCheckpointVersion(reader *wire.Reader, hasLengths bool) (record versionRecord, repeatCount uint32) {
+	record, repeatCount = readVersion(reader)
 	if record.length == 0 {
-		return record
+		return record, repeatCount
 	}
 	record.address = reader.Uvarint()
 	if hasLengths {
 		record.valueLength = packLength(uint32(min(reader.Uvarint(), maxValueBytes)))
 	}
-	return record
+	return record, repeatCount
 }
 
 // ValueVisitor receives a stored value. isSuperseded means that its key has a later version, so a compaction can free it.
@@ -227,7 +228,7 @@ func (w *CheckpointWriter) appendVersionChunk(destination []byte, maxBytes int) 
 }
 
 func (w *CheckpointWriter) appendEntry(destination, key []byte, version *versionRecord) []byte {
-	destination = appendVersion(w.keys.appendKey(destination, key), version)
+	destination = appendVersion(w.keys.appendKey(destination, key), version, &w.scan.view.store.repeatCountTable)
 	if version.length == 0 {
 		return destination
 	}

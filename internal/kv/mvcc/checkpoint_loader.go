@@ -40,6 +40,7 @@ type checkpointEntry struct {
 	record                 versionRecord
 	sharedBytes            uint64
 	suffixStart, suffixEnd uint32
+	repeatCount            uint32
 }
 
 // versionChunk is a chunk of versions. It can be decoded without the others, because its keys stay prefix-compressed.
@@ -55,7 +56,8 @@ func (c *versionChunk) decode() {
 	for reader.Remaining() > 0 {
 		sharedBytes, suffix := reader.Uvarint(), reader.Bytes()
 		suffixEnd := reader.Offset()
-		entries = append(entries, checkpointEntry{readCheckpointVersion(reader, hasLengths), sharedBytes, uint32(suffixEnd - len(suffix)), uint32(suffixEnd)})
+		record, repeatCount := readCheckpointVersion(reader, hasLengths)
+		entries = append(entries, checkpointEntry{record, sharedBytes, uint32(suffixEnd - len(suffix)), uint32(suffixEnd), repeatCount})
 	}
 	c.entries, c.err = entries, reader.Err()
 }
@@ -161,6 +163,7 @@ func (l *CheckpointLoader) insertDecoded() error {
 			default:
 				l.newer = l.store.insertPrevious(l.newer, &entry.record)
 			}
+			l.store.repeatCounts.addCount(&entry.record, entry.repeatCount)
 		}
 	}
 	return nil

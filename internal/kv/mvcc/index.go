@@ -120,7 +120,8 @@ type recentValue struct {
 type index struct {
 	// memory holds the tables. DefragmentStep moves the blocks of keyBytes and values.
 	memory, keyBytes, values       arena
-	limit                          *memoryLimit // Store.memoryLimit
+	limit                          *memoryLimit      // Store.memoryLimit
+	repeatCounts                   *repeatCountTable // Store.repeatCountTable
 	keyEvacuation, valueEvacuation evacuation
 	// nextEvictedID is the version at which EvictExcessValues continues.
 	nextEvictedID uint32
@@ -156,10 +157,11 @@ type index struct {
 	liveHash uint64
 }
 
-func (x *index) initialize(maxRecentBytes int64, corruptedCounter *atomic.Int64, leases *leaseIndex, limit *memoryLimit) {
+func (x *index) initialize(maxRecentBytes int64, corruptedCounter *atomic.Int64, leases *leaseIndex, limit *memoryLimit, repeatCounts *repeatCountTable) {
 	*x = index{keySeed: maphash.MakeSeed(), maxRecentBytes: maxRecentBytes, corruptedCounter: corruptedCounter, loggedValues: map[uint64][]byte{}}
 	leases.reset()
-	x.leases, x.limit = leases, limit
+	repeatCounts.longCounts.Clear()
+	x.leases, x.limit, x.repeatCounts = leases, limit, repeatCounts
 	for _, blocks := range [...]*arena{&x.memory, &x.keyBytes, &x.values} {
 		blocks.hasSmallSlabs = limit.maxBytes < minBytesForHugeSlabs
 	}
@@ -351,6 +353,7 @@ func (x *index) freeVersion(id uint32) {
 	if version.condition != conditionIntact {
 		x.setCondition(version, conditionIntact)
 	}
+	x.repeatCounts.removeCount(version)
 	x.stats.Versions--
 	x.stats.RemovedVersionCount++
 	x.stats.RetainedBytes -= x.getVersionBytes(version)

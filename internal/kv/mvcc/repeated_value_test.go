@@ -52,7 +52,7 @@ func (s testStore) requireValueAt(t testing.TB, key string, revision int64, expe
 
 // Bug 896.
 func TestImportKeepsOwnCopyOfRepeatedValue(t *testing.T) {
-	for _, test := range []struct{ overwriteCount, repeatCount int }{{0, 1}, {0, 1000}, {1, 1}, {1, maxRepeatCount}} {
+	for _, test := range []struct{ overwriteCount, repeatCount int }{{0, 1}, {0, 1000}, {1, 1}, {1, maxRepeatCount}, {1, maxRepeatCount + 1}, {1, 1000}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			source, receiver := newTestStore(t, Config{}), newTestStore(t, Config{})
 			for _, store := range []testStore{source, receiver} {
@@ -79,7 +79,7 @@ func TestImportKeepsOwnCopyOfRepeatedValue(t *testing.T) {
 
 func TestImportDoesNotKeepOtherValueWithEqualDigest(t *testing.T) {
 	first, second := appendOwnChecksum("first"), appendOwnChecksum("other")
-	for _, repeatCount := range []int{0, 1, maxRepeatCount, 1000} {
+	for _, repeatCount := range []int{0, 1, maxRepeatCount, maxRepeatCount + 1, 1000} {
 		source, receiver := newTestStore(t, Config{}), newTestStore(t, Config{})
 		receiver.mustApply(t, makePut("a", first))
 		source.mustApply(t, makePut("a", first))
@@ -111,4 +111,28 @@ func TestBackfillTakesRepeatedValueFromLaterVersion(t *testing.T) {
 	receiver.transferWithPlaceholders(t, source, receiver.transfer.MakeImportRequest())
 	receiver.backfillWithPlaceholders(t, source.restart(t).corruptValue("value-a"))
 	receiver.restart(t).requireValueAt(t, "a", firstRevision, "value-a")
+}
+
+func TestEncodedRepeatCountIsExactAndNeverTooHighForTheEarlierRelease(t *testing.T) {
+	for _, count := range []uint32{0, maxRepeatCount, maxRepeatCount + 1, 511, 1 << 24, maxLongRepeatCount} {
+		encoded := encodeRepeatCount(count)
+		if lowByte := uint8(encoded); decodeRepeatCount(encoded) != count || uint32(lowByte) > min(count, maxRepeatCount) {
+			t.Errorf("the count %d is encoded as %#x, and decoded as %d", count, encoded, decodeRepeatCount(encoded))
+		}
+	}
+}
+
+func TestCompactionFreesLongRepeatCounts(t *testing.T) {
+	store := newTestStore(t, Config{})
+	store.mustApply(t, makePut("a", "first"))
+	store.mustApply(t, makePut("a", "second"))
+	for range 2 * maxRepeatCount {
+		store.mustApply(t, makeIgnoreValuePut("a"))
+	}
+	store.mustApply(t, makePut("a", "third"))
+	store.mustApply(t, makePut("a", "fourth"))
+	store.compactAllHistory(t)
+	for change := range store.repeatCountTable.longCounts.Range {
+		t.Fatalf("the count of the compacted change %v remains", change)
+	}
 }

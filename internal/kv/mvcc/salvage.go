@@ -68,7 +68,7 @@ func (c *CheckpointSalvager) loadEntry(reader *wire.Reader, hasLengths bool) {
 	} else {
 		isLatest = c.keys.readKey(reader) && isLatest
 	}
-	record := readCheckpointVersion(reader, hasLengths)
+	record, _ := readCheckpointVersion(reader, hasLengths)
 	c.revision = max(c.revision, record.modRevision)
 	if !isLatest || reader.Err() != nil || bytes.Compare(c.keys.key, c.lastKey) <= 0 {
 		return

@@ -110,7 +110,8 @@ type Stats struct {
 // Store is safe for concurrent use. ApplyTxn, DeleteLeaseKeys and Compact must
 // be called from one goroutine at a time, and so must the maintenance steps.
 type Store struct {
-	config Config
+	config           Config
+	repeatCountTable repeatCountTable
 
 	// revision, compactRevision and revisionGaps change under mutex and are read without it.
 	revision        atomic.Int64
@@ -179,7 +180,7 @@ func New(config Config) *Store {
 	s.fetcher.store, s.loader.store, s.transfer.store = s, s, s
 	s.fetcher.skipped = skippedValues{signal: make(chan struct{}, 1), isQueued: map[changeID]bool{}}
 	s.config.ChangeRingBytes = cmp.Or(config.ChangeRingBytes, int(min(defaultChangeRingBytes, s.memoryLimit.maxBytes/ringMemoryDivisor+1)))
-	s.initialize(config.RecentHistoryBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit)
+	s.initialize(config.RecentHistoryBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit, &s.repeatCountTable)
 	s.stats.TrimmedRevision = noCompaction
 	s.retention.requested.Store(latestRevision)
 	s.publish(1)
@@ -197,7 +198,7 @@ func (s *Store) Close() {
 	s.memory.release()
 	s.keyBytes.release()
 	s.values.release()
-	s.initialize(s.maxRecentBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit)
+	s.initialize(s.maxRecentBytes, &s.corruptedCount, &s.leaseIndex, &s.memoryLimit, &s.repeatCountTable)
 	s.loader.setPass(nil)
 }
 

@@ -60,9 +60,9 @@ func decodeChunk(chunk []byte, address uint64, scratch *entryScratch) (header tr
 		}
 		entry.key = buffer.clone(keys.key)
 		if reader.Bool() {
-			record := readVersion(reader)
+			record, repeatCount := readVersion(reader)
 			record.address = address + uint64(reader.Offset())
-			entry.record, entry.stored = record, reader.Raw(int(record.length))
+			entry.record, entry.repeatCount, entry.stored = record, repeatCount, reader.Raw(int(record.length))
 			rejection.checkValue(&entry.item, reader.Remaining())
 			entry.record.setValueLength(entry.stored)
 			if record.modRevision > header.revision || isHistory && record.getChangeID().compare(entry.newer) >= 0 {
@@ -187,6 +187,7 @@ func (x *session) importLatest(entry *chunkEntry, compactRevision int64, isAbove
 		return
 	}
 	if isAboveAllKeys {
+		x.repeatCounts.addCount(&entry.record, entry.repeatCount)
 		x.setResidentValue(x.addKey(entry.key, &entry.record, true), entry.stored)
 		return
 	}
@@ -198,6 +199,7 @@ func (x *session) importLatest(entry *chunkEntry, compactRevision int64, isAbove
 		}
 		x.replacePlaceholder(entry, latest, nil)
 	}
+	x.repeatCounts.addCount(&entry.record, entry.repeatCount)
 	version := x.pushVersion(keyID, entry.key, &entry.record)
 	x.setResidentValue(version, entry.stored)
 	for version.modRevision < compactRevision && version.previousID != 0 {
@@ -298,6 +300,7 @@ func (x *session) backfillEntry(entry *chunkEntry, header *transferHeader) error
 		oldestRetained = entry.record.getChangeID()
 		if previous := x.getPrevious(newer); previous == nil || previous.getChangeID().compare(oldestRetained) < 0 {
 			x.replacePlaceholder(entry, previous, newer)
+			x.repeatCounts.addCount(&entry.record, entry.repeatCount)
 			if version := x.insertPrevious(newer, &entry.record); x.config.Values == nil {
 				x.setResidentValue(version, entry.stored)
 			}

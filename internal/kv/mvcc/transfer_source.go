@@ -102,7 +102,8 @@ func (h *transferHeader) appendTo(destination []byte) []byte {
 // chunkEntry is a decoded entry. item.record is zero if it has no version.
 type chunkEntry struct {
 	item
-	newer changeID
+	newer       changeID
+	repeatCount uint32
 }
 
 func (e *chunkEntry) hasVersion() bool { return e.record.modRevision != 0 }
@@ -275,7 +276,7 @@ func (c *TransferChunk) AppendEncoded(destination []byte) ([]byte, error) {
 		hasVersion := it.record.modRevision != 0
 		destination = wire.AppendBool(destination, hasVersion)
 		if hasVersion {
-			destination = append(appendVersion(destination, &it.record), it.stored...)
+			destination = append(appendVersion(destination, &it.record, &c.store.repeatCountTable), it.stored...)
 			c.Summary.ChangedBytes += int64(len(destination) - start)
 		}
 	}

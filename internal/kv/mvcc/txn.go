@@ -427,7 +427,7 @@ func (t *transaction) executePut(step *operation, needsPrevious bool) (previousI
 			record.lease = previous.lease
 		}
 		if step.flags&flagIgnoreValue != 0 {
-			record.repeatCount = previous.getNextRepeatCount()
+			t.repeatCounts.countRepetition(&record, previous)
 			stored = t.shareValue(&record, previous)
 			t.keptValueBytes += int64(record.length)
 		}
