@@ -13,7 +13,9 @@ If all members lose their directories they all exit, as they acknowledge nothing
 
 **Cost.** Two `stat` calls after each sync, and four for each open.
 
-**Limits.** The check and a removal are two system calls, so a directory that is replaced between them can lose one file; `unlinkat` would close that gap,
-but bypass the fault layers of `vfs`. Files that are overwritten in place keep their identity, and count as damage.
+**Second fix.** The check and a change were two system calls, so a directory that was replaced between them lost one file. `vfs.NewAnchoredOS` now opens, creates, renames and removes
+the paths below a locked directory relative to that lock's descriptor. It is the lowest layer, so the fault layers still see every call. `os.Root` was rejected, because `segments` may be a symbolic link to another disk.
 
-**Tests.** `TestLostDirectoryEndsSyncsAndMaintenance` and `TestWriteToDeletedSegmentIsNotSynced` in `internal/storage`.
+**Limits.** Files that are overwritten in place keep their identity, and count as damage. `token-uses` is written by path after a check of the lock; its loss costs only logins.
+
+**Tests.** `TestLostDirectoryEndsSyncsAndMaintenance` and `TestWriteToDeletedSegmentIsNotSynced` in `internal/storage`, and `vfs.TestChangeSparesDirectoryThatReplacesTheLockedOneAfterItsCheck`.

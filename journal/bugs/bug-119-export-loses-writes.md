@@ -6,10 +6,14 @@ Found by a model tester (operator's tools), and in the project's records.
 
 **Fix.** Status advises exporting every member and comparing the exports' terms and indexes. An unreadable last write is a `Missing:` line and needs `--allow-incomplete`, also if a crash tore it. So is a log that ends before the segment that the new file `last-segment` names; a start on such a directory is stale.
 
-**Cost.** One buffered write of 48 bytes for each segment on the commit path, and one sync of it in maintenance. Earlier releases ignore the file.
+**Second fix.** The file was synced by maintenance, so it could lag after a power loss. The log's writer now syncs it between the first batch of a segment and that batch's acknowledgement.
+After a transient error the batch waits, as after a failed write. A start that finds the file behind the log updates it first, because it acknowledges the recovered entries.
+Syncing it earlier, or concurrently, was rejected: it could then outlast the batch in a power loss, and make an intact disk stale.
 
-**Limit.** The file can lag if power fails before maintenance has synced it, or under an earlier release. A sync on the commit path would close the first window, but a busy slow disk writes one segment with each sync, and would need two. A damaged checkpoint without an intact block of keys exports nothing, with an error.
+**Cost.** One more sync on a member's commit path for each segment of 32 MiB, and one at each start. A disk so slow that each sync covers a whole segment writes half as fast. Earlier releases ignore the file.
 
-**Tests.** `TestRestoreAdviceDoesNotRelyOnAppliedIndex` in `internal/node/member`; `TestExportReportsCorruptionToLastWrite` and `TestExportReportsDeletedLastSegment` in `internal/storage/backup`; `TestDeletedLastSegmentMakesTheDiskStaleAfterAReboot` in `internal/storage`.
+**Limit.** The file lags under an earlier release, and proves nothing if it is lost too.
+
+**Tests.** `TestRestoreAdviceDoesNotRelyOnAppliedIndex` in `internal/node/member`; `TestExportReportsCorruptionToLastWrite` and `TestExportReportsDeletedLastSegment` in `internal/storage/backup`; `TestDeletedLastSegmentMakesTheDiskStaleAfterAReboot`, `TestExportReportsLastSegmentThatIsLostAfterAPowerLoss` and `TestBatchIsNotAcknowledgedUntilItsSegmentIsRecorded` in `internal/storage`.
 
 **Changed tests.** `TestQuarantineSurvivesACrashAtEveryOperation` and `TestDiskUseIsFlatAndShrinksWhenQuiet` count files and bytes exactly, and now include the new file.

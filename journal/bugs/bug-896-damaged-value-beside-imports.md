@@ -6,5 +6,7 @@
 - **Fix.** Each version counts the versions directly before it that have its value, in a spare byte of its record. Checkpoints and catch-up chunks carry the count in bits that release 0.4.0 ignores.
   An import or a backfill replaces a placeholder by the member's own copy if the count covers that. The peers then repair their copies from it.
 - **Rejected.** Comparing digests serves a wrong value after a collision, and all values of one length that end in their own CRC32C collide. Comparing addresses on the source fails once it has compacted the earlier version.
-- **Bound.** The count covers any number of repetitions of a key's first value, and 254 of a later one. A member that lags further counts as having no copy.
+- **Second fix.** The byte covered only 254 repetitions of a value other than a key's first. A table beside the index now has the higher counts, and 24 more bits carry them in checkpoints and chunks.
+  Release 0.5.0 reads the remainder by 255, which is never too high. Widening the record was rejected, because it would add 8 bytes to every version.
+- **Cost.** One map entry, which no quota counts, for each retained version beyond the 253rd repetition. The count ends at 4.2 billion.
 - **Tests.** `mvcc.TestImportKeepsOwnCopyOfRepeatedValue` and the two backfill tests beside it fail without the fix. `TestImportDoesNotKeepOtherValueWithEqualDigest` covers collisions.
