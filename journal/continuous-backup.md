@@ -15,7 +15,7 @@ The writer polls, through `Maintenance.Snapshot` with one more field. That reuse
 Any member continues after any other, so a failover is the next poll. A stream would put the whole load on one member, and need the same resumption anyway.
 
 The first version relied on the 10 s for which members keep compacted history. They do so only while a proxy has a session, and a test lost its timeline to one compaction at the current revision.
-A member now holds the changes after each segment for 15 s. Holding them from the *start* of a failed increment would bridge any outage of the store, but would let that outage take members to their quota.
+A member now holds the changes after each segment for 15 s. Holding them from the *start* of a failed increment would bridge any outage of the store, but would let that outage take members to their quota. A [bounded hold](bugs/bug-1503-gap-in-continuous-backup.md) followed later.
 
 ## Never another state
 

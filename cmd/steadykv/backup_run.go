@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
@@ -41,7 +42,7 @@ func newBackupRunCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		settings := archive.WriterConfig{
 			EndpointCount: len(client.endpoints), Interval: time.Duration(interval), FullInterval: time.Duration(fullInterval), Retention: time.Duration(retention),
-			Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
+			LocationID: xxhash.Sum64String(arguments[0]), Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
 		}
 		if settings.Interval <= 0 || settings.Interval > archive.MaxInterval || settings.FullInterval <= 0 || settings.Retention <= 0 {
 			return fmt.Errorf("--interval is %v, --full-every %v and --keep %v, expected all above 0, and --interval at most %v", interval, fullInterval, retention, archive.MaxInterval)

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
@@ -35,11 +39,16 @@ func newSnapshotSaveCommand() *cobra.Command {
 		defer client.Close()
 		progress := rate.Sometimes{Interval: time.Second}
 		progress.Do(func() {}) // The first line follows after the interval.
-		err = backup.CreateFile(command.Context(), arguments[0], func(file io.Writer) error {
-			return backup.Download(command.Context(), client.ActiveConnection(), file, func(byteCount int64) {
+		var omission error
+		err = backup.CreateFile(command.Context(), arguments[0], func(file io.Writer) (err error) {
+			omission, err = backup.Download(command.Context(), client.ActiveConnection(), file, func(byteCount int64) {
 				progress.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "saving: %d MB\n", byteCount/1e6) })
 			})
+			return err
 		})
+		if err == nil && omission != nil {
+			return moveIncompleteBackup(arguments[0], omission)
+		}
 		if status.Code(err) == codes.Unavailable {
 			return fmt.Errorf("%w; %s", err, lostQuorumAdvice)
 		}
@@ -49,4 +58,13 @@ func newSnapshotSaveCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// moveIncompleteBackup renames the file at path, so that no script takes it for a complete backup, and always fails.
+func moveIncompleteBackup(path string, omission error) error {
+	incompletePath := path + ".incomplete"
+	if err := (vfs.OS{}).Rename(path, incompletePath); err != nil {
+		return errors.Join(omission, err, os.Remove(path))
+	}
+	return errors.Join(fmt.Errorf("%w; the other keys are saved in %q", omission, incompletePath), vfs.OS{}.SyncDirectory(filepath.Dir(path)))
 }

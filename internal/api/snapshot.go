@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -81,10 +82,11 @@ func (s *snapshotSender) sendBackup(machine *state.Machine, request *pb.Snapshot
 	default:
 		err = backup.WriteEtcd(buffer, machine, backup.Progress{Pace: s.beginStep})
 	}
-	if err != nil {
+	// A backup that lacks keys is whole, and ends with this code.
+	if err != nil && status.Code(err) != codes.DataLoss {
 		return err
 	}
-	return buffer.Flush()
+	return cmp.Or(buffer.Flush(), err)
 }
 
 // beginStep records progress, and waits for a processor.

@@ -110,6 +110,13 @@ func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error)
 	if errors.Is(err, ErrCorrupt) {
 		opened, err = r.recoverWithCorruptedCheckpoint(err)
 	}
+	if err == nil && !opened.hasState() {
+		earlierLosses := opened.Losses
+		opened.Close()
+		if opened, err = r.salvageLog(); err == nil && !opened.hasState() {
+			opened.Losses = earlierLosses
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -228,6 +228,9 @@ func TestCompactionEndsTimelineOnlyAfterHistoryIsFreed(t *testing.T) {
 	saved, err := requestIncrement(t, client, backup.SegmentHeader{})
 	harness.RequireNoError(t, err)
 	compactRevision := compactAll()
+	// A restart ends the member's hold for the writer.
+	source.Kill()
+	source.StartMembers(source.Members...)
 	harness.WaitUntil(t, "the member frees the compacted changes", func() bool {
 		_, err := requestIncrement(t, client, saved)
 		return status.Code(err) == backup.CodeDiscontinuity

@@ -383,7 +383,7 @@ func TestReadableHistoryStartsAfterUnavailableValue(t *testing.T) {
 	defer view.Close()
 	for expected, peers := range map[int64]Peers{view.Revision(): NoPeers{}, view.CompactRevision(): testPeers{newRestartedStore(t).Store}} {
 		store.SetPeers(peers)
-		start, err := view.FindReadableHistoryStart()
+		start, _, err := view.FindReadableHistoryStart()
 		if err != nil || start != expected {
 			t.Fatalf("start = %d with error %v, expected %d", start, err, expected)
 		}

@@ -27,6 +27,8 @@ type retention struct {
 	pins map[int64]int
 	// revocableViews are the open views that RevokeViews may close.
 	revocableViews map[*View]struct{}
+	// changeHolds has the results of HoldChanges, by holder.
+	changeHolds map[uint64]changeHold
 	// discarded is the revision below which history may be incomplete.
 	discarded int64
 }
@@ -109,6 +111,9 @@ func (r *retention) claimFloor(compactRevision int64) int64 {
 	}
 	if delayed := r.delayed.Load(); delayed != 0 {
 		floor = min(floor, max(delayed, r.discarded))
+	}
+	for _, hold := range r.changeHolds {
+		floor = min(floor, max(hold.firstRevision, r.discarded))
 	}
 	for pinned := range r.pins {
 		floor = min(floor, pinned)

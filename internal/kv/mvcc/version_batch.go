@@ -18,6 +18,14 @@ type VersionBatch struct {
 	items []item
 }
 
+// OmitKeys removes the versions of the keys of values, which are in key order.
+func (b *VersionBatch) OmitKeys(values []*ValueError) {
+	b.items = slices.DeleteFunc(b.items, func(it item) bool {
+		_, isListed := slices.BinarySearchFunc(values, it.key, func(value *ValueError, key []byte) int { return bytes.Compare(value.Key, key) })
+		return isListed
+	})
+}
+
 // Visit reads the values, and calls visit for each version with no lock held. The version is valid during the call.
 // Call Visit at most once, on any goroutine, while the view is open.
 func (b *VersionBatch) Visit(visit func(Version) error) error {

@@ -159,9 +159,10 @@ func (v *View) GetHistoryStart() int64 {
 
 // FindReadableHistoryStart is GetHistoryStart, raised past each superseded value that
 // is known to be corrupted and that no peer supplies. It may block on the peers.
-func (v *View) FindReadableHistoryStart() (int64, error) {
+// lostValues are the current values that are known to be corrupted on every member, in key order.
+func (v *View) FindReadableHistoryStart() (start int64, lostValues []*ValueError, err error) {
 	var cursor scanCursor
-	start := v.GetHistoryStart()
+	start = v.GetHistoryStart()
 	for isDone := v.store.corruptedCount.Load() == 0; !isDone; {
 		var items []item
 		x, err := v.beginSession(modeRead)
@@ -178,18 +179,20 @@ func (v *View) FindReadableHistoryStart() (int64, error) {
 			err = v.store.fetcher.fetchAvailableValues(items, &byteBuffer{})
 		}
 		if err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		for i := range items {
 			if !items[i].needsFetch() {
 				continue
 			}
-			if supersededAt := v.store.fetcher.newValueError(&items[i], ErrCorrupted).SupersededAt; supersededAt != 0 && supersededAt <= v.revision {
-				start = max(start, supersededAt+1)
+			if value := v.store.fetcher.newValueError(&items[i], ErrCorrupted); value.SupersededAt != 0 && value.SupersededAt <= v.revision {
+				start = max(start, value.SupersededAt+1)
+			} else if value.IsLost {
+				lostValues = append(lostValues, value)
 			}
 		}
 	}
-	return start, nil
+	return start, lostValues, nil
 }
 
 // countStepItems returns how many of items, at least one, make up one step.

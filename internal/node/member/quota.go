@@ -185,7 +185,8 @@ func (q *quota) freeCompactedHistory(sample *quotaSample) {
 	if sample.isTrimmed() {
 		return
 	}
-	if max(sample.getShare(sample.stats.GetTotalUsage()), sample.getFileUsage().getShare()) > 1 {
+	q.node.machine.Store().ReleaseChangeHolds(sample.getMaxBackupOutage())
+	if sample.getTotalShare() > 1 {
 		if revokedCount := q.node.machine.Store().RevokeViewsExceptChanges(q.holds.getMaxAge(q.node.getTime(), sample)); revokedCount > 0 {
 			q.node.logger.Warn("ending the backups and catch-up rounds that keep compacted history beyond the quota", "count", revokedCount)
 		}

@@ -6,6 +6,27 @@ import (
 	"steadykv.example/steadykv/internal/storage/backup"
 )
 
+// A member keeps the changes that a continuous backup has not stored for maxBackupOutage, because the backup may have been
+// stopped for good. It frees them above maxHoldShare of a quota, which is below nearQuotaShare, so that they cause no compaction.
+const (
+	maxBackupOutage = 6 * time.Hour
+	maxHoldShare    = 0.7
+)
+
+// getMaxBackupOutage returns the argument of mvcc.Store.ReleaseChangeHolds.
+func (s *quotaSample) getMaxBackupOutage() time.Duration {
+	// Without quotas, nothing would bound the history.
+	if s.limit == unlimitedUsage || s.getTotalShare() > maxHoldShare {
+		return 0
+	}
+	return maxBackupOutage
+}
+
+// getTotalShare returns the highest share of a quota, including compacted history that is not freed yet.
+func (s *quotaSample) getTotalShare() float64 {
+	return max(s.getShare(s.stats.GetTotalUsage()), s.getFileUsage().getShare())
+}
+
 // changeHoldGrace lets a continuous backup copy the changes that precede the compaction with which an operator ends
 // NOSPACE. Their history exceeds the quota, but the member had room for it under the alarm.
 type changeHoldGrace struct {

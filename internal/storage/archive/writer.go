@@ -36,6 +36,8 @@ var errMismatchedCluster = errors.New("the destination holds the backups of anot
 // WriterConfig configures a Writer.
 type WriterConfig struct {
 	Store Store
+	// LocationID is the same for all writers of Store. Unless it is 0, the members keep changes through an outage of either.
+	LocationID uint64
 	// Connection spreads calls over EndpointCount members.
 	Connection    grpc.ClientConnInterface
 	EndpointCount int

@@ -104,7 +104,7 @@ func (l *incrementLoop) writeIncrement(ctx context.Context) (err error) {
 		l.saveTime = time.Time{}
 	}
 	requestTime, requestCount := time.Now(), l.requestCount.Load()
-	increment, err := l.openIncrement(ctx, backup.SegmentRequest{ClusterID: l.start.timeline.clusterID, Start: l.start.point})
+	increment, err := l.openIncrement(ctx, backup.SegmentRequest{ClusterID: l.start.timeline.clusterID, Start: l.start.point, HolderID: l.config.LocationID})
 	if err != nil {
 		return err
 	}

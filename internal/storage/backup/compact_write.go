@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
@@ -18,13 +20,14 @@ const frameWindowBytes = 2 * taskBytes
 // history, to destination. Writes and compactions continue meanwhile, but the
 // history that the backup needs is not freed until it returns. History that
 // machine has not backfilled, or that needs an unavailable value, is marked as compacted.
+// If current values are lost, it writes a whole file without their keys, and then fails.
 func WriteCompact(destination io.Writer, machine *state.Machine) error {
-	capture, view, err := openBackupView(machine)
+	capture, view, lostValues, err := openBackupView(machine)
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	return writeEnvelope(destination, magic, func(body io.Writer) error {
+	err = writeEnvelope(destination, magic, func(body io.Writer) error {
 		frames := &frameWriter{pool: newEncoderPool(body)}
 		defer frames.pool.close()
 		err := frames.submit(func(records *recordWriter) error { return records.writeRecord(state.AppendCapture(nil, capture)) })
@@ -32,6 +35,7 @@ func WriteCompact(destination io.Writer, machine *state.Machine) error {
 			return err
 		}
 		err = view.ScanBatchesFrom(capture.CompactRevision, taskBytes, func(batch *mvcc.VersionBatch) error {
+			batch.OmitKeys(lostValues)
 			return frames.submit(func(records *recordWriter) error { return batch.Visit(records.writeVersion) })
 		})
 		if err == nil {
@@ -42,6 +46,20 @@ func WriteCompact(destination io.Writer, machine *state.Machine) error {
 		}
 		return frames.pool.flush()
 	})
+	if err == nil && len(lostValues) > 0 {
+		return newOmissionError(lostValues)
+	}
+	return err
+}
+
+// newOmissionError names at most maxNamedKeys keys, each by at most 256 characters, because a status is sent in a header.
+func newOmissionError(lostValues []*mvcc.ValueError) error {
+	const maxNamedKeys = 8
+	var keys [][]byte
+	for _, value := range lostValues[:min(len(lostValues), maxNamedKeys)] {
+		keys = append(keys, value.Key)
+	}
+	return status.Errorf(codes.DataLoss, "steadykv: the backup lacks %d keys, including %.256q, and the history up to their last writes: %v", len(lostValues), keys, lostValues[0])
 }
 
 // frameWriter compresses each series of records into a zstd frame of its own.

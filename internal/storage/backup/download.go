@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/wire"
 )
@@ -25,16 +27,21 @@ func IsCompactRequested(request *pb.SnapshotRequest) bool {
 
 // Download writes a backup from connection to destination, and verifies its SHA-256. It is in the
 // compact format, unless the server is etcd. Download calls report with the bytes received so far.
-func Download(ctx context.Context, connection grpc.ClientConnInterface, destination io.Writer, report func(byteCount int64)) error {
+// If omission is not nil, the file is valid, but lacks the keys that it names.
+func Download(ctx context.Context, connection grpc.ClientConnInterface, destination io.Writer, report func(byteCount int64)) (omission, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	source, err := openDownload(ctx, connection, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	source.report = report
-	_, err = io.Copy(destination, NewVerifyingReader(source))
-	return err
+	verifier := &verifyingReader{source: source, digest: sha256.New()}
+	// The ReadFrom of a bufio.Writer would keep the error of the source, and return it from Flush.
+	if _, err = io.Copy(struct{ io.Writer }{destination}, verifier); status.Code(err) == codes.DataLoss && verifier.hasTrailer() {
+		return err, nil
+	}
+	return nil, err
 }
 
 // downloadReader reads the blobs of a Snapshot call.
@@ -83,13 +90,15 @@ type verifyingReader struct {
 	unhashed []byte
 }
 
+func (r *verifyingReader) hasTrailer() bool { return bytes.Equal(r.digest.Sum(nil), r.unhashed) }
+
 func (r *verifyingReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer)
 	r.unhashed = append(r.unhashed, buffer[:length]...)
 	bodyBytes := max(len(r.unhashed)-sha256.Size, 0)
 	r.digest.Write(r.unhashed[:bodyBytes])
 	r.unhashed = append(r.unhashed[:0], r.unhashed[bodyBytes:]...)
-	if errors.Is(err, io.EOF) && !bytes.Equal(r.digest.Sum(nil), r.unhashed) {
+	if errors.Is(err, io.EOF) && !r.hasTrailer() {
 		err = fmt.Errorf("%w: its SHA-256 is %x, expected %x", ErrCorrupt, r.digest.Sum(nil), r.unhashed)
 	}
 	return length, err

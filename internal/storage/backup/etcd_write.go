@@ -24,11 +24,15 @@ type Progress struct {
 
 // WriteEtcd is WriteCompact in etcd's format. It needs mvcc.OrderBytesPerKey of memory.
 func WriteEtcd(destination io.Writer, machine *state.Machine, progress Progress) error {
-	capture, view, err := openBackupView(machine)
+	capture, view, lostValues, err := openBackupView(machine)
 	if err != nil {
 		return err
 	}
 	defer view.Close()
+	// etcdctl keeps no file after an error.
+	if len(lostValues) > 0 {
+		return lostValues[0]
+	}
 	order, err := view.OrderByRevision(capture.CompactRevision, progress.Pace)
 	if err != nil {
 		return err

@@ -95,18 +95,22 @@ func writeEnvelope(destination io.Writer, fileMagic string, writeBody func(io.Wr
 }
 
 // openBackupView returns the state that a backup holds. Unless it fails, the caller closes the view.
-func openBackupView(machine *state.Machine) (*state.Capture, *mvcc.View, error) {
-	capture, view := machine.OpenView()
-	historyStart, err := view.FindReadableHistoryStart()
+// The history starts after lostValues, so that the state is consistent without their keys.
+func openBackupView(machine *state.Machine) (capture *state.Capture, view *mvcc.View, lostValues []*mvcc.ValueError, err error) {
+	capture, view = machine.OpenView()
+	historyStart, lostValues, err := view.FindReadableHistoryStart()
 	if err != nil {
 		view.Close()
-		return nil, nil, err
+		return nil, nil, nil, err
+	}
+	for _, value := range lostValues {
+		historyStart = max(historyStart, value.Revision+1)
 	}
 	capture.Auth = capture.Auth.WithoutTokenKey()
 	capture.DropRequestSessions()
 	capture.CompactRevision = capture.RevisionGaps.RoundUp(historyStart)
 	capture.Revision = max(capture.Revision, capture.CompactRevision)
-	return capture, view, nil
+	return capture, view, lostValues, nil
 }
 
 func writeRecords(destination io.Writer, firstRecord []byte, scan VersionScanner) error {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,10 +9,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
-	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -50,16 +47,4 @@ func TestExportReportsDeletedLastSegment(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, opened.Close())
 	}
-}
-
-func TestBackupSucceedsWhileAValueIsLost(t *testing.T) {
-	knownbug.ExpectFailure(t, 317, "is damaged on every member")
-	directory, paths := restoreDirectory(t)
-	// The first file is the cold segment with the restored values.
-	require.NoError(t, os.Remove(paths[0]))
-	opened, err := storage.Open(storage.Config{Directory: directory})
-	require.NoError(t, err)
-	defer opened.CloseWithoutFlush()
-	opened.Machine().Store().SetPeers(mvcc.NoPeers{})
-	require.NoError(t, WriteCompact(io.Discard, opened.Machine()))
 }

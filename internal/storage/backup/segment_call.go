@@ -28,6 +28,9 @@ import (
 // Any member can continue after any other.
 const segmentField = 1001
 
+// holderField is a varint with SegmentRequest.HolderID. Release 0.5.0 ignores it.
+const holderField = 1002
+
 // ChangeHoldDuration is how long a member keeps the changes after a segment, so that a compaction at the current
 // revision does not take them from the next one. A member that exceeds its quota frees them at once, unless NOSPACE has stopped its growth.
 const ChangeHoldDuration = 15 * time.Second
@@ -45,6 +48,8 @@ type SegmentRequest struct {
 	// ClusterID and Start are the end of an earlier segment. If Start is zero, the increment is empty.
 	ClusterID uint64
 	Start     Point
+	// HolderID, unless 0, identifies the backup's location. The member then keeps the changes after Start for it, while it has room.
+	HolderID uint64
 }
 
 // IsSegmentRequested reports whether request is for WriteSegmentStream.
@@ -59,7 +64,8 @@ func IsIncrementRequested(request []byte) bool {
 
 func appendSegmentField(destination []byte, request SegmentRequest) []byte {
 	encoded := appendPoint(protowire.AppendFixed64(wire.AppendBool(nil, request.IsFull), request.ClusterID), request.Start)
-	return protowire.AppendBytes(protowire.AppendTag(destination, segmentField, protowire.BytesType), encoded)
+	destination = protowire.AppendBytes(protowire.AppendTag(destination, segmentField, protowire.BytesType), encoded)
+	return appendVarintField(destination, holderField, int64(request.HolderID))
 }
 
 // OpenSegmentDownload returns the input of OpenSegmentStream. The call lasts until ctx ends.
@@ -91,8 +97,9 @@ func requestSegment(ctx context.Context, connection grpc.ClientConnInterface, re
 
 // WriteSegmentStream writes the segment of machine that call asks for. It calls pace between the steps that write nothing.
 func WriteSegmentStream(destination io.Writer, machine *state.Machine, clusterID uint64, call *pb.SnapshotRequest, pace func() error) error {
-	reader := wire.NewReader(wire.FindField(call.ProtoReflect().GetUnknown(), segmentField).Bytes)
-	request := SegmentRequest{IsFull: reader.Bool(), ClusterID: reader.Uint64(), Start: readPoint(reader)}
+	fields := call.ProtoReflect().GetUnknown()
+	reader := wire.NewReader(wire.FindField(fields, segmentField).Bytes)
+	request := SegmentRequest{IsFull: reader.Bool(), ClusterID: reader.Uint64(), Start: readPoint(reader), HolderID: wire.FindField(fields, holderField).Varint}
 	if err := reader.Finish(); err != nil {
 		return status.Errorf(codes.InvalidArgument, "decode the request for a segment: %v", err)
 	}
@@ -123,11 +130,11 @@ func WriteSegmentStream(destination io.Writer, machine *state.Machine, clusterID
 	default:
 		header.Start, header.Capture = request.Start, capture
 	}
-	return writeIncrement(destination, header, view)
+	return writeIncrement(destination, header, view, request.HolderID)
 }
 
 func writeFull(destination io.Writer, header SegmentHeader, view *mvcc.View, pace func() error) error {
-	historyStart, err := view.FindReadableHistoryStart()
+	historyStart, _, err := view.FindReadableHistoryStart()
 	if err != nil {
 		return err
 	}
@@ -144,7 +151,7 @@ func writeStream(destination io.Writer, header SegmentHeader, scan VersionScanne
 }
 
 // writeIncrement first proves that header.Start is a state that precedes header.End in the history of view.
-func writeIncrement(destination io.Writer, header SegmentHeader, view *mvcc.View) error {
+func writeIncrement(destination io.Writer, header SegmentHeader, view *mvcc.View, holderID uint64) error {
 	start, end := header.Start, header.End
 	switch {
 	case start.GapEnd != end.GapEnd:
@@ -162,6 +169,9 @@ func writeIncrement(destination io.Writer, header SegmentHeader, view *mvcc.View
 	view.Close() // It holds more history than changes does.
 	if changes.StartHash != start.KeyHash {
 		return status.Errorf(CodeDiscontinuity, "the cluster has another history, whose keys at revision %d differ from those of the backup", start.Revision)
+	}
+	if holderID != 0 {
+		changes.HoldChanges(holderID)
 	}
 	return writeStream(destination, header, changes.ScanStored)
 }
