@@ -27,7 +27,7 @@ A testing model lost the first of three volumes and scaled to one pod, which the
 That missed a volume that is emptied under the same claim, and claims without the selector's labels.
 
 Now any claim beyond the count blocks, unless it is pending and names no volume or data source, and claims are found by name. An installation that is scaled down because its last pods found no node still starts if its storage class binds at the first use.
-With immediate binding, the operator deletes the claims that the log names. The loss of the only volume that exists looks like an installation.
+With immediate binding, the operator deletes the claims that the log names. A ConfigMap tells the loss of all volumes from an installation ([bug 1502](bugs/bug-1502-emptied-only-volume.md)).
 
 ## Tests
 

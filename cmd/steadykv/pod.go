@@ -28,7 +28,8 @@ func newPodCommand() *cobra.Command {
 		Long: `Run a member whose cluster follows the replica count of its StatefulSet.
 
 --name is the pod's name, and begins the hosts of its advertised URLs. The service account must be
-able to get the StatefulSet's scale and to list claims. The flags before -- are for the calls that add and remove members.`,
+able to get the StatefulSet's scale, to list claims, and to get and patch the ConfigMap with the StatefulSet's name.
+The flags before -- are for the calls that add and remove members.`,
 		RunE: func(command *cobra.Command, memberFlags []string) error {
 			settings, err := config.Load(memberFlags, os.Environ())
 			if err != nil {
@@ -42,8 +43,12 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 				flags.endpoints = endpoints
 				return checkPodStop(ctx, &flags, settings, isStopping)
 			}
+			readStatus := func(ctx context.Context, endpoint string) *member.Status {
+				flags.endpoints = []string{endpoint}
+				return readPodStatus(ctx, &flags)
+			}
 			return runServer(command.Context(), settings, func(ctx context.Context, settings *config.Config, logger *slog.Logger, notify func(string)) error {
-				return statefulset.Run(ctx, statefulset.Options{Settings: settings, Logger: logger, Notify: notify, NewClient: newClient, CheckStop: checkStop})
+				return statefulset.Run(ctx, statefulset.Options{Settings: settings, Logger: logger, Notify: notify, NewClient: newClient, ReadStatus: readStatus, CheckStop: checkStop})
 			})
 		},
 	}
@@ -51,6 +56,16 @@ able to get the StatefulSet's scale and to list claims. The flags before -- are 
 	flags.registerCredentials(command)
 	_ = command.Flags().MarkHidden("endpoints") // The flag exists.
 	return command
+}
+
+// readPodStatus returns the status of the only endpoint of flags, or nil.
+func readPodStatus(ctx context.Context, flags *clientFlags) *member.Status {
+	client, err := flags.newHTTPClient()
+	if err != nil {
+		return nil // The calls that change the membership report that error.
+	}
+	defer client.CloseIdleConnections()
+	return flags.requestAll(ctx, client, http.MethodGet, api.StatusPath)[0].Status
 }
 
 // checkPodStop is `member can-stop` for the pod whose member has settings and is the first endpoint of flags.

@@ -9,5 +9,7 @@
   `faults.TestRecoveryProceedsWithoutIgnoredMember`, `TestOnlyAnUnlistedVoterOfTheClusterCounts`, `TestTimeoutOnReusedConnectionIsNoStoppedMember`.
 - **Cost:** There is no leader until that voter is repaired, stopped or named in `--ignore-members`.
 - **Limit:** A voter that neither its peers nor the command can connect to counts as stopped. A suspended or isolated machine and a destroyed one send the same packets, none,
-  and the command exists to recover from the second. So does an unlisted voter whose certificate the command rejects, because another program may have taken over its address.
+  and the command exists to recover from the second.
+  Any rule that lets the command succeed beside a destroyed voter therefore succeeds beside an isolated one. The command prints the members that count as stopped.
+  A failed TLS handshake shows a running process, so the command refuses beside an unlisted voter whose certificate it rejects.
 - **Scripts:** Three scripts of bugs 101 and 103 leave a cut-off, running voter out of `--endpoints`. The command now refuses that, so they end in their set-up. With `--ignore-members` added, all three hold.

@@ -15,4 +15,6 @@ Followers and messages are unchanged, and so is every rule for votes. `model/` h
 
 **Cost.** On such disks a handoff that fails stops appends for four more sync times for each successor, at most 4 s.
 
-**Left.** `move-leader` waits 3 s, so with syncs of about a second it can report a timeout although the handoff then succeeds.
+**A late success.** `move-leader` waited 3 s, so with syncs of about a second it could report a timeout although the handoff then succeeded.
+It now waits while the handoff or an election is in progress, for up to 30 s or the caller's deadline. A shutdown still waits 3 s.
+The test is `TestMoveLeaderReportsItsSuccessWhileSyncsTakeASecond`.

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -20,7 +21,6 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"steadykv.example/steadykv/internal/base/wait"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -38,6 +38,8 @@ type release struct {
 	clientConfig   clientv3.Config
 	// keyCount is the number of acknowledged puts.
 	keyCount int64
+	// rolloutTimeout, unless 0, replaces harness.Timeout in waitForPods.
+	rolloutTimeout time.Duration
 }
 
 // runWithControlPlane calls run with a namespace that enforces the restricted Pod Security Standard.
@@ -57,8 +59,15 @@ func runWithControlPlane(t *testing.T, run func(*release)) {
 }
 
 func (r *release) upgradeChart(arguments ...string) {
-	command := exec.CommandContext(harness.NewContext(r.t), harness.FindProgram(r.t, "helm", helmHint),
-		"upgrade", "--install", "--reuse-values", releaseName, "../../deploy/helm/steadykv", "--namespace="+chartNamespace, "--kubeconfig="+r.kubeconfigPath)
+	r.runHelm(append([]string{"upgrade", "--install", "--reuse-values", releaseName, "../../deploy/helm/steadykv"}, arguments...)...)
+}
+
+func (r *release) rollBackChart(revision int) {
+	r.runHelm("rollback", releaseName, fmt.Sprint(revision))
+}
+
+func (r *release) runHelm(arguments ...string) {
+	command := exec.CommandContext(harness.NewContext(r.t), harness.FindProgram(r.t, "helm", helmHint), "--namespace="+chartNamespace, "--kubeconfig="+r.kubeconfigPath)
 	command.Args, command.Env = append(command.Args, arguments...), []string{"HOME=" + r.stateDirectory}
 	harness.RunCommand(r.t, command)
 }
@@ -80,12 +89,13 @@ func (r *release) newClient(endpoints ...string) *clientv3.Client {
 }
 
 func (r *release) waitForPods(replicaCount int) {
-	harness.WaitUntil(r.t, fmt.Sprint(replicaCount, " pods are updated and available"), func() bool {
+	err := wait.Until(r.t.Context(), cmp.Or(r.rolloutTimeout, harness.Timeout), fmt.Sprint(replicaCount, " pods are updated and available"), func() bool {
 		var set appsv1.StatefulSet
 		harness.RequireNoError(r.t, r.exchangeJSON(http.MethodGet, "/apis/apps/v1/namespaces/"+chartNamespace+"/statefulsets/"+releaseName, nil, &set))
 		counts := []int32{set.Status.Replicas, set.Status.UpdatedReplicas, set.Status.AvailableReplicas, int32(len(r.listReadyAddresses()))}
 		return set.Status.ObservedGeneration == set.Generation && slices.Equal(slices.Compact(counts), []int32{int32(replicaCount)})
 	})
+	harness.RequireNoError(r.t, err)
 }
 
 // requireCluster waits for replicaCount pods, and requires that they are the only members and that each has every key.
@@ -316,7 +326,6 @@ func (r *release) acceptUnverifiedDisks() {
 }
 
 func TestChartGrowsFromZeroOntoTheClaimsOfRemovedMembers(t *testing.T) {
-	knownbug.ExpectFailure(t, 1003, "no pod is ready")
 	runWithControlPlane(t, func(r *release) {
 		r.upgradeChart("--set=replicas=2")
 		r.requireCluster(2)
@@ -327,10 +336,6 @@ func TestChartGrowsFromZeroOntoTheClaimsOfRemovedMembers(t *testing.T) {
 			r.waitForPods(0)
 		}
 		r.scaleWithKubectl(2)
-		time.Sleep(10 * time.Second) // A start takes 2 s.
-		if len(r.listReadyAddresses()) == 0 {
-			t.Fatal("no pod is ready")
-		}
 		r.requireCluster(2)
 	})
 }

@@ -2,6 +2,7 @@ package statefulset
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -10,9 +11,11 @@ type startPlan struct {
 	replicaCount int
 	// excessClaim, unless empty, may have the data of an earlier cluster, and no pod answers for it.
 	excessClaim string
+	// formationRecord, unless empty, is the ConfigMap which says that the release has had a cluster.
+	formationRecord string
 }
 
-// readStartPlan asks only the first pod to look for claims, because no cluster forms without it.
+// readStartPlan asks only the first pod to look for an earlier cluster, because no cluster forms without it.
 func (p *pod) readStartPlan(ctx context.Context) (plan startPlan, err error) {
 	plan.replicaCount, err = p.scale.readReplicaCount(ctx)
 	if err != nil || p.ordinal != 0 || !p.needsJoin() {
@@ -20,7 +23,11 @@ func (p *pod) readStartPlan(ctx context.Context) (plan startPlan, err error) {
 	}
 	claims, err := p.scale.listClaims(ctx)
 	plan.excessClaim = findExcessClaim(claims, plan.replicaCount)
-	return plan, err
+	hasFormed, recordErr := p.scale.readFormationRecord(ctx)
+	if hasFormed {
+		plan.formationRecord = p.setName
+	}
+	return plan, errors.Join(err, recordErr)
 }
 
 // findExcessClaim returns the name of a claim beyond replicaCount that may have data, or "".
@@ -34,9 +41,16 @@ func findExcessClaim(claims []claim, replicaCount int) string {
 	return ""
 }
 
-// describeExcessClaim says why the pod founds no cluster.
-func (s startPlan) describeExcessClaim() error {
-	return fmt.Errorf("this pod is empty, and the claim %s beyond the replica count may have data; scale up to include it, or delete it to allow a new cluster", s.excessClaim)
+// checkFounding returns the reason why the pod founds no cluster, or nil.
+func (s startPlan) checkFounding() error {
+	switch {
+	case s.excessClaim != "":
+		return fmt.Errorf("this pod is empty, and the claim %s beyond the replica count may have data; scale up to include it, or delete it to allow a new cluster", s.excessClaim)
+	case s.formationRecord != "":
+		return fmt.Errorf("this pod is empty, but this release has had a cluster; if no other pod has its data, restore a backup, "+
+			"or allow an empty cluster with `kubectl annotate configmap %s %s-`", s.formationRecord, formationAnnotation)
+	}
+	return nil
 }
 
 // checkEmptyStart fails if the empty pod with ordinal can neither found nor join a cluster.
@@ -44,8 +58,8 @@ func (s startPlan) checkEmptyStart(ordinal int) error {
 	switch {
 	case ordinal >= s.replicaCount:
 		return fmt.Errorf("this pod is empty, and its ordinal %d is beyond the replica count %d", ordinal, s.replicaCount)
-	case s.excessClaim != "" && s.replicaCount == 1:
-		return s.describeExcessClaim()
+	case s.replicaCount == 1:
+		return s.checkFounding()
 	}
 	return nil
 }

@@ -2,9 +2,9 @@
 // The invariants are:
 //
 //   - An empty pod lists every pod as an initial member, so it forms no cluster while another has data or does not answer.
-//     Nor does it while a claim beyond the replica count has a volume or a data source.
+//     Nor does it while a claim beyond the replica count has a volume or a data source, or once a pod of the release has served.
 //   - Only a pod without a cluster adds itself. Every pod removes those beyond the count. A count of 0 removes none.
-//   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it.
+//   - A pod deletes its state only after its removal, and while the same cluster has a quorum without it, which may be a sole voter that waits for it.
 //   - A terminating pod keeps running while the quorum needs it, unless the count is 0 or the StatefulSet is deleted.
 //   - A pod with data starts without the Kubernetes API.
 package statefulset
@@ -57,6 +57,8 @@ type Options struct {
 	Notify   func(state string)
 	// NewClient returns a client of one endpoint, with the right to change the membership.
 	NewClient func(ctx context.Context, endpoint string) (*clientv3.Client, error)
+	// ReadStatus returns the status of the member at endpoint, or nil.
+	ReadStatus func(ctx context.Context, endpoint string) *member.Status
 	// CheckStop asks the members at endpoints, of which the first is this one, about the stop of the members whose names satisfy isStopping.
 	CheckStop func(ctx context.Context, endpoints []string, isStopping func(name string) bool) (StopCheck, error)
 }
@@ -143,8 +145,8 @@ func (p *pod) runMember(ctx context.Context) error {
 	}
 	settings := *p.Settings
 	settings.InitialCluster, settings.HasOutdatedInitialCluster, settings.FormationError = p.listPeers(plan.replicaCount), false, nil
-	if plan.excessClaim != "" {
-		p.Logger.Warn("this pod only joins a running cluster", "reason", plan.describeExcessClaim())
+	if reason := plan.checkFounding(); reason != nil {
+		p.Logger.Warn("this pod only joins a running cluster", "reason", reason)
 		settings.JoinsExistingCluster = true
 	}
 
@@ -163,7 +165,9 @@ func (p *pod) runMember(ctx context.Context) error {
 	})
 	err := server.Run(serverCtx, &settings, p.Logger, func(state string) {
 		if strings.HasPrefix(state, daemon.SdNotifyReady) {
-			p.hasServed.Store(true)
+			if !p.hasServed.Swap(true) {
+				reconciler.Go(func() { p.recordFormation(serverCtx) })
+			}
 		}
 		p.Notify(state)
 	})
@@ -173,6 +177,19 @@ func (p *pod) runMember(ctx context.Context) error {
 		return cause
 	}
 	return err
+}
+
+// recordFormation returns once the record is written, or ctx ends. The member serves meanwhile, because it must not depend on the Kubernetes API.
+func (p *pod) recordFormation(ctx context.Context) {
+	for isLogged := false; ; isLogged = true {
+		err := p.scale.writeFormationRecord(ctx)
+		if err == nil || wait.Sleep(ctx, scaleInterval) != nil {
+			return
+		}
+		if !isLogged {
+			p.Logger.Warn("cannot record that this release has a cluster, so pods that lose all volumes would form an empty one", "error", err)
+		}
+	}
 }
 
 // followScale returns nil when ctx ends, or errRescaled. The server was started with initialPlan.
@@ -224,6 +241,9 @@ func (p *pod) discardRemovedState(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if p.ordinal < replicaCount && p.isAwaitedBySoleVoter(ctx, identity) {
+			return nil
+		}
 		return p.callCluster(ctx, replicaCount, func(_ context.Context, _ *clientv3.Client, listed *clientv3.MemberListResponse) error {
 			if listed.Header.ClusterId != identity.ClusterID {
 				return fmt.Errorf("this pod may have the last data of cluster %x, and the other pods run cluster %x; delete its claim to let it join",
@@ -240,4 +260,11 @@ func (p *pod) discardRemovedState(ctx context.Context) error {
 		return nil
 	}
 	return storage.MoveStateAside(vfs.OS{}, p.Settings.DataDirectory, removedDirectoryName)
+}
+
+// isAwaitedBySoleVoter reports whether the first pod is the only voter of identity's cluster, has that member's removal, and waits
+// for the listed pods because it may be an old copy. It then has every write of that member, and starts once this pod answers as an empty one.
+func (p *pod) isAwaitedBySoleVoter(ctx context.Context, identity formation.Identity) bool {
+	status := p.ReadStatus(ctx, p.formatURL(p.clientURL, 0))
+	return status != nil && status.SoleVoter != nil && status.SoleVoter.ClusterID == identity.ClusterID && slices.Contains(status.SoleVoter.RemovedIDs, identity.ID)
 }

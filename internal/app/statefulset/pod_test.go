@@ -24,6 +24,7 @@ import (
 	"steadykv.example/steadykv/internal/base/config"
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/member"
 	"steadykv.example/steadykv/internal/storage"
 	"steadykv.example/steadykv/internal/testing/require"
 )
@@ -106,8 +107,9 @@ func createOptions(t *testing.T, name string, cluster *clusterMock) Options {
 			AdvertisePeerURLs:   []url.URL{{Scheme: "http", Host: name + ".localhost:2380"}},
 			AdvertiseClientURLs: []url.URL{{Scheme: "http", Host: name + ".localhost:2379"}},
 		},
-		Logger: slog.New(slog.DiscardHandler),
-		Notify: func(string) {},
+		Logger:     slog.New(slog.DiscardHandler),
+		Notify:     func(string) {},
+		ReadStatus: func(context.Context, string) *member.Status { return nil },
 		NewClient: func(ctx context.Context, _ string) (*clientv3.Client, error) {
 			client := clientv3.NewCtxClient(ctx)
 			client.Cluster = cluster
@@ -206,6 +208,29 @@ func TestRemovedStateIsDiscardedOnlyBesideItsCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, accountDirectory := startKubernetesMock(t, 2, nil)
 			p := createPod(createOptions(t, "kv-1", &test.cluster), accountDirectory)
+			writeIdentity(t, p.Settings.DataDirectory)
+			require.NoError(t, p.discardRemovedState(ctx))
+			if isDiscarded := p.needsJoin(); isDiscarded != test.expectsDiscard {
+				t.Errorf("isDiscarded=%t, expected %t", isDiscarded, test.expectsDiscard)
+			}
+		})
+	}
+}
+
+func TestRemovedStateIsDiscardedBesideASoleVoterOnlyIfThatHasTheRemoval(t *testing.T) {
+	for name, test := range map[string]struct {
+		log            *member.SoleVoterLog
+		expectsDiscard bool
+	}{
+		"has the removal":  {&member.SoleVoterLog{ClusterID: ownClusterID, RemovedIDs: []uint64{1}}, true},
+		"old copy":         {&member.SoleVoterLog{ClusterID: ownClusterID, RemovedIDs: []uint64{2}}, false},
+		"other cluster ID": {&member.SoleVoterLog{ClusterID: ownClusterID + 1, RemovedIDs: []uint64{1}}, false},
+		"no sole voter":    {nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, accountDirectory := startKubernetesMock(t, 2, nil)
+			p := createPod(createOptions(t, "kv-1", &clusterMock{}), accountDirectory)
+			p.ReadStatus = func(context.Context, string) *member.Status { return &member.Status{SoleVoter: test.log} }
 			writeIdentity(t, p.Settings.DataDirectory)
 			require.NoError(t, p.discardRemovedState(ctx))
 			if isDiscarded := p.needsJoin(); isDiscarded != test.expectsDiscard {

@@ -30,11 +30,11 @@ const (
 // errInaccessible follows an uninstallation, which deletes the StatefulSet, the service account and its role in any order.
 var errInaccessible = errors.New("the resource or the permission does not exist")
 
-// scaleReader reads one StatefulSet's scale subresource and claims with the pod's service account.
+// scaleReader reads one StatefulSet's scale subresource, claims and formation record with the pod's service account.
 type scaleReader struct {
 	client                     *http.Client
 	setName, setURL, claimsURL string
-	tokenPath                  string
+	recordURL, tokenPath       string
 }
 
 func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
@@ -50,6 +50,7 @@ func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
 		setName:   setName,
 		setURL:    fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s", host, namespacePath, setName),
 		claimsURL: fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
+		recordURL: fmt.Sprintf("https://%s/api/v1/%s/configmaps/%s", host, namespacePath, setName),
 		tokenPath: filepath.Join(accountDirectory, "token"),
 	}, nil
 }
@@ -124,16 +125,22 @@ func (r *scaleReader) listClaims(ctx context.Context) ([]claim, error) {
 }
 
 func (r *scaleReader) getJSON(ctx context.Context, address string, result any) error {
+	return r.requestJSON(ctx, http.MethodGet, address, "", result)
+}
+
+// requestJSON sends patch as a JSON merge patch, and decodes the response into result.
+func (r *scaleReader) requestJSON(ctx context.Context, method, address, patch string, result any) error {
 	// The kubelet rotates the token.
 	token, err := os.ReadFile(r.tokenPath)
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(patch))
 	if err != nil {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+	request.Header.Set("Content-Type", "application/merge-patch+json")
 	response, err := r.client.Do(request)
 	if err != nil {
 		return err
@@ -147,7 +154,7 @@ func (r *scaleReader) getJSON(ctx context.Context, address string, result any) e
 	case http.StatusOK:
 		return json.Unmarshal(body, result)
 	case http.StatusNotFound, http.StatusUnauthorized, http.StatusForbidden:
-		return fmt.Errorf("GET %s: %w: status %s: %s", address, errInaccessible, response.Status, body)
+		return fmt.Errorf("%s %s: %w: status %s: %s", method, address, errInaccessible, response.Status, body)
 	}
-	return fmt.Errorf("GET %s: status %s: %s", address, response.Status, body)
+	return fmt.Errorf("%s %s: status %s: %s", method, address, response.Status, body)
 }

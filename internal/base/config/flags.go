@@ -48,7 +48,7 @@ func (p *parser) defineMemberFlags() {
 	f.StringVar(&p.DataDirectory, "data-dir", "", "Data directory (default NAME.steadykv, or NAME.etcd if that exists).")
 	f.BoolVar(&p.ForcesNewCluster, "force-new-cluster", false, "After a lost quorum, make this member's data a new cluster of one. It acts once, until a start without it.")
 	f.StringVar(&p.PreviousDataDirectory, "previous-data-dir", "", "Data directory of an earlier deployment. The member refuses to start while data is left there.")
-	f.StringVar(&p.MarkerDirectory, "marker-dir", "/dev/shm/steadykv", "Directory for restart markers. It must survive a process restart and be empty after a reboot.")
+	f.StringVar(&p.MarkerDirectory, "marker-dir", defaultMarkerDirectory, "Directory for restart markers. It must survive a process restart and be empty after a reboot.")
 	f.StringVar(&p.HostRecordDirectory, "host-record-dir", "", "Durable directory outside the data volume, by which a member detects that it was wiped or rolled back "+
 		"(default "+systemHostRecordDirectory+" for root, otherwise ~/.local/state/steadykv; none for loopback peer URLs).")
 	f.Var((*urlsValue)(&p.ListenPeerURLs), "listen-peer-urls", "URLs to listen on for peers, over TCP and UDP (default "+defaultPeerURL+").")

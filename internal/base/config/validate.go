@@ -30,6 +30,9 @@ func (p *parser) validate() error {
 	clusterErr := p.validateCluster()
 	p.applyFeatureGates()
 	p.setPeerLocalAddress()
+	if p.MarkerDirectory == defaultMarkerDirectory {
+		p.MarkerDirectory = selectMarkerDirectory(defaultMarkerDirectory, os.Geteuid())
+	}
 	p.HostRecordDirectory = cmp.Or(p.HostRecordDirectory, selectHostRecordDirectory(FormatURLs(p.AdvertisePeerURLs), os.Geteuid(), os.Getenv))
 	return errors.Join(
 		p.validateInertFlags(), p.Tracing.validate(),

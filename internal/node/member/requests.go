@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	// handoffTimeout bounds the wait for a requested handoff.
+	// handoffTimeout bounds the wait for a handoff before a shutdown, and moveLeaderTimeout that for one that is still in progress.
+	moveLeaderTimeout   = 30 * time.Second
 	handoffTimeout      = 3 * time.Second
 	handoffPollInterval = 2 * time.Millisecond
 )
@@ -205,7 +206,7 @@ func (m *Member) MoveLeader(ctx context.Context, target uint64) error {
 		return rpctypes.ErrGRPCBadLeaderTransferee
 	}
 	n := m.node.Load()
-	if n.handOff(ctx, target, "MoveLeader was called") && m.GetView().Leader == target {
+	if n.handOff(ctx, target, "MoveLeader was called", moveLeaderTimeout) && m.GetView().Leader == target {
 		return nil
 	}
 	if err := n.replica.CheckSuccessor(target); err != nil {
@@ -219,19 +220,22 @@ func (m *Member) MoveLeader(ctx context.Context, target uint64) error {
 func (m *Member) Resign(ctx context.Context) {
 	if n := m.node.Load(); n != nil {
 		n.replica.UpdateEnvironment(func(environment *replica.Environment) { environment.IsStopping = true })
-		n.handOff(ctx, 0, "the member is shutting down")
+		n.handOff(ctx, 0, "the member is shutting down", handoffTimeout)
 	}
 }
 
-// handOff reports whether another member leads afterwards.
-func (n *node) handOff(ctx context.Context, successor uint64, reason string) bool {
+// handOff reports whether another member leads within timeout. It gives up once this member has led again for handoffTimeout.
+func (n *node) handOff(ctx context.Context, successor uint64, reason string, timeout time.Duration) bool {
 	if !n.replica.HandOff(successor, reason) {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, handoffTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for wait.Sleep(ctx, handoffPollInterval) == nil {
-		if leader := n.replica.GetLeader(); leader != 0 && leader != n.identity.ID {
+	for deadline := time.Now().Add(handoffTimeout); time.Now().Before(deadline) && wait.Sleep(ctx, handoffPollInterval) == nil; {
+		switch status := n.replica.GetRaftStatus(); {
+		case status.Leader == 0, status.IsHandingOff: // On slow disks, the handoff and its election take several syncs.
+			deadline = time.Now().Add(handoffTimeout)
+		case status.Leader != n.identity.ID:
 			return true
 		}
 	}

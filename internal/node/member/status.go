@@ -74,6 +74,14 @@ type Status struct {
 	Members []MemberStatus `json:"members"`
 	// LaterMembers has the members of the host record that the data directory lacks, while there is no leader. Only their IDs, names and client URLs are set.
 	LaterMembers []MemberStatus `json:"later_members,omitempty"`
+	// SoleVoter is set only in the phase "forming", on a loaded member that is the only voter in its own log.
+	SoleVoter *SoleVoterLog `json:"sole_voter,omitempty"`
+}
+
+// SoleVoterLog describes the log of a sole voter that does not serve yet.
+type SoleVoterLog struct {
+	ClusterID  uint64   `json:"cluster_id"`
+	RemovedIDs []uint64 `json:"removed_ids,omitempty"`
 }
 
 // Handoff describes a transfer of leadership.
@@ -128,6 +136,11 @@ func (m *Member) describeState() Status {
 		}
 		if m.identity.Load() != nil {
 			status.Phase = "forming"
+		}
+		if loaded := m.loadedNode.Load(); loaded != nil {
+			if directory := loaded.describeDirectory(loaded.replica.GetRaftStatus()); directory.IsSingleVoter() {
+				status.SoleVoter = &SoleVoterLog{ClusterID: directory.Identity.ClusterID, RemovedIDs: directory.Latest.RemovedIDs}
+			}
 		}
 		return status
 	}

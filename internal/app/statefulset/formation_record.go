@@ -1,0 +1,25 @@
+package statefulset
+
+import (
+	"context"
+	"errors"
+	"net/http"
+)
+
+// formationAnnotation is on the ConfigMap with the StatefulSet's name once a pod has served. It outlasts the volumes, but not the release.
+const formationAnnotation = "steadykv/has-formed"
+
+// readFormationRecord returns false for a release without that ConfigMap, such as one of chart 0.5.0.
+func (r *scaleReader) readFormationRecord(ctx context.Context) (hasFormed bool, err error) {
+	var configMap struct {
+		Metadata struct{ Annotations map[string]string }
+	}
+	if err := r.getJSON(ctx, r.recordURL, &configMap); !errors.Is(err, errInaccessible) {
+		return configMap.Metadata.Annotations[formationAnnotation] != "", err
+	}
+	return false, nil
+}
+
+func (r *scaleReader) writeFormationRecord(ctx context.Context) error {
+	return r.requestJSON(ctx, http.MethodPatch, r.recordURL, `{"metadata":{"annotations":{"`+formationAnnotation+`":"true"}}}`, &struct{}{})
+}
