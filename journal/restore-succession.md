@@ -41,6 +41,26 @@ A model tester found two ways for a drill to stop production. Its dials, through
 They now count only if the dialer's cluster is not later, or production has not served since before it. And a drill on production's machine, with its flags and other listen URLs, left a host record that stopped the next start.
 A running member now overwrites a record that replaces its cluster.
 
+## The first meeting decides
+
+A restore cannot check a cluster whose common peer URL its backup lacks ([bug 1204](bugs/bug-1204-old-cluster-outlives-restore.md)), so it may be a drill. Six changes tried to prove from the past which it is:
+times of URL listings, earlier serving periods, and an inherited time of the formation. Each caused another bug (1550, 1551, 1890, 1893, 1950, 1951, 1990, 2020, 2030, 2031), and each wrong guess could leave both clusters serving. They are deleted.
+
+Now the cluster that already serves stays. An old member that finds the restored cluster as it starts, or resumes after a gap, stops. It reports a serving period only after that survey,
+and a restored member stops when a voter with such a period dials it. The two conditions are complementary, so a race can stop both clusters, but cannot leave both serving. No clock or duration is compared.
+
+| Question | Answer |
+|---|---|
+| Which one is the restored cluster? | The one whose backup has a voter of the other. A description lists those voters. If neither or both have one, the epochs decide, and the listed member must have started, so that a mistyped `member add` stops no stranger. |
+| Only one restored member is dialed. | It repeats the dial to the other voters. They also query the backup's voters while an initial member is unconnected. |
+| Why not always stop the restored side? | Lost machines that boot again would stop every real restore of this kind, and serve its clients older data. |
+| Why believe a dial? | A firewall often keeps a drill from reaching production. If the drill ran on, production's next outage would stop production. A forged dial needs a certificate that peers accept ([bug 212](bugs/bug-212-client-certificate-as-peer.md)). |
+
+The price is that an old cluster that was cut off, or that returned while the restored member at its URL was down, stops a real restore. Both keep their data, and the error names the step that confirms the restore.
+A restored cluster of release 0.5.0 never stops this way, so the old one stops at its next outage.
+
+`formation.TestOneClusterServesAfterMeeting` explores every order of crashes, pauses and link changes with the real predicates, and treats a cluster as one member. `model/` and the simulator have no formation.
+
 ## Cost
 
 A starting member asks every peer before it votes. The first answer from a serving member ends that. Otherwise a peer that neither answers nor refuses delays the start by 1 s.
@@ -52,7 +72,7 @@ A restored member listens for 600 ms, and waits up to 2 s for unreachable machin
 2. **A restore in which no peer URL is reused stops nothing.** Old members have the messages of a cluster beside a drill, and restored ones those of the drill.
 3. **A drill's dials stop a production that has only founders and has restarted since the drill formed** ([bug 851](bugs/bug-851-drill-stops-restarted-founders.md)), if they come from half as many members as it has, all with IDs that it lacks.
    It then has the files and messages of a machine that returned to an image from before a real restore.
-4. **Two restores of one backup are ordered by clocks alone if no machine has a record of the first.** With a clock that is behind, the first one's majority then serves beside the second. This follows from the rules, and was not run.
+4. **Two restores of one backup are ordered by clocks alone if no machine has a record of the first.** With a clock that is behind, the second one exits ([bug 1505](bugs/bug-1505-second-restore-with-late-clock.md)).
 
 The proxy closes the first two while it runs. It asks each cluster whether it was restored, and for its epoch, and follows only a later restored one. It keeps no state on disk.
 

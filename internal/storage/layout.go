@@ -45,7 +45,7 @@ const (
 // are not moved, because they are the operator's. The first one can be a mount point, which cannot move.
 var stateNames = []string{
 	segmentsName, formatName, identityName, checkpointName, corruptName, divergedName, incompleteName, lastSegmentName,
-	firstConfigurationName, peerURLsName, urlListingsName, string(LogRecoveryFile), string(ImportRecoveryFile), PreviousClusterName, TokenUsesName,
+	firstConfigurationName, peerURLsName, string(LogRecoveryFile), string(ImportRecoveryFile), PreviousClusterName, TokenUsesName,
 	lineageName, conflictName, IdleRecordsName,
 }
 

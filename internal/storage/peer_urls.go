@@ -5,9 +5,6 @@ import "steadykv.example/steadykv/internal/base/wire"
 // peerURLsName holds the list of WritePeerURLs. Releases before 0.4.0 ignore it.
 const peerURLsName = "peer-urls"
 
-// urlListingsName holds the payload of WriteURLListings. Releases up to 0.5.0 ignore it.
-const urlListingsName = "url-listings"
-
 // ReadPeerURLs returns the list of the last WritePeerURLs, or nil if there was none.
 func (s *Storage) ReadPeerURLs() ([]string, error) {
 	payload, err := s.directory.readSmallFile(peerURLsName)
@@ -21,14 +18,4 @@ func (s *Storage) ReadPeerURLs() ([]string, error) {
 // WritePeerURLs durably replaces the directory's list of peer URLs. Calls must not overlap.
 func (s *Storage) WritePeerURLs(peerURLs []string) error {
 	return s.directory.writeSmallFile(peerURLsName, wire.AppendStrings(nil, peerURLs))
-}
-
-// ReadURLListings returns the payload of the last WriteURLListings, or nil if there was none.
-func (s *Storage) ReadURLListings() ([]byte, error) {
-	return s.directory.readSmallFile(urlListingsName)
-}
-
-// WriteURLListings durably replaces the encoded formation.URLListings. Calls must not overlap.
-func (s *Storage) WriteURLListings(payload []byte) error {
-	return s.directory.writeSmallFile(urlListingsName, payload)
 }

@@ -1,4 +1,4 @@
-# Bug 1204: an old cluster outlived a restore at the URL of a member that the backup lacks
+# Bug 1204: an old cluster outlived a restore at the URL of a member that the backup lacks (fixed)
 
 - **Found by** a model tester.
 - **Symptom.** A member was added again after the backup, which was then restored at its peer URL on a new machine. The old members reached it, and both clusters served. A member that had moved there had the same effect.
@@ -14,8 +14,10 @@
   Only a cluster that did renews its listings. The first version had [bug 1890](bug-1890-late-founder-hides-outage.md) and [bug 1893](bug-1893-drill-after-earlier-pause.md).
   The test is `backup.TestRestoreAtURLThatItsBackupLacksStopsPausedCluster`.
 - **Its cost.** Bug 1893 has the drills that stop production. The resumed members can acknowledge writes until their first survey, which runs once a second.
-- **Open.** A cluster that served when the restored one formed keeps serving. It need not be cut off: the member at the reused URL may start last. A pause of under 2 s counts as serving.
+- **Open after that.** A cluster that served when the restored one formed keeps serving. It need not be cut off: the member at the reused URL may start last. A pause of under 2 s counts as serving.
   `backup.TestRestoreAtURLThatItsBackupLacksStopsClusterThatWasCutOff` and `TestRestoreAtURLThatItsBackupLacksStopsBrieflyPausedCluster` are the expected failures.
 - **The old side cannot fix it.** Production beside a drill has the same files, clocks and messages, so a rule that stops the first stops the second, which was [bug 1550](bug-1550-drill-at-url-that-backup-lacks.md).
 - **Left to try: stop the restored side,** as `YieldsTo` does for a single member. That argument does not cover it, as a model tester noted, and it was not built. Only the member at the reused URL gets a dial, so it would have to stop its peers.
   A cluster that an operator gave up could then, by returning weeks later, stop the one that has all clients and writes. It needs a bound, such as a restored cluster that has acknowledged no write.
+- **Third fix, which replaces the first two.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deletes the listings and the serving periods, and stops the restored side if the old one already serves. The bound on its writes was not built, because both clusters would serve beyond it.
+  The tests are `formation.TestOneClusterServesAfterMeeting`, `backup.TestOnlyOneClusterServesAfterRestoreInBriefPause` and `TestRestoreAtURLThatItsBackupLacksStopsBesideClusterThatWasCutOff`. Nothing remains open.

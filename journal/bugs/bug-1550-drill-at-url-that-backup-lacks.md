@@ -8,3 +8,4 @@
 - **Rejected.** A check by each founder that joins late: the drill exists by then. Stopping a running member without a leader: every election would be a risk. Undoing the fix of 1204: returning machines would serve again.
 - **Tests.** `backup.TestDrillAtURLThatItsBackupLacksDoesNotStopProduction` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`.
 - **Cost.** Part of bug 1204 is open again.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted the listings. The drill now stops, and the process test remains.

@@ -7,3 +7,4 @@
 - **Rejected.** Listings by member ID: a `member update` keeps the ID.
 - **Tests.** `backup.TestReturningVoterDoesNotStopProductionBesideDrill` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`.
 - **Limit.** The returning voter alone exits if it reaches the drill and no other member at its start. It then has the files and messages of a replaced machine.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted the listings. The drill now stops, and the process test remains.

@@ -8,3 +8,4 @@
   Either change alone would have widened [bug 1893](bug-1893-drill-after-earlier-pause.md), so both were fixed together.
 - **Superseded.** The epoch caused [bug 1950](bug-1950-epoch-precedes-formation.md) and [bug 1951](bug-1951-outage-by-wall-clocks.md). The age is now inherited, and the epoch counts only for 0.5.0.
 - **Tests.** `backup.TestRestoreStopsClusterThatResumesBeforeTheLastMemberStarts` and `formation.TestRestoreReplacesClusterThatListedItsURLEarlier`. The model and the simulator have no formation.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted this code and its tests. The restored members now stop in this case (`backup.TestRestoredMajorityStopsBesideClusterThatResumesBeforeTheLastMemberStarts`).

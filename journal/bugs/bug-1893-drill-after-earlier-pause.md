@@ -11,3 +11,7 @@
   names its remedy, and needs a drill at a URL that production lists.
 - **Tests.** `backup.TestDrillDoesNotStopProductionThatPausedAfterItFormed` and `formation.TestServingPeriodsKeepTheLongestOutages`. `backup.TestDrillDoesNotStopProductionThatRestartedAfterItFormed` is the expected failure.
   The model and the simulator have no formation.
+- **Second fix.** With [the rule of the first meeting](../restore-succession.md#the-first-meeting-decides), no outage before the first contact counts, and the drill stops. The test is `backup.TestDrillDoesNotStopProductionThatHadAnOutageAfterItFormed`.
+- **What remains.** Production stops if the drill already answers when an outage ends. `backup.TestDrillThatAppearsInOutageDoesNotStopProduction` is the expected failure.
+  Production then has the files and messages of the old cluster in [bug 1204](bug-1204-old-cluster-outlives-restore.md), and the drill those of the real restore. Any rule gives both histories one result: both serve, which loses writes,
+  or the returning machines stop the real restore and serve its clients older data, or production stops and keeps its data. Only an input from the operator, such as a flag for drills, could separate them.

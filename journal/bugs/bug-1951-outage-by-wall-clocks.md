@@ -8,3 +8,4 @@
 - **Cost.** The periods have another encoding of the same size. No release has sent them.
 - **Limit.** Across a restart, a member measures the age on its own wall clock. The listings and the order of two clusters still compare machines' clocks ([bug 1990](bug-1990-listings-by-wall-clocks.md)).
 - **Tests.** `formation.TestRestoreReplacesClusterThatListedItsURLEarlier` and `member.TestServingPeriodsAreInheritedAcrossDifferentClocks`. The tester's processes with offset clocks pass for errors of -12 s to 6 s, and for restored members an hour ahead.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted this code and its tests.

@@ -9,3 +9,4 @@
 - **Limits.** The late time remains until the upgraded member has reached a peer that knows the formation's. A clock that is behind the epoch limits the correction ([bug 1990](bug-1990-listings-by-wall-clocks.md)).
 - **Rejected.** A mark on the records of this release: 0.5.0 rejects a lineage file with another field.
 - **Tests.** `member.TestMemberCorrectsLateAdoptionTime` and `formation.TestCorrectAdoptionTime`. The model and the simulator have no formation.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted this code and its tests.

@@ -6,3 +6,4 @@
 - **Fix.** A time more than 1 s before the epoch is ignored. Within that second it still counts as the epoch, because synchronized clocks differ too, and bug 2020 would otherwise return.
 - **Limit.** A smaller error than the time between the epoch and the formation, plus 1 s, looks like a correction. That is one of the clock errors of [bug 1990](bug-1990-listings-by-wall-clocks.md).
 - **Test.** `formation.TestCorrectAdoptionTime`, whose case "peer before the epoch" had asserted the faulty rule.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted this code and its tests.

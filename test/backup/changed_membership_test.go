@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/peer/transport"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -68,15 +68,15 @@ func startClusterWithLaterURL(t *testing.T, restoredCount int) (earlier, restore
 	return earlier, restored
 }
 
-// requireRejectedWrite gives earlier 5 s to stop for a restored cluster that it can reach.
-func requireRejectedWrite(t *testing.T, earlier *harness.Cluster) {
+// waitForExits waits until too few members of cluster run for a quorum, and requires that those that have exited name expectedText.
+func waitForExits(t *testing.T, cluster *harness.Cluster, expectedText string) {
 	t.Helper()
-	time.Sleep(5 * time.Second)
-	for _, member := range earlier.Members {
-		if acceptsWrite(t, earlier, member) {
-			t.Fatal("the replaced cluster has acknowledged a write")
-		}
-	}
+	var exited []*harness.Member
+	harness.WaitUntil(t, "most members have exited", func() bool {
+		exited = slices.DeleteFunc(slices.Clone(cluster.Members), (*harness.Member).IsRunning)
+		return 2*len(exited) > len(cluster.Members)
+	})
+	waitForExit(t, cluster, expectedText, exited...)
 }
 
 // interruptCluster calls during in an outage of cluster, which is a "pause" or a "restart" of all members.
@@ -95,124 +95,6 @@ func interruptCluster(t *testing.T, cluster *harness.Cluster, outage string, dur
 	putOnAll(t, cluster, "resumed")
 }
 
-func restartEachMember(t *testing.T, cluster *harness.Cluster) {
-	t.Helper()
-	for _, member := range cluster.Members {
-		harness.RequireNoError(t, member.Terminate(harness.Timeout))
-		cluster.StartMembers(member)
-		requireServing(t, cluster, cluster.Members...)
-	}
-}
-
-func TestRestoreAtURLThatItsBackupLacksStopsPausedCluster(t *testing.T) {
-	earlier, restored := startClusterWithLaterURL(t, 1)
-	resume := pauseMembers(t, earlier.Members...)
-	restored.StartMembers(restored.Members...)
-	time.Sleep(outageDuration)
-	resume()
-	requireRejectedWrite(t, earlier)
-	requireServing(t, restored, restored.Members...)
-}
-
-// On a busy machine, the pause and the next election can exceed 2 s, and the cluster then stops.
-func TestRestoreAtURLThatItsBackupLacksStopsBrieflyPausedCluster(t *testing.T) {
-	knownbug.AllowFailure(t, 1204, "the replaced cluster has acknowledged a write")
-	earlier, restored := startClusterWithLaterURL(t, 1)
-	resume := pauseMembers(t, earlier.Members...)
-	restored.StartMembers(restored.Members...)
-	resume()
-	requireRejectedWrite(t, earlier)
-}
-
-// Bug 1890: the earlier cluster serves again before the restored member at its peer URL starts.
-func TestRestoreStopsClusterThatResumesBeforeTheLastMemberStarts(t *testing.T) {
-	t.Parallel()
-	for _, outage := range []string{"pause", "restart"} {
-		t.Run(outage, func(t *testing.T) {
-			earlier, restored := startClusterWithLaterURL(t, 3)
-			interruptCluster(t, earlier, outage, func() { restored.StartMembers(restored.Members[1:]...) })
-			time.Sleep(time.Second)
-			restored.StartMembers(restored.Members[0])
-			requireRejectedWrite(t, earlier)
-			requireServing(t, restored, restored.Members...)
-		})
-	}
-}
-
-// startUnformedMajority starts all members of restored but the first, which form no cluster until the call of formCluster.
-func startUnformedMajority(t *testing.T, restored *harness.Cluster) (formCluster func()) {
-	t.Helper()
-	harness.RequireNoError(t, restored.Members[1].Start())
-	time.Sleep(time.Second)
-	resume := pauseMembers(t, restored.Members[1])
-	harness.RequireNoError(t, restored.Members[2].Start())
-	time.Sleep(time.Second)
-	return func() {
-		resume()
-		restored.WaitForMembers(restored.Members[1:]...)
-	}
-}
-
-// Bug 1950: the restored processes start while the earlier cluster serves. The restart shows that the late member has recorded the formation's time.
-func TestRestoreStopsClusterThatPausedBetweenItsStartAndItsFormation(t *testing.T) {
-	earlier, restored := startClusterWithLaterURL(t, 3)
-	interruptCluster(t, earlier, "pause", startUnformedMajority(t, restored))
-	unblock := blockLearner(t, earlier)
-	restored.StartMembers(restored.Members[0])
-	restored.Kill()
-	restored.StartMembers(restored.Members...)
-	unblock()
-	harness.WaitUntil(t, "most members of the replaced cluster have exited", func() bool {
-		return len(slices.DeleteFunc(slices.Clone(earlier.Members), (*harness.Member).IsRunning)) >= 2
-	})
-	requireServing(t, restored, restored.Members...)
-}
-
-// Bug 1950.
-func TestDrillDoesNotStopProductionThatResumedBetweenItsStartAndItsFormation(t *testing.T) {
-	production, drill := startClusterWithLaterURL(t, 3)
-	var formCluster func()
-	interruptCluster(t, production, "pause", func() { formCluster = startUnformedMajority(t, drill) })
-	time.Sleep(time.Second)
-	formCluster()
-	drill.StartMembers(drill.Members[0])
-	time.Sleep(3 * time.Second)
-	requireServing(t, production, production.Members...)
-}
-
-// startHiddenDrill returns a drill whose stopped first member has run at a peer URL of production, which has not reached it.
-func startHiddenDrill(t *testing.T) (production, drill *harness.Cluster) {
-	production, drill = startClusterWithLaterURL(t, 3)
-	unblock := blockLearner(t, production)
-	drill.StartMembers(drill.Members...)
-	drill.Members[0].Kill()
-	unblock()
-	return production, drill
-}
-
-// Bug 1893: the restarts show that the members inherit the serving periods.
-func TestDrillDoesNotStopProductionThatPausedAfterItFormed(t *testing.T) {
-	production, drill := startHiddenDrill(t)
-	interruptCluster(t, production, "pause", func() {})
-	restartEachMember(t, production)
-	drill.StartMembers(drill.Members[0])
-	time.Sleep(2 * time.Second)
-	requireServing(t, production, production.Members...)
-}
-
-func TestDrillDoesNotStopProductionThatRestartedAfterItFormed(t *testing.T) {
-	knownbug.ExpectFailure(t, 1893, "a member of production has exited")
-	production, drill := startHiddenDrill(t)
-	interruptCluster(t, production, "restart", func() {})
-	drill.StartMembers(drill.Members[0])
-	time.Sleep(5 * time.Second)
-	for _, member := range production.Members {
-		if !member.IsRunning() {
-			t.Fatal("a member of production has exited")
-		}
-	}
-}
-
 // blockLearner cuts the members of cluster off from the peer URL of its learner.
 func blockLearner(t *testing.T, cluster *harness.Cluster) (unblock func()) {
 	t.Helper()
@@ -229,12 +111,130 @@ func blockLearner(t *testing.T, cluster *harness.Cluster) (unblock func()) {
 	}
 }
 
-// The earlier members have the files and messages of a production that is cut off from a drill whose backup lacks the common peer URL.
-func TestRestoreAtURLThatItsBackupLacksStopsClusterThatWasCutOff(t *testing.T) {
-	knownbug.ExpectFailure(t, 1204, "the replaced cluster has acknowledged a write")
+func TestRestoreAtURLThatItsBackupLacksStopsPausedCluster(t *testing.T) {
 	earlier, restored := startClusterWithLaterURL(t, 1)
-	unblock := blockLearner(t, earlier)
+	resume := pauseMembers(t, earlier.Members...)
 	restored.StartMembers(restored.Members...)
+	time.Sleep(outageDuration)
+	resume()
+	waitForExits(t, earlier, replacedText)
+	requireServing(t, restored, restored.Members...)
+}
+
+// Bug 1204. The restored member stops, unless the pause and the next election exceed 2 s on a busy machine.
+func TestOnlyOneClusterServesAfterRestoreInBriefPause(t *testing.T) {
+	earlier, restored := startClusterWithLaterURL(t, 1)
+	resume := pauseMembers(t, earlier.Members...)
+	restored.StartMembers(restored.Members...)
+	resume()
+	harness.WaitUntil(t, "one of the clusters has stopped", func() bool {
+		return !restored.Members[0].IsRunning() || len(slices.DeleteFunc(slices.Clone(earlier.Members), (*harness.Member).IsRunning)) >= 2
+	})
+}
+
+// Bug 1204. The earlier members have the files and messages of a production that is cut off from a drill.
+// Deleting the file is the operator's confirmation, which counts only while the earlier cluster does not serve.
+func TestRestoreAtURLThatItsBackupLacksStopsBesideClusterThatWasCutOff(t *testing.T) {
+	earlier, restored := startClusterWithLaterURL(t, 1)
+	member, unblock := restored.Members[0], blockLearner(t, earlier)
+	restored.StartMembers(member)
+	putKey(t, restored.NewClient(), "restored")
 	unblock()
-	requireRejectedWrite(t, earlier)
+	waitForExit(t, restored, mistakeText, member)
+	deleteConflictFile(t, member)
+	requireRejectedStart(t, restored, mistakeText, member)
+	requireServing(t, earlier, earlier.Members...)
+
+	earlier.Kill()
+	deleteConflictFile(t, member)
+	restored.StartMembers(member)
+	requireRejectedStart(t, earlier, replacedText, earlier.Members...)
+	waitForKeyCount(t, restored.NewClient(), 1)
+}
+
+// Bug 1890: the earlier cluster serves again, and no restored member runs at its peer URL.
+func TestRestoredMajorityStopsBesideClusterThatResumesBeforeTheLastMemberStarts(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []string{"pause", "restart"} {
+		t.Run(outage, func(t *testing.T) {
+			earlier, restored := startClusterWithLaterURL(t, 3)
+			interruptCluster(t, earlier, outage, func() { restored.StartMembers(restored.Members[1:]...) })
+			waitForExit(t, restored, mistakeText, restored.Members[1:]...)
+			requireServing(t, earlier, earlier.Members...)
+		})
+	}
+}
+
+// Bug 1893: the drill's member at production's peer URL is down during production's outage.
+func TestDrillDoesNotStopProductionThatHadAnOutageAfterItFormed(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []string{"pause", "restart"} {
+		t.Run(outage, func(t *testing.T) {
+			production, drill := startClusterWithLaterURL(t, 1)
+			member, unblock := drill.Members[0], blockLearner(t, production)
+			drill.StartMembers(member)
+			member.Kill()
+			unblock()
+			interruptCluster(t, production, outage, func() {})
+			requireServing(t, production, production.Members...)
+			requireRejectedStart(t, drill, mistakeText, member)
+			requireServing(t, production, production.Members...)
+		})
+	}
+}
+
+// Only the first member gets production's dials, and the others were added after the restore, so they have no backup's members to query.
+func TestAllMembersOfGrownDrillStopAfterOneIsDialed(t *testing.T) {
+	t.Parallel()
+	production, drill := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewCluster(t, harness.Options{MemberCount: 1})
+	restoreMembers(t, saveSnapshot(t, production), drill.Members)
+	drill.StartMembers(drill.Members...)
+	for range 2 {
+		added, err := drill.NewMember()
+		harness.RequireNoError(t, err)
+		harness.WaitUntil(t, "the member is added", func() bool {
+			_, err := drill.NewClient(drill.Members[0]).MemberAdd(harness.NewContext(t), []string{added.PeerURL})
+			return err == nil
+		})
+		drill.StartMembers(added)
+	}
+	harness.WaitUntil(t, "the added members are voters", func() bool {
+		response, err := drill.NewClient(drill.Members[0]).MemberList(harness.NewContext(t))
+		return err == nil && !slices.ContainsFunc(response.Members, (*pb.Member).GetIsLearner)
+	})
+	moved := production.ListOthers(production.WaitForLeader())[0]
+	movedID, remaining := production.GetMemberID(moved), production.ListOthers(moved)
+	moved.Kill()
+	_, err := production.NewClient(remaining...).MemberUpdate(harness.NewContext(t), movedID, []string{drill.Members[0].PeerURL})
+	harness.RequireNoError(t, err)
+	waitForExit(t, drill, mistakeText, drill.Members...)
+	requireServing(t, production, remaining...)
+}
+
+// Bug 2031: release 0.5.0 forms the restored cluster, which one member joins late. It is upgraded before the earlier cluster returns.
+func TestUpgradedRestoreWithLateMemberStopsReturningCluster(t *testing.T) {
+	t.Parallel()
+	earlier := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=4"}})
+	restored := harness.NewCluster(t, harness.Options{MemberCount: 3})
+	path, late := saveSnapshot(t, earlier), restored.Members[0]
+	addAbsentLearner(t, earlier, earlier.Members[0], late.PeerURL)
+	putOnAll(t, earlier, "lost")
+	earlier.Kill()
+	for _, member := range restored.Members {
+		member.Binary = harness.LatestRelease.Build(t)
+		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--name", member.Name, "--initial-cluster", member.InitialCluster))
+	}
+	restored.StartMembers(restored.Members[1:]...)
+	restored.StartMembers(late)
+	for range 2 {
+		restored.Kill()
+		for _, member := range restored.Members {
+			member.Binary = harness.BuildSteadykv(t)
+		}
+		startMembers(t, late)
+		restored.WaitForStatus(late, "has loaded its directory", func(status harness.Status) bool { return len(status.Members) == 3 })
+		restored.StartMembers(restored.Members[1:]...)
+	}
+	requireRejectedStart(t, earlier, replacedText, earlier.Members...)
+	requireServing(t, restored, restored.Members...)
 }

@@ -22,29 +22,15 @@ func TestDialsOfDrillDoNotStopRestartedProduction(t *testing.T) {
 	requireServing(t, production, production.Members...)
 }
 
-// No member of either cluster runs at the one peer URL that they share.
-func TestRestoredMembersAtNewPeerURLsStopAfterReturnToOldCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, 852, "serves beside the old cluster")
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	path, former, restored := saveSnapshot(t, cluster), cluster.Members[1:3], []*harness.Member{cluster.Members[0]}
-	cluster.Kill()
-	for range 2 {
-		added, err := cluster.NewMember()
-		harness.RequireNoError(t, err)
-		restored = append(restored, added)
-	}
-	restoreAsCluster(t, path, restored...)
-	cluster.StartMembers(restored...)
-	requireRejectedStart(t, cluster, replacedText, former...)
-	cluster.Kill()
-	for _, member := range former {
-		deleteConflictFile(t, member)
-	}
-	cluster.StartMembers(former...)
-	startMembers(t, restored[1:]...)
-	time.Sleep(3 * time.Second)
-	if restored[1].IsRunning() && restored[1].WaitReady(harness.NewContext(t)) == nil {
-		t.Fatalf("%s serves beside the old cluster", restored[1].Name)
+// Production has the files and messages of a cluster that returns after a real restore.
+func TestDrillThatAppearsInOutageDoesNotStopProduction(t *testing.T) {
+	knownbug.ExpectFailure(t, 1893, "a member of production has exited")
+	production, drill := startClusterWithLaterURL(t, 1)
+	production.Kill()
+	drill.StartMembers(drill.Members...)
+	startMembers(t, production.Members...)
+	if !acceptsWrite(t, production, production.Members[0]) {
+		t.Fatal("a member of production has exited")
 	}
 }
 

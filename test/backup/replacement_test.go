@@ -310,9 +310,11 @@ func TestRestoreDrillCannotStopProduction(t *testing.T) {
 	movedID := production.GetMemberID(moved)
 	moved.Kill()
 	production.WaitForLeader(remaining...)
-	_, updateErr := production.NewClient(remaining...).MemberUpdate(harness.NewContext(t), movedID, []string{drill.Members[2].PeerURL})
 	_, addErr := drill.NewClient().MemberAddAsLearner(harness.NewContext(t), []string{remaining[0].PeerURL})
+	requireServing(t, production, remaining...)
+	_, updateErr := production.NewClient(remaining...).MemberUpdate(harness.NewContext(t), movedID, []string{drill.Members[2].PeerURL})
 	harness.RequireNoError(t, errors.Join(updateErr, addErr))
+	waitForExit(t, drill, mistakeText, drill.Members...)
 	requireServing(t, production, remaining...)
 	production.Kill()
 	production.StartMembers(remaining...)
@@ -380,4 +382,69 @@ func TestProxyDoesNotReturnToReplacedCluster(t *testing.T) {
 	cluster.ReinstallMachine(member)
 	cluster.StartMembers(member)
 	requireProxyRejection(t, cluster, proxy)
+}
+
+// Bug 852: no member of either cluster runs at the one peer URL that they share. The old machines have rebooted, which changes their disks' generations.
+func TestRestoredMembersAtNewPeerURLsStopAfterReturnToOldCluster(t *testing.T) {
+	t.Parallel()
+	for name, isRunning := range map[string]bool{"started after the return": false, "running during the return": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+			path, former, restored := saveSnapshot(t, cluster), cluster.Members[1:3], []*harness.Member{cluster.Members[0]}
+			for _, member := range slices.Clone(cluster.Members) {
+				member.Kill()
+				cluster.DeleteMarkers(member)
+				cluster.StartMembers(member)
+				cluster.WaitForStatus(member, "is promoted", func(status harness.Status) bool { return status.DiskStatus == "verified" })
+			}
+			cluster.Kill()
+			for range 2 {
+				added, err := cluster.NewMember()
+				harness.RequireNoError(t, err)
+				restored = append(restored, added)
+			}
+			restoreAsCluster(t, path, restored...)
+			cluster.StartMembers(restored...)
+			requireRejectedStart(t, cluster, replacedText, former...)
+			restored[0].Kill()
+			if !isRunning {
+				cluster.Kill()
+			}
+			for _, member := range former {
+				deleteConflictFile(t, member)
+			}
+			cluster.StartMembers(former...)
+			if isRunning {
+				waitForExit(t, cluster, replacedText, restored[1:]...)
+			} else {
+				requireServing(t, cluster, former...)
+				requireRejectedStart(t, cluster, replacedText, restored[1:]...)
+			}
+			requireServing(t, cluster, former...)
+		})
+	}
+}
+
+// Bug 1505: the machine of the second restore has no host record, and its clock is an hour behind.
+func TestTwoRestoresOfOneFileDoNotBothServeWithALateClock(t *testing.T) {
+	t.Parallel()
+	lateBinary := harness.BuildPatched(t, "steadykv-late-epoch", "../../internal/consensus/formation/succession.go", "now.UnixMilli(), 1)", "now.UnixMilli()-3600_000, 1)")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
+	path, second, first := saveSnapshot(t, cluster), cluster.Members[0], cluster.Members[1:]
+	cluster.Kill()
+	restoreAsCluster(t, path, cluster.Members...)
+	cluster.StartMembers(cluster.Members...)
+	cluster.Kill()
+	cluster.ReinstallMachine(second)
+	second.Binary = lateBinary
+	restoreAsCluster(t, path, second)
+	cluster.StartMembers(second)
+	cluster.StartMembers(first...)
+	waitForExit(t, cluster, replacedText, second)
+
+	cluster.Kill()
+	deleteConflictFile(t, second)
+	cluster.StartMembers(second)
+	requireRejectedStart(t, cluster, replacedText, first...)
 }

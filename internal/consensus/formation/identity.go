@@ -44,7 +44,7 @@ type Identity struct {
 	TokenDigest uint64
 	// StopsIfReplaced is false for releases before 0.5.0, which report none of the following fields.
 	StopsIfReplaced bool
-	// Succession is a proposal until IsFormed. SuccessionAge is the time since the first member adopted it.
+	// Succession is a proposal until IsFormed. SuccessionAge is the time since the member adopted it.
 	Succession    Succession
 	SuccessionAge time.Duration
 	// ServingDuration is the time for which the member has served without an outage.
@@ -53,16 +53,10 @@ type Identity struct {
 	InitialCopyLimit raft.CopyLimit
 	// WriteEnd is that of raft.Core.GetDurableWriteEnd. It is zero during an import, and until the log is loaded.
 	WriteEnd raft.LogEnd
-	// URLListings is nil up to release 0.5.0.
-	URLListings URLListings
+	// SourceVoters has the voters in the backup from which this directory was restored. It is nil for one that etcd wrote, and up to release 0.5.0.
+	SourceVoters []ReplacedMember
 	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
 	ServingPredecessor ServingPredecessor
-	// EarlierServingPeriods has the ended periods that this process has measured or inherited, relative to DescribedAt. It is nil up to release 0.5.0.
-	EarlierServingPeriods ServingPeriods
-	// HasLocalSuccessionAge is true for release 0.5.0, whose SuccessionAge begins when the member itself has adopted the succession.
-	HasLocalSuccessionAge bool
-	// DescribedAt is the local time to which the ages and periods refer. It is not encoded, and is zero for a dial or a host record.
-	DescribedAt time.Time
 }
 
 // AppendIdentity appends the encoding of identity:

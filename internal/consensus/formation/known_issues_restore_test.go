@@ -9,17 +9,16 @@ import (
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
-// The second restore runs on machines without a host record, whose clocks are an hour behind.
-func TestSecondRestoreOfABackupReplacesTheFirstWithALateClock(t *testing.T) {
-	knownbug.ExpectFailure(t, 1505, "does not stop the first")
+// The second restore is from another file, and runs on a machine without a host record, whose clock is an hour behind.
+func TestRestoreOfAnotherFileWithALateClockStopsOneCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, 1505, "both clusters keep serving")
 	peers := listPeers(3)
-	original := createCluster(t, peers, 1, false, nil, formationTime)[:1]
-	first := createCluster(t, peers, 2, true, original, formationTime.Add(2*time.Hour))[0]
-	if !createCluster(t, peers, 3, true, original, formationTime.Add(3*time.Hour))[0].Replaces(first) {
-		t.Fatal("a second restore with a correct clock replaces nothing")
-	}
-	if !createCluster(t, peers, 3, true, original, formationTime.Add(time.Hour))[0].Replaces(first) {
-		t.Error("the second restore does not stop the first")
+	original := createCluster(t, peers, 1, false, nil, formationTime)[0]
+	first := describeInPhase(createRestore(t, original, peers, 2, formationTime.Add(2*time.Hour))[1], phaseEstablished)
+	second := describeInPhase(createRestore(t, original, peers[:1], 3, formationTime.Add(time.Hour))[0], phaseEstablished)
+	second.StateDigest++
+	if !second.IsOverriddenBy(first) && (Survey{Own: first, Responses: []Identity{second}}).FindReplacement() == nil {
+		t.Error("both clusters keep serving")
 	}
 }
 
@@ -56,25 +55,5 @@ func TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation(t *testing
 	}
 	if !first.IsFormed || !second.IsFormed {
 		t.Errorf("the remaining majority has formed no cluster in %d rounds", roundCount)
-	}
-}
-
-// The restore forms a minute after the listing of its peer URL, on machines whose clocks are two minutes behind.
-func TestRestoreWithALateClockReplacesClusterThatListedItsURL(t *testing.T) {
-	knownbug.ExpectFailure(t, 1990, "does not stop the earlier cluster")
-	listingTime := formationTime.Add(time.Hour)
-	own := createCluster(t, listPeers(3), 1, false, nil, formationTime)[1]
-	// The restore does not know this ID.
-	FindByPeerURLs(own.Position.Configuration, listPeers(1)[0].PeerURLs).ID++
-	own.URLListings = own.URLListings.Update(own.Position.Configuration, listingTime)
-	stopsOwn := func(clockOffset time.Duration) bool {
-		restored := createCluster(t, listPeers(1), 2, true, nil, listingTime.Add(time.Minute+clockOffset))
-		return Survey{Own: own, Responses: restored, IsStarting: true}.FindReplacement() != nil
-	}
-	if !stopsOwn(0) {
-		t.Fatal("a restore with a correct clock replaces nothing")
-	}
-	if !stopsOwn(-2 * time.Minute) {
-		t.Error("the restore does not stop the earlier cluster")
 	}
 }

@@ -25,24 +25,32 @@ import (
 //	serves                     serves                           the earlier
 //	served since before it     has one member                   the later
 //
-// A restore cannot find, and so cannot check, a cluster whose common peer URL its backup lacks. isRestoredAtListedURL
-// therefore stops only a member that starts while its cluster does not serve, and a cluster that did not serve when the restored one formed.
+// A restore cannot check a cluster whose common peer URL its backup lacks, so it does not replace that one, and may be a drill
+// (IsRestoredAtListedURL). When the two meet, no time before the meeting counts:
+//
+//	The earlier cluster                Which stops
+//	starts, or resumes after a pause   the earlier (FindReplacement)
+//	is established                     the restored one (IsOverriddenBy)
 //
 // Invariants:
 //
 //   - Replaces is antisymmetric, so two clusters never stop each other.
 //   - Only a response from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
+//   - A cluster that stays up becomes established, so of two that reach each other at most one keeps serving.
 //   - A stop changes no data, and lasts until an operator reinstates the member, which reverses the order.
 
 // Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
 func (i Identity) Replaces(other Identity) bool {
-	isMember := func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil }
-	return i.isLaterThan(other) && slices.ContainsFunc(i.Succession.Replaced, isMember)
+	return i.isLaterThan(other) && i.listsMemberOf(other)
+}
+
+func (i Identity) listsMemberOf(other Identity) bool {
+	return slices.ContainsFunc(i.Succession.Replaced, func(replaced ReplacedMember) bool { return other.Position.Configuration.FindMember(replaced.ID) != nil })
 }
 
 // isLaterThan orders two different, formed clusters. It is false for any other pair.
 func (i Identity) isLaterThan(other Identity) bool {
-	if !i.IsFormed || !other.IsFormed || i.ClusterID == other.ClusterID {
+	if !i.isOtherCluster(other) {
 		return false
 	}
 	// A generation is random, so a cluster that knows one is later, whatever the clocks were.
@@ -53,14 +61,44 @@ func (i Identity) isLaterThan(other Identity) bool {
 	return i.Succession.Epoch > other.Succession.Epoch
 }
 
-// isRestoredAtListedURL reports whether i's cluster was restored at a peer URL that other's had listed before, and has not served beside it.
-// That covers the members that were added or moved after the backup, whose IDs i lacks.
-func (i Identity) isRestoredAtListedURL(other Identity) bool {
-	return i.StateDigest != 0 && i.isLaterThan(other) && other.URLListings.listedBefore(i.getInitialMembers(), i.Succession.Epoch)
+func (i Identity) isOtherCluster(other Identity) bool {
+	return i.IsFormed && other.IsFormed && i.ClusterID != other.ClusterID
 }
 
-func (i Identity) getInitialMembers() *raft.Configuration {
-	return cmp.Or(i.FirstConfiguration, i.Position.Configuration)
+// IsRestoredAtListedURL reports whether i's cluster was restored at a peer URL of an earlier cluster, other's, of which it knows no member ID.
+// That member was added or moved after the backup, or the backup has no membership.
+func (i Identity) IsRestoredAtListedURL(other Identity) bool {
+	if i.StateDigest == 0 || !i.isOtherCluster(other) || i.listsMemberOf(other) || other.Replaces(i) {
+		return false
+	}
+	shared := other.listMembersAtInitialURLs(i)
+	if isSource := i.isRestoredFrom(other); isSource != other.isRestoredFrom(i) {
+		return isSource && len(shared) > 0
+	}
+	// The clusters may be unrelated, and a mistyped `member add` in one must not stop the other.
+	return i.isLaterThan(other) && slices.ContainsFunc(shared, hasStarted)
+}
+
+// isRestoredFrom reports whether other's cluster has, or has removed, a voter of i's backup.
+func (i Identity) isRestoredFrom(other Identity) bool {
+	return slices.ContainsFunc(i.SourceVoters, func(voter ReplacedMember) bool {
+		return other.Position.Configuration.FindMember(voter.ID) != nil || other.Position.Configuration.IsRemoved(voter.ID)
+	})
+}
+
+// ListInitialMembers returns the members at the peer URLs with which i's cluster was formed.
+func (i Identity) ListInitialMembers() []raft.Member {
+	return listSharedMembers(i.Position.Configuration, cmp.Or(i.FirstConfiguration, i.Position.Configuration))
+}
+
+func (i Identity) listMembersAtInitialURLs(other Identity) []raft.Member {
+	return listSharedMembers(i.Position.Configuration, &raft.Configuration{Members: other.ListInitialMembers()})
+}
+
+// isEstablished reports whether i serves, and the survey before its serving period has not stopped it. Release 0.4.0 has neither.
+// It excludes a learner, which reports that it serves for a while after its voters are lost.
+func (i Identity) isEstablished() bool {
+	return i.IsServing && (i.ServingDuration > 0 || !i.StopsIfReplaced) && i.Position.Configuration.IsVoter(i.ID)
 }
 
 func (i Identity) knowsGeneration(other Identity) bool {
@@ -76,9 +114,25 @@ func (i Identity) YieldsTo(earlier Identity) bool {
 }
 
 // IsUndoneBy reports whether an operator has returned from i's cluster to earlier's, which serves. i may have none of its members
-// as a peer, so it asks those of its backup after a dial. No drill can cause that, because production has not replaced it, and so lists none of its generations.
+// as a peer, so it asks those of its backup. No drill can cause that, because production was not restored from it.
 func (i Identity) IsUndoneBy(earlier Identity) bool {
-	return earlier.IsServing && earlier.Succession.IsReinstated && earlier.Replaces(i) && i.knowsGeneration(earlier)
+	return earlier.IsServing && earlier.Succession.IsReinstated && earlier.Replaces(i) && (i.knowsGeneration(earlier) || i.isRestoredFrom(earlier))
+}
+
+// IsOverriddenBy reports whether i's restored cluster must stop for other's, which serves and will not stop for it.
+func (i Identity) IsOverriddenBy(other Identity) bool {
+	if i.IsUndoneBy(other) {
+		return true
+	}
+	return other.isEstablished() && (i.IsRestoredAtListedURL(other) || i.mayHaveLateEpoch(other))
+}
+
+// mayHaveLateEpoch reports whether only the clocks keep i's restored cluster from replacing other's, and other is at no peer URL of i,
+// where FindReplacement would find it. A restore of another file is excluded, because it may be a drill whose host names resolve to i's cluster.
+func (i Identity) mayHaveLateEpoch(other Identity) bool {
+	mayBeEarlier := i.StateDigest != 0 && i.isOtherCluster(other) && (other.StateDigest == 0 || other.StateDigest == i.StateDigest)
+	return mayBeEarlier && i.listsMemberOf(other) && !i.Replaces(other) && len(other.listMembersAtInitialURLs(i)) > 0 &&
+		FindByPeerURLs(i.Position.Configuration, other.getPeerURLs()) == nil
 }
 
 // getPeerURLs returns those of the member that i describes.
@@ -99,6 +153,8 @@ type Survey struct {
 	// ConnectedIDs has the peers with which Own has a session. It is incomplete while IsStarting.
 	ConnectedIDs []uint64
 	IsStarting   bool
+	// IsResuming is set for the one survey that precedes a serving period of Own.
+	IsResuming bool
 	// Reinstatement has an Epoch if the operator has overridden a stop. That holds unless the other cluster serves.
 	Reinstatement Succession
 }
@@ -114,42 +170,27 @@ func (s Survey) listMembers() []Identity {
 	return members
 }
 
-// hasServedAtFormation reports whether a member is known to have served when restored's cluster formed, which is then a drill.
-func (s Survey) hasServedAtFormation(restored Identity) bool {
-	formedAt := restored.getAdoptionTime()
-	if restored.HasLocalSuccessionAge {
-		// Only the epoch is the same for a member of release 0.5.0 that joined late.
-		if epochTime := restored.Succession.getEpochTime(); epochTime.Before(formedAt) {
-			formedAt = epochTime
-		}
-	}
-	return slices.ContainsFunc(s.listMembers(), func(member Identity) bool {
-		offset := formedAt.Sub(member.DescribedAt)
-		isInCurrentPeriod := member.ServingDuration > 0 && -member.ServingDuration <= offset
-		return isInCurrentPeriod || member.EarlierServingPeriods.containsTime(offset)
-	})
-}
-
 // FindReplacement returns the description for which Own must stop, or nil.
 func (s Survey) FindReplacement() *Identity {
 	members := s.listMembers()
 	// A member that was down can lack a removal or a reinstatement.
 	cluster := *s.Own.FindNewestResponse(members)
 	cluster.Succession = s.Own.MergeSuccessions(members)
-	for _, member := range members {
-		cluster.URLListings = cluster.URLListings.Merge(member.URLListings)
-	}
 	isServing := slices.ContainsFunc(members, func(member Identity) bool { return member.IsServing })
 	isReinstating := s.Reinstatement.Epoch != 0
+	isReturning := s.IsStarting && !isServing || s.IsResuming && !slices.ContainsFunc(members, func(member Identity) bool { return member.ServingDuration > 0 })
 	// An equal ID is too little here, because a developer runs unrelated clusters at one URL in turn.
 	if !isServing && !isReinstating && s.HostRecord.Replaces(cluster) && s.HostRecord.knowsGeneration(cluster) {
 		return &s.HostRecord
 	}
 	for _, other := range s.Responses {
 		displaced := FindByPeerURLs(cluster.Position.Configuration, other.getPeerURLs())
-		mayStopByListing := s.IsStarting && !isServing || s.Own.IsServing && !s.hasServedAtFormation(other)
-		isReplacement := other.Replaces(cluster) || mayStopByListing && other.isRestoredAtListedURL(cluster)
-		if !isReplacement || displaced == nil || displaced.ID == s.Own.ID || slices.Contains(s.ConnectedIDs, displaced.ID) {
+		if displaced == nil || displaced.ID == s.Own.ID {
+			continue
+		}
+		// ConnectedIDs is outdated on a member that returns: it can have sessions from before a pause, and lack new ones.
+		isReplacedByID := !s.IsResuming && other.Replaces(cluster) && !slices.Contains(s.ConnectedIDs, displaced.ID)
+		if !isReplacedByID && (!isReturning || !other.IsRestoredAtListedURL(cluster)) {
 			continue
 		}
 		switch {
@@ -160,16 +201,6 @@ func (s Survey) FindReplacement() *Identity {
 		}
 	}
 	return nil
-}
-
-// RenewListings returns listings, which are Own's, after it has served through the restores of the clusters of Responses. None of those then stops it by a listing.
-func (s Survey) RenewListings(listings URLListings) URLListings {
-	for _, other := range s.Responses {
-		if s.Own.IsServing && s.hasServedAtFormation(other) && other.isRestoredAtListedURL(s.Own) {
-			listings = listings.renew(other)
-		}
-	}
-	return listings
 }
 
 // PlanReinstatement returns the succession with which i's cluster would replace other's.

@@ -34,7 +34,7 @@ type ReplacedMember struct{ ID, Generation uint64 }
 // Lineage is what a data directory records about the clusters before and after its own.
 type Lineage struct {
 	Succession Succession
-	// AdoptedAt is the local time at which Succession took effect in the cluster, which can be before this member joined.
+	// AdoptedAt is the local time at which Succession took effect.
 	AdoptedAt time.Time
 	// Reinstatement, unless its Epoch is 0, replaces Succession if the operator overrides the stop of this member.
 	Reinstatement Succession
@@ -43,13 +43,22 @@ type Lineage struct {
 	Forced ForcedState
 }
 
+// ListSourceVoters returns the voters of Source, for Identity.SourceVoters, and their peer URLs.
+func (l Lineage) ListSourceVoters() (voters []ReplacedMember, peers []Peer) {
+	if l.Source == nil {
+		return nil, nil
+	}
+	for _, member := range l.Source.Members {
+		if !member.IsLearner {
+			voters, peers = append(voters, ReplacedMember{member.ID, member.Generation}), append(peers, Peer{Name: member.Name, PeerURLs: member.PeerURLs})
+		}
+	}
+	return voters, peers
+}
+
 // NewSuccession returns the succession of a cluster that forms at now and replaces none.
 func NewSuccession(now time.Time) Succession {
 	return Succession{Epoch: uint64(max(now.UnixMilli(), 1))} //nolint:forbidigo // Clusters share no other clock. Known epochs and generations override it.
-}
-
-func (s Succession) getEpochTime() time.Time {
-	return time.UnixMilli(int64(s.Epoch)) //nolint:forbidigo // Release 0.5.0 has no other time of the formation.
 }
 
 // Merge returns the succession that has the information of both s and other, which belong to one cluster.
@@ -99,59 +108,34 @@ func (i Identity) MergeSuccessions(responses []Identity) Succession {
 	return merged
 }
 
-func (i Identity) getAdoptionTime() time.Time { return i.DescribedAt.Add(-i.SuccessionAge) }
-
-// FindAdoptionTime returns the earliest local time at which a member of i's cluster among responses had the epoch of i.Succession, or else now.
-func (i Identity) FindAdoptionTime(responses []Identity, now time.Time) time.Time {
-	earliest := now
-	for _, response := range responses {
-		hasSameEpoch := response.IsFormed && response.ClusterID == i.ClusterID && response.Succession.Epoch == i.Succession.Epoch
-		if hasSameEpoch && !response.DescribedAt.IsZero() && response.getAdoptionTime().Before(earliest) {
-			earliest = response.getAdoptionTime()
-		}
-	}
-	return earliest
-}
-
-// maxEpochSkew bounds the difference between synchronized clocks, by which a formation can seem to precede its epoch.
-const maxEpochSkew = time.Second
-
-// CorrectAdoptionTime returns adoptedAt, which is i's record, or an earlier time from responses: release 0.5.0 records when the member joined.
-// The epoch precedes the formation, so a time before it comes from a peer's wrong clock, and is ignored beyond maxEpochSkew.
-func (i Identity) CorrectAdoptionTime(responses []Identity, adoptedAt time.Time) time.Time {
-	epochTime := i.Succession.getEpochTime()
-	responses = slices.DeleteFunc(slices.Clone(responses), func(response Identity) bool {
-		return epochTime.Sub(response.getAdoptionTime()) > maxEpochSkew
-	})
-	earliest := i.FindAdoptionTime(responses, adoptedAt)
-	if earliest.Before(epochTime) {
-		earliest = epochTime
-	}
-	if earliest.Before(adoptedAt) {
-		return earliest
-	}
-	return adoptedAt
-}
-
 // appendSuccession appends:
 //
-//	epoch uint64 | is reinstated bool | replaced count uvarint | replaced members
-//	replaced member: ID uint64 | generation uint64
+//	epoch uint64 | is reinstated bool | replaced members
 func appendSuccession(destination []byte, succession Succession) []byte {
-	destination = wire.AppendBool(appendUint64s(destination, succession.Epoch), succession.IsReinstated)
-	destination = binary.AppendUvarint(destination, uint64(len(succession.Replaced)))
-	for _, member := range succession.Replaced {
+	return appendMembers(wire.AppendBool(appendUint64s(destination, succession.Epoch), succession.IsReinstated), succession.Replaced)
+}
+
+func readSuccession(reader *wire.Reader) Succession {
+	return Succession{Epoch: reader.Uint64(), IsReinstated: reader.Bool(), Replaced: readMembers(reader)}
+}
+
+// appendMembers appends:
+//
+//	count uvarint | members
+//	member: ID uint64 | generation uint64
+func appendMembers(destination []byte, members []ReplacedMember) []byte {
+	destination = binary.AppendUvarint(destination, uint64(len(members)))
+	for _, member := range members {
 		destination = appendUint64s(destination, member.ID, member.Generation)
 	}
 	return destination
 }
 
-func readSuccession(reader *wire.Reader) Succession {
-	succession := Succession{Epoch: reader.Uint64(), IsReinstated: reader.Bool()}
+func readMembers(reader *wire.Reader) (members []ReplacedMember) {
 	for range reader.Count() {
-		succession.Replaced = append(succession.Replaced, ReplacedMember{reader.Uint64(), reader.Uint64()})
+		members = append(members, ReplacedMember{reader.Uint64(), reader.Uint64()})
 	}
-	return succession
+	return members
 }
 
 // AppendLineage appends the encoding of lineage:

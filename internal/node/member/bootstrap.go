@@ -70,7 +70,6 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 		n := newNode(m, store, recorded, restored, false)
-		n.loadURLListings()
 		n.location.recognizeOriginal()
 		// No response may precede the node, because a single voter relies on the first one that it gets.
 		m.loadedNode.Store(n)
@@ -103,7 +102,7 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 			return nil, err
 		}
 	}
-	if err := m.lineage.adoptSuccession(store, identity.Succession, m.lineage.current.Load().AdoptedAt); err != nil {
+	if err := m.lineage.adoptSuccession(store, identity.Succession); err != nil {
 		return nil, err
 	}
 	restored.HardState.Term = m.selectFirstTerm(identity, store.Machine(), restored.HardState.Term)
@@ -138,14 +137,14 @@ func (m *Member) describeSelf() *formation.Identity {
 		return nil
 	}
 	identity := *recorded
-	identity.InitialCopyLimit, identity.WriteEnd, identity.URLListings = m.config.InitialCopyLimit, raft.LogEnd{}, nil
+	identity.InitialCopyLimit, identity.WriteEnd = m.config.InitialCopyLimit, raft.LogEnd{}
 	identity.MaxVersion, identity.FirstConfiguration, identity.CommitIndex = m.config.getMaxVersion(), cmp.Or(identity.FirstConfiguration, identity.Position.Configuration), 0
 	identity.TokenDigest = formation.ComputeTokenDigest(m.config.InitialClusterToken)
 	lineage := m.lineage.current.Load()
 	identity.StopsIfReplaced, identity.Succession = true, lineage.Succession
 	now := time.Now()
 	identity.SuccessionAge, identity.ServingDuration = max(now.Sub(lineage.AdoptedAt), 0), m.guard.serving.getDuration(now)
-	identity.EarlierServingPeriods, identity.HasLocalSuccessionAge, identity.DescribedAt = m.guard.serving.listEarlierPeriods(now), false, now
+	identity.SourceVoters, _ = lineage.ListSourceVoters()
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		current := n.replica.GetStatus()
 		status := current.Raft
@@ -155,7 +154,7 @@ func (m *Member) describeSelf() *formation.Identity {
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {
 			position = n.machine.Applied()
 		}
-		identity.CommitIndex, identity.URLListings = status.CommitIndex, n.network.history.getListings()
+		identity.CommitIndex = status.CommitIndex
 		if !status.IsImporting {
 			identity.WriteEnd = current.DurableWriteEnd
 		}

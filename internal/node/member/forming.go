@@ -120,7 +120,7 @@ func (m *Member) listForcedPeers(earlier *raft.Configuration) []formation.Peer {
 	return []formation.Peer{{Name: m.config.Name, PeerURLs: peerURLs}}
 }
 
-// formCluster returns a formed identity with its succession, and publishes the time of the formation. None is recorded yet.
+// formCluster returns a formed identity with its succession. Neither is recorded yet.
 func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity) (formation.Identity, error) {
 	f, err := m.newForming(store, recorded)
 	if err != nil {
@@ -148,11 +148,10 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			return recorded, err
 		}
 		// The proposal is public before the cluster ID, so every initial member merges all of them.
-		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt), time.Now()).Succession
+		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
 		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.responses, !current.mayForm, current.minInitialMemberCount)
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
-			m.lineage.publishSuccession(f.identity.Succession, f.identity.FindAdoptionTime(current.responses, time.Now()))
 			return f.identity, nil
 		}
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {

@@ -53,23 +53,15 @@ func (l *lineageState) load(store *storage.Storage) error {
 }
 
 // publishSuccession makes succession visible to peers, and returns the lineage with it.
-func (l *lineageState) publishSuccession(succession formation.Succession, adoptedAt time.Time) formation.Lineage {
+func (l *lineageState) publishSuccession(succession formation.Succession) formation.Lineage {
 	lineage := *l.current.Load()
-	lineage.Succession, lineage.AdoptedAt, lineage.Reinstatement = succession, adoptedAt, formation.Succession{}
+	lineage.Succession, lineage.AdoptedAt, lineage.Reinstatement = succession, time.Now(), formation.Succession{}
 	l.current.Store(&lineage)
 	return lineage
 }
 
-func (l *lineageState) adoptSuccession(store *storage.Storage, succession formation.Succession, adoptedAt time.Time) error {
-	return store.WriteLineage(formation.AppendLineage(nil, l.publishSuccession(succession, adoptedAt)))
-}
-
-// inheritAdoptionTime publishes the adoption time of own's cluster among responses if that is earlier. It records nothing.
-func (l *lineageState) inheritAdoptionTime(own formation.Identity, responses []formation.Identity) (hasChanged bool) {
-	current := l.current.Load()
-	updated := *current
-	updated.AdoptedAt = own.CorrectAdoptionTime(responses, current.AdoptedAt)
-	return updated.AdoptedAt.Before(current.AdoptedAt) && l.current.CompareAndSwap(current, &updated)
+func (l *lineageState) adoptSuccession(store *storage.Storage, succession formation.Succession) error {
+	return store.WriteLineage(formation.AppendLineage(nil, l.publishSuccession(succession)))
 }
 
 func (l *lineageState) newConflictError(store *storage.Storage, reason string) error {

@@ -71,6 +71,7 @@ func (n *node) detectMismatchedDirectory(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.detectPreviousCluster(ctx) })
 	group.Go(func() error { return n.detectReplacement(ctx) })
+	group.Go(func() error { return n.detectOverride(ctx) })
 	group.Go(func() error { return n.measureServingPeriod(ctx) })
 	group.Go(func() error {
 		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
@@ -111,6 +112,9 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 	}
 	if err != nil {
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
+	}
+	if err := n.checkOverride(responses); err != nil {
+		return nil, err
 	}
 	for _, response := range responses {
 		if err := n.checkRestoreMistake(response); err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/peer/transport"
@@ -69,9 +68,7 @@ func (q peerQuerier) queryPeer(ctx context.Context, peer formation.Peer) (format
 	for _, url := range peer.PeerURLs {
 		response, queryErr := query(ctx, url)
 		if queryErr == nil {
-			identity, err := formation.DecodeDescription(response)
-			identity.DescribedAt = time.Now()
-			return identity, err
+			return formation.DecodeDescription(response)
 		}
 		// Any of the URLs can show that the peer runs.
 		err = errors.Join(err, queryErr)

@@ -2,14 +2,10 @@ package member
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
-	"steadykv.example/steadykv/internal/base/wire"
-	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
@@ -24,9 +20,6 @@ type peerURLHistory struct {
 	changed  chan struct{}
 	// written is the list in the data directory, or nil. It belongs to the goroutine that writes it.
 	written []string
-
-	// listings is of the latest configuration. writtenListings is like written.
-	listings, writtenListings formation.URLListings
 }
 
 func (h *peerURLHistory) addMembers(configuration *raft.Configuration) {
@@ -41,44 +34,6 @@ func (h *peerURLHistory) addMembers(configuration *raft.Configuration) {
 		}
 	}
 	h.peerURLs = h.peerURLs[max(0, len(h.peerURLs)-maxHistoryURLs):]
-	h.setListingsLocked(h.listings.Update(configuration, time.Now()))
-}
-
-func (h *peerURLHistory) renewListings(survey formation.Survey) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.setListingsLocked(survey.RenewListings(h.listings))
-}
-
-func (h *peerURLHistory) setListingsLocked(listings formation.URLListings) {
-	if !maps.Equal(listings, h.listings) {
-		h.listings = listings
-		wait.Notify(h.changed)
-	}
-}
-
-func (h *peerURLHistory) getListings() formation.URLListings {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.listings
-}
-
-// loadURLListings must precede this member's first description.
-func (n *node) loadURLListings() {
-	var recorded formation.URLListings
-	payload, err := n.storage.ReadURLListings()
-	if payload != nil {
-		reader := wire.NewReader(payload)
-		recorded, err = formation.ReadURLListings(reader), reader.Finish()
-	}
-	if err != nil {
-		n.logger.Warn("cannot read since when the peer URLs are listed; only the member IDs show that an earlier restore has replaced this cluster", "error", err)
-		return
-	}
-	history := &n.network.history
-	history.mutex.Lock()
-	defer history.mutex.Unlock()
-	history.listings, history.writtenListings = recorded.Update(n.startStatus.Configuration, time.Now()), recorded
 }
 
 func (h *peerURLHistory) replaceURLs(peerURLs []string) {
@@ -125,12 +80,6 @@ func (n *node) startPeerURLHistory(recorded []string) {
 
 func (n *node) writePeerURLHistory() error {
 	history := &n.network.history
-	if listings := history.getListings(); !maps.Equal(listings, history.writtenListings) {
-		if err := n.storage.WriteURLListings(formation.AppendURLListings(nil, listings)); err != nil {
-			return err
-		}
-		history.writtenListings = listings
-	}
 	peerURLs := history.listURLs()
 	if slices.Equal(peerURLs, history.written) {
 		return nil

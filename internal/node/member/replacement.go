@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -74,29 +73,15 @@ func (n *node) stopAsReplaced(own, replacement formation.Identity) error {
 // checkRestoreMistake stops this member if it yields to the cluster of other, which has answered or dialed.
 func (n *node) checkRestoreMistake(other formation.Identity) error {
 	own := *n.member.describeSelf()
-	if own.IsUndoneBy(other) {
-		return n.stopAsReplaced(own, other)
-	}
 	if !own.YieldsTo(other) {
 		return nil
 	}
-	n.guard.hasYielded.Store(true)
-	return n.member.recordConflict(n.storage, describeServingPredecessor(formation.ServingPredecessor{ClusterID: other.ClusterID, MemberName: other.Name}), own.PlanReinstatement(other))
+	return n.stopAsYielded(own, other)
 }
 
-// checkDialOfPredecessor is checkRestoreMistake for a dialer, which can be any holder of a certificate.
-// It believes a reinstatement only if a member of the backup reports it at its own peer URL.
-func (n *node) checkDialOfPredecessor(dialer formation.Identity) error {
-	own := *n.member.describeSelf()
-	if !own.IsUndoneBy(dialer) {
-		return n.checkRestoreMistake(dialer)
-	}
-	peers := formation.ListPredecessorPeers(own, []formation.Identity{n.member.describeBackup()}, nil)
-	responses, _ := splitResults(n.querier.queryEach(n.ctx, peers, own.IsUndoneBy))
-	if index := slices.IndexFunc(responses, own.IsUndoneBy); index >= 0 {
-		return n.stopAsReplaced(own, responses[index])
-	}
-	return nil
+func (n *node) stopAsYielded(own, other formation.Identity) error {
+	n.guard.hasYielded.Store(true)
+	return n.member.recordConflict(n.storage, describeServingPredecessor(formation.ServingPredecessor{ClusterID: other.ClusterID, MemberName: other.Name}), own.PlanReinstatement(other))
 }
 
 // listUnconnectedPeers splits the other members by whether this one has a session with them.
@@ -118,8 +103,8 @@ func (n *node) checkReplacementAtStart() error {
 	ctx, cancel := context.WithTimeout(n.ctx, startSurveyTimeout)
 	defer cancel()
 	peers, _ := n.listUnconnectedPeers()
-	// While the cluster serves, this member adds no risk, and detectReplacement decides.
-	responses, _ := splitResults(n.querier.queryEach(ctx, peers, func(response formation.Identity) bool {
+	// While the cluster serves, this member adds no risk, and detectReplacement and detectOverride decide.
+	responses, _ := splitResults(n.querier.queryEach(ctx, append(peers, n.listSourcePeers()...), func(response formation.Identity) bool {
 		return response.ClusterID == n.identity.ClusterID && response.IsServing
 	}))
 	record, _ := n.hostRecords.readMembershipRecord()
@@ -132,19 +117,14 @@ func (n *node) checkReplacementAtStart() error {
 	if replacement := survey.FindReplacement(); replacement != nil {
 		return n.stopAsReplaced(own, *replacement)
 	}
+	if err := n.checkOverride(responses); err != nil {
+		return err
+	}
 	succession := own.MergeSuccessions(responses).Merge(survey.Reinstatement)
-	var adoptedAt time.Time
-	switch {
-	case !succession.Equal(own.Succession):
-		updated := own
-		updated.Succession = succession
-		adoptedAt = updated.FindAdoptionTime(append(responses, own), time.Now())
-	case n.lineage.inheritAdoptionTime(own, responses):
-		adoptedAt = n.lineage.current.Load().AdoptedAt
-	default:
+	if succession.Equal(own.Succession) {
 		return nil
 	}
-	if err := n.lineage.adoptSuccession(n.storage, succession, adoptedAt); err != nil {
+	if err := n.lineage.adoptSuccession(n.storage, succession); err != nil {
 		n.logger.Warn("cannot record which clusters this one has replaced", "error", err)
 	}
 	return nil
@@ -161,12 +141,19 @@ func (n *node) detectReplacement(ctx context.Context) error {
 		}
 		survey := formation.Survey{IsStarting: time.Since(startedAt) < sessionSetupDuration}
 		survey.Responses, _ = n.querier.queryPeers(ctx, n.member.describeSelf().ListPeers())
-		survey.Own = *n.member.describeSelf()
-		_, survey.ConnectedIDs = n.listUnconnectedPeers()
-		n.network.history.renewListings(survey)
-		if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {
-			return n.stopAsReplaced(survey.Own, *replacement)
+		if err := n.checkSurvey(ctx, survey); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkSurvey completes survey with the state of this running member, and stops it on the result.
+func (n *node) checkSurvey(ctx context.Context, survey formation.Survey) error {
+	survey.Own = *n.member.describeSelf()
+	_, survey.ConnectedIDs = n.listUnconnectedPeers()
+	if replacement := survey.FindReplacement(); replacement != nil && ctx.Err() == nil {
+		return n.stopAsReplaced(survey.Own, *replacement)
 	}
 	return nil
 }

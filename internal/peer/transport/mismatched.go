@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
+	"net"
 	"time"
 )
 
@@ -36,6 +38,18 @@ func (t *Transport) sendDescription(stream io.Writer) {
 		// An acceptor that does not need it has closed the connection.
 		_, _ = stream.Write(appendChecksum(t.config.Describe(), 0))
 	}
+}
+
+// RepeatDial makes the member at peerURL receive dial, which must be from another cluster than that member's, from its MismatchedDials.
+func (t *Transport) RepeatDial(ctx context.Context, peerURL string, dial MismatchedDial) error {
+	return t.newQueryDialer().dialURL(ctx, peerURL, func(socket *peerSocket, stream net.Conn) error {
+		defer socket.Close()
+		_, err := exchangeHandshake(stream, &handshakeRequest{purpose: purposeSession, clusterID: dial.ClusterID, from: dial.DialerID, to: dial.ExpectedID})
+		if errors.As(err, new(Rejection)) {
+			_, err = stream.Write(appendChecksum(dial.Description, 0))
+		}
+		return err
+	})
 }
 
 // receiveMismatchedDial reports a rejected session request, unless it has this transport's cluster ID, is not deferred, and rejection is permanent.
