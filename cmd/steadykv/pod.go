@@ -69,7 +69,7 @@ func readPodStatus(ctx context.Context, flags *clientFlags) *member.Status {
 }
 
 // checkPodStop is `member can-stop` for the pod whose member has settings and is the first endpoint of flags.
-// One of its links may be what makes a peer look faulty, and its own status may be unavailable, so the status of any other member suffices too.
+// One of its links may be what makes a peer look faulty, so any other member's approval suffices too. Without its own status, their refusals count as well.
 func checkPodStop(ctx context.Context, flags *clientFlags, settings *config.Config, isStopping func(name string) bool) (check statefulset.StopCheck, statusErr error) {
 	client, err := flags.newHTTPClient()
 	if err != nil {
@@ -96,8 +96,15 @@ func checkPodStop(ctx context.Context, flags *clientFlags, settings *config.Conf
 		if other.Status == nil || view != nil && other.Status.ClusterID != view.ClusterID || isStopping(other.Status.Name) {
 			continue
 		}
-		if otherCheck := evaluateStop(other.Status, isStopping); otherCheck.Err == nil {
+		otherCheck := evaluateStop(other.Status, isStopping)
+		if otherCheck.Err == nil {
 			return otherCheck, nil
+		}
+		// The stop of a member that its peers do not hear changes nothing.
+		if view == nil && !check.HasLeader && slices.ContainsFunc(other.Status.Members, func(known member.MemberStatus) bool {
+			return known.Name == settings.Name && known.Role != "learner" && known.Health.IsReachable
+		}) {
+			check, statusErr = otherCheck, nil
 		}
 	}
 	return check, statusErr

@@ -25,6 +25,7 @@ func createVoterStatus(id, voterCount uint64, cuts ...cutLink) *member.Status {
 	for voterID := uint64(1); voterID <= voterCount; voterID++ {
 		known := member.MemberStatus{ID: voterID, Name: fmt.Sprint("kv-", voterID), Role: "follower"}
 		known.Health.Report = health.Report{IsServing: true, IsPromoted: true, HasCompleteHistory: true}
+		known.Health.IsReachable = true
 		for _, cut := range cuts {
 			if cut.receiverID == voterID {
 				known.Health.Links = append(known.Health.Links, health.LinkStatus{PeerID: cut.senderID, IsUnresponsive: true})
@@ -73,6 +74,8 @@ func serveStatus(t *testing.T, status *member.Status) url.URL {
 
 func TestPodStopCheckNeedsNeitherOwnNameNorOwnStatus(t *testing.T) {
 	cut := cutLink{2, 3}
+	unheard := createVoterStatus(2, 3, cut)
+	unheard.Members[0].Health.IsReachable = false
 	for name, test := range map[string]struct {
 		own, other          *member.Status
 		isRefused, isFailed bool
@@ -80,14 +83,16 @@ func TestPodStopCheckNeedsNeitherOwnNameNorOwnStatus(t *testing.T) {
 		"own approval":                    {own: createVoterStatus(1, 3)},
 		"both refuse":                     {own: createVoterStatus(1, 3, cut), other: createVoterStatus(2, 3, cut), isRefused: true},
 		"no own status, another approves": {other: createVoterStatus(2, 3)},
-		"no own status, another refuses":  {other: createVoterStatus(2, 3, cut), isFailed: true},
+		"no own status, another refuses":  {other: createVoterStatus(2, 3, cut), isRefused: true},
+		"no own status, and not heard":    {other: unheard, isFailed: true},
+		"no status":                       {isFailed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			listenURL, otherURL := serveStatus(t, test.own), serveStatus(t, test.other)
 			// The resolver rejects a name with an empty label without a query.
 			advertisedURL := url.URL{Scheme: "http", Host: "kv-1..invalid:" + listenURL.Port()}
-			settings := &config.Config{ListenClientURLs: []url.URL{listenURL}, AdvertiseClientURLs: []url.URL{advertisedURL}}
+			settings := &config.Config{Name: "kv-1", ListenClientURLs: []url.URL{listenURL}, AdvertiseClientURLs: []url.URL{advertisedURL}}
 			flags := &clientFlags{endpoints: []string{advertisedURL.String(), otherURL.String()}, timeout: time.Minute}
 			check, err := checkPodStop(t.Context(), flags, settings, func(name string) bool { return name == "kv-1" })
 			if (err != nil) != test.isFailed || (check.Err != nil) != test.isRefused {

@@ -6,4 +6,4 @@
 - **Fix.** Bytes of an incomplete message are contact (`Transport.HasPartialReceipt`). Only the replica changed, so its source may run 0.5.0.
   A source that is slower than the others is still left for its lag or its growing backlog, which needs a successful trial of another one.
 - **Result.** Single runs on busy processors. With values of 1 MB on 20 Mbit/s, the lag stays below 1 s. Six replicas that share 100 Mbit/s, of which the writes take 60, are current 20 to 30 s after the outage.
-- **Tests.** `faults.TestLearnerReceivesAValueThatTakesLongerThanTheTimeoutOfItsSource` and `TestLearnerCatchesUpBehindALinkWithThriceTheWriteRate`.
+- **Tests.** `replica.TestLearnerKeepsASourceWhoseMessageIsStillArriving`, `transport.TestPartialReceiptLastsUntilTheMessageIsComplete` and `faults.TestLearnerCatchesUpBehindALinkWithThriceTheWriteRate`.

@@ -32,19 +32,6 @@ func startClusterWithNamespacedLearner(t *testing.T) (*harness.Cluster, *harness
 	return cluster, learner, client
 }
 
-// The value takes 8 s, which exceeds the longest timeout of a silent source.
-func TestLearnerReceivesAValueThatTakesLongerThanTheTimeoutOfItsSource(t *testing.T) {
-	t.Parallel()
-	const valueBytes, transferSeconds = 1 << 20, 8
-	harness.RunInPrivateNetwork(t, func() {
-		cluster, learner, client := startClusterWithNamespacedLearner(t)
-		cluster.SetFault(learner, harness.Fault{Link: transport.LinkFault{BytesPerSecond: valueBytes / transferSeconds}})
-		response, err := client.Put(harness.NewContext(t), "key", harness.NewRandomValue(valueBytes))
-		harness.RequireNoError(t, err)
-		cluster.WaitForStatus(learner, "has the value", func(status harness.Status) bool { return status.Revision >= response.Header.Revision })
-	})
-}
-
 func TestLearnerCatchesUpBehindALinkWithThriceTheWriteRate(t *testing.T) {
 	t.Parallel()
 	const valueBytes, pauseDuration, maxLag = 4000, 3 * time.Second, 4 * time.Second

@@ -9,8 +9,10 @@ const (
 	// maxSubscribers leaves room for a subscriber of a failed source. The leader has maxLeaderSubscribers, unless it is the only voter.
 	maxSubscribers       = plannedSubscribers + 1
 	maxLeaderSubscribers = 2
-	// maxFedGroups replaces maxSubscribers while every subscriber has priorityEssential.
+	// maxFedGroups, or the number of groups if that is higher, replaces maxSubscribers while every subscriber has priorityEssential.
 	maxFedGroups = 16
+	// subscriberLagTimeouts is the lag, in margin units, from which a subscriber is no source for its group.
+	subscriberLagTimeouts = 5
 	// A subscriber is distant if its round trip exceeds the nearest one's by distantTimeouts margin units. Up to maxDistantSubscribers of
 	// them are beyond the limit. The learners of a delayed zone would otherwise displace those that now serve its clients too.
 	distantTimeouts       = 0.5
@@ -23,7 +25,7 @@ type subscriptionPriority int
 const (
 	priorityUnplanned subscriptionPriority = iota
 	priorityPlanned
-	// priorityEssential is that of a learner that no member of its group can feed. A connected group has at most one at each source.
+	// priorityEssential is that of a learner that no member of its group can feed. A connected group has at most two at each source.
 	priorityEssential
 )
 
@@ -38,6 +40,9 @@ func (f *feedSource) findExcess() (excessIndex int) {
 		return -1
 	}
 	f.updatePlan()
+	if limit == maxSubscribers {
+		essentialLimit = max(essentialLimit, len(f.plan.groups)) // Every group needs a source while one follower remains.
+	}
 	minPriority := priorityEssential
 	for index, s := range f.subscriptions {
 		if priority := f.getPriority(s); priority <= minPriority {
@@ -83,9 +88,10 @@ func (f *feedSource) updatePlan() {
 }
 
 func (f *feedSource) getPriority(s *subscription) subscriptionPriority {
-	isAlternative := func(mate Member) bool { return mate.ID < s.id && f.isFeeding(mate.ID) }
+	alternatives := slices.DeleteFunc(slices.Clone(findGroup(f.plan.groups, s.id)), func(mate Member) bool { return mate.ID >= s.id || !f.isFeeding(mate.ID) })
 	switch {
-	case s.isIsolatedFromGroup, !slices.ContainsFunc(findGroup(f.plan.groups, s.id), isAlternative):
+	// Only one alternative is discounted, because all learners of a starved group lag.
+	case s.isIsolatedFromGroup, len(alternatives) == 0, len(alternatives) == 1 && f.isLagging(alternatives[0].ID):
 		return priorityEssential
 	case f.plan.sourceIDs[s.id] == f.config.ID:
 		return priorityPlanned
@@ -100,4 +106,11 @@ func (f *feedSource) isFeeding(id uint64) bool {
 	}
 	peer := f.findPeer(id)
 	return peer != nil && peer.link.isServing && f.detector.connected.now-peer.link.probeTime <= f.getDiskTimeout(probeInactivityTimeouts)
+}
+
+// isLagging reports whether the learner with id is a subscriber that lacks an entry which this source committed subscriberLagTimeouts ago.
+func (f *feedSource) isLagging(id uint64) bool {
+	return slices.ContainsFunc(f.subscriptions, func(s *subscription) bool {
+		return s.id == id && f.clock-s.targetTime > f.getDiskTimeout(subscriberLagTimeouts)
+	})
 }

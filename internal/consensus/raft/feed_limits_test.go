@@ -4,8 +4,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // The voters hear every learner, so only a learner knows that its group cannot feed it. See bug 1141.
@@ -45,7 +43,6 @@ func (c *testCluster) addZonedLearners(count, zoneCount int) (learners []*testNo
 }
 
 func TestLearnersInManyZonesAreFedWithOneFollower(t *testing.T) {
-	knownbug.ExpectFailure(t, 1142, "the learner has applied the committed entries")
 	const zoneCount = maxFedGroups + maxLeaderSubscribers + 1
 	c, leader := newRunningCluster(t, 3, 1, Config{})
 	learners := c.addZonedLearners(zoneCount, zoneCount)
@@ -57,7 +54,6 @@ func TestLearnersInManyZonesAreFedWithOneFollower(t *testing.T) {
 }
 
 func TestGroupLeavesALaggingLearnerWhileTheVoterIsFull(t *testing.T) {
-	knownbug.ExpectFailure(t, 1142, "the learner has applied the committed entries")
 	c, _ := newRunningCluster(t, 1, 1, Config{})
 	learners := c.addZonedLearners(2*maxSubscribers, maxSubscribers)
 	c.block(func(m *Message) bool { return m.To == learners[0].id && m.Type == MessageFeed })

@@ -34,6 +34,9 @@ type subscription struct {
 	// receivedIndex <= sentIndex. Both can lie outside the source's log.
 	receivedIndex, sentIndex uint64
 	windowBytes              int
+	// targetIndex was the commit index at targetTime. Both advance once receivedIndex has reached it.
+	targetIndex uint64
+	targetTime  time.Duration
 	// isAdmitted is false while a trial gets no answer, because this source would be no faster than the learner's current one.
 	isAdmitted bool
 	// isIsolatedFromGroup is FlagIsolatedFromGroup of the latest request.
@@ -76,6 +79,9 @@ func (f *feedSource) updateSubscription(request *Message) {
 		*s = subscription{id: request.From, incarnation: request.Incarnation, epoch: request.Epoch}
 	}
 	s.receivedIndex, s.sentIndex = max(s.receivedIndex, request.Index), max(s.sentIndex, request.Index)
+	if s.receivedIndex >= s.targetIndex {
+		s.targetIndex, s.targetTime = f.log.commitIndex, f.clock
+	}
 	s.windowBytes, s.requestTime = int(request.WindowBytes), f.clock
 	s.isIsolatedFromGroup = request.Flags.has(FlagIsolatedFromGroup)
 }

@@ -26,6 +26,7 @@ type feedFixture struct {
 	replica           *Replica
 	payloads          map[frameKind]map[uint64][][]byte
 	unacknowledgedAge time.Duration
+	hasPartialReceipt bool
 }
 
 func newFeedFixture(t *testing.T, id uint64) *feedFixture {
@@ -59,6 +60,8 @@ func (f *feedFixture) Send(to uint64, parts ...[]byte) bool {
 }
 
 func (f *feedFixture) GetUnacknowledgedAge(uint64) time.Duration { return f.unacknowledgedAge }
+
+func (f *feedFixture) HasPartialReceipt(uint64) bool { return f.hasPartialReceipt }
 
 func (f *feedFixture) deliver(from uint64, frame []byte) {
 	f.replica.HandleMessage(from, pool.Clone(frame))
@@ -97,6 +100,23 @@ func (f *feedFixture) listRelayedResponses(to uint64) (responses []queryResponse
 func (f *feedFixture) deliverLeaderResponse(response queryResponse) {
 	f.deliver(feedLeaderID, sealFrame(appendQueryResponse(newFrame(frameResponse, 0), response)))
 	f.step()
+}
+
+// This is a test of bug 1279.
+func TestLearnerKeepsASourceWhoseMessageIsStillArriving(t *testing.T) {
+	for _, isArriving := range []bool{false, true} {
+		f := newFeedFixture(t, 4)
+		f.hasPartialReceipt = isArriving
+		f.step()
+		sourceID, hasLeft := f.replica.status.FeedSource, false
+		for range 10 * time.Second / TickInterval {
+			f.step()
+			hasLeft = hasLeft || f.replica.status.FeedSource != sourceID
+		}
+		if sourceID == 0 || hasLeft == isArriving {
+			t.Errorf("isArriving=%t: hasLeft=%t for source %d", isArriving, hasLeft, sourceID)
+		}
+	}
 }
 
 func TestSourceMergesOnlyReadsThatPrecedeItsQuery(t *testing.T) {

@@ -34,6 +34,25 @@ func (r *Replica) updateHealth() {
 		r.startHandoff(handoff.Successors, cmp.Or(handoff.Cause, handoff.Reason.String()))
 	}
 	r.updateTakeover()
+	r.serving.operatorHandoff.recordSuccess(r.monitor, r.core)
+}
+
+// operatorHandoff is a handoff that an operator has started in term. The zero value means none.
+type operatorHandoff struct{ term, successorID uint64 }
+
+// recordSuccess records the operator's choice only once that successor leads, because probes cannot withdraw a record.
+func (h *operatorHandoff) recordSuccess(monitor *health.Monitor, core *raft.Core) {
+	if h.term == 0 {
+		return
+	}
+	status, last := core.Status(), monitor.GetLastHandoff()
+	if status.IsHandingOff || status.Leader == 0 {
+		return
+	}
+	if status.Term == h.term+1 && status.Leader == h.successorID && last.Term <= h.term {
+		monitor.SetLastHandoff(routing.RecordOperatorHandoff(last, h.term))
+	}
+	*h = operatorHandoff{}
 }
 
 // updateTakeover records a takeover only after its success, because the record would delay the leader's own handoff.
@@ -105,7 +124,7 @@ func (r *Replica) HandOff(successor uint64, reason string) bool {
 	case !r.startHandoff(successors, reason):
 		return false
 	case successor != 0:
-		r.monitor.SetLastHandoff(routing.RecordOperatorHandoff(r.monitor.GetLastHandoff(), r.status.Term))
+		r.serving.operatorHandoff = operatorHandoff{term: r.status.Term, successorID: successor}
 	}
 	return true
 }

@@ -24,7 +24,8 @@ type serving struct {
 	pause time.Duration
 	delay atomic.Int64
 	// takeover is the latest routing.Output.Takeover that was not zero.
-	takeover health.HandoffRecord
+	takeover        health.HandoffRecord
+	operatorHandoff operatorHandoff
 	// isDisabled is the argument of ResetRouting.
 	isDisabled bool
 }

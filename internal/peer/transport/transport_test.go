@@ -83,6 +83,18 @@ func TestDeliveryUnderFaults(t *testing.T) {
 	}
 }
 
+func TestPartialReceiptLastsUntilTheMessageIsComplete(t *testing.T) {
+	t.Parallel()
+	first, second := startPair(t, Config{})
+	first.SetFault(LinkFault{BytesPerSecond: 256 << 10})
+	messages := [][]byte{make([]byte, 4<<20)}
+	sendMessages(t, first, second, messages)
+	waitUntil(t, "a part of the message arrives", func() bool { return second.HasPartialReceipt(1) })
+	first.SetFault(LinkFault{})
+	expectMessages(t, second, 0, messages)
+	waitUntil(t, "the partial receipt ends", func() bool { return !second.HasPartialReceipt(1) })
+}
+
 func TestLossMovesChannelToUDPAndBack(t *testing.T) {
 	t.Parallel()
 	first, second := startPair(t, Config{})
