@@ -269,3 +269,40 @@ func TestMemberKeepsRunningAfterTwoQuickUpdates(t *testing.T) {
 	}
 	putKey(t, cluster, "kept", updated)
 }
+
+// prepareCopyAtListedURL returns a stopped member and its stopped copy, which has the original's address on its loopback
+// interface, as a host name in its own /etc/hosts would give it. It needs a private network.
+func prepareCopyAtListedURL(t *testing.T) (cluster *harness.Cluster, original, copied *harness.Member) {
+	t.Helper()
+	cluster = harness.StartCluster(t, harness.Options{MemberCount: 5, UseNamespaces: true})
+	putKey(t, cluster, "kept", cluster.Members...)
+	followers := cluster.ListOthers(cluster.WaitForLeader())
+	original, spare := followers[0], followers[1]
+	killMembers(original, spare)
+	// Only the initial members have a network namespace.
+	copied = copyMember(t, cluster, original)
+	copied.CommandPrefix, copied.ClientURL = spare.CommandPrefix, spare.ClientURL
+	listed, err := url.Parse(original.PeerURL)
+	harness.RequireNoError(t, err)
+	runInMemberNetwork(t, copied, "ip address add "+listed.Hostname()+"/32 dev lo")
+	copied.Arguments = append(copied.Arguments, "--listen-peer-urls=http://"+net.JoinHostPort("0.0.0.0", listed.Port()))
+	return cluster, original, copied
+}
+
+func TestCopyThatReachesItselfAtTheListedURLGetsNoSession(t *testing.T) {
+	t.Parallel()
+	harness.RunInPrivateNetwork(t, func() {
+		cluster, original, copied := prepareCopyAtListedURL(t)
+		cluster.StartMembers(original)
+		requireNoSession(t, cluster, copied, "kept")
+		// The peers' reports become final, and then outlast the original.
+		time.Sleep(8 * time.Second)
+		original.Kill()
+		time.Sleep(3 * time.Second)
+		if cluster.CountInLog(copied, sessionText) > 0 {
+			t.Fatal("the copy has a session after the original has stopped")
+		}
+		cluster.StartMembers(original)
+		requireKey(t, cluster, "kept", original)
+	})
+}

@@ -17,7 +17,7 @@ const descriptionVersion = 2
 //	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
 //	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64 |
 //	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64 |
-//	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name
+//	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name | connected peers
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -32,7 +32,7 @@ func AppendDescription(destination []byte, identity Identity) []byte {
 	destination = appendUint64s(appendSuccession(destination, identity.Succession), uint64(identity.SuccessionAge), uint64(identity.ServingDuration))
 	destination = appendUint64s(append(destination, byte(identity.InitialCopyLimit)), identity.WriteEnd.Index, identity.WriteEnd.Term)
 	destination = appendUint64s(appendMembers(destination, identity.SourceVoters), identity.ServingPredecessor.ClusterID)
-	return wire.AppendString(destination, identity.ServingPredecessor.MemberName)
+	return appendMembers(wire.AppendString(destination, identity.ServingPredecessor.MemberName), identity.ConnectedPeers)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -61,6 +61,9 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	if reader.Remaining() > 0 {
 		identity.ServingPredecessor = ServingPredecessor{ClusterID: reader.Uint64(), MemberName: reader.Text()}
+	}
+	if reader.Remaining() > 0 {
+		identity.ConnectedPeers = readMembers(reader)
 	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)

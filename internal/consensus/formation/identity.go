@@ -57,6 +57,8 @@ type Identity struct {
 	SourceVoters []ReplacedMember
 	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
 	ServingPredecessor ServingPredecessor
+	// ConnectedPeers has the members with which this one has a working session. It is nil in a host record, and up to release 0.5.0.
+	ConnectedPeers []ReplacedMember
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -2,10 +2,14 @@ package formation
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
+
+// finalSessionReportCount exceeds the queries in which a peer can still report its session with an earlier process of the member.
+const finalSessionReportCount = 5
 
 // Location has the peer URLs that the latest known membership lists for one member.
 // A copy of a data directory has the member's ID and keys, so only its address distinguishes it from the original.
@@ -14,13 +18,15 @@ type Location struct {
 	// writeEnd and index are those of the description from which PeerURLs is.
 	writeEnd raft.LogEnd
 	index    uint64
+	// sessionReportCounts has, by peer ID, the number of consecutive descriptions that report a session with the member.
+	sessionReportCounts map[uint64]int
 
 	PeerURLs []string
 }
 
 // NewLocation returns the location of the formed member own, according to its own description.
 func NewLocation(own Identity) Location {
-	location := Location{clusterID: own.ClusterID, id: own.ID}
+	location := Location{clusterID: own.ClusterID, id: own.ID, sessionReportCounts: map[uint64]int{}}
 	location.Update(own)
 	return location
 }
@@ -46,6 +52,24 @@ func (l *Location) Update(description Identity) {
 	if peerURLs := l.findPeerURLs(description); peerURLs != nil && order >= 0 {
 		l.writeEnd, l.index, l.PeerURLs = description.WriteEnd, description.Position.Index, peerURLs
 	}
+}
+
+// RecordSessionReport takes a response to a process that has started no session, so a session that it reports is another process's.
+// A peer can withdraw its report until it has repeated it finalSessionReportCount times.
+func (l *Location) RecordSessionReport(response Identity) {
+	if l.findPeerURLs(response) == nil {
+		return
+	}
+	if slices.ContainsFunc(response.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == l.id }) {
+		l.sessionReportCounts[response.ID]++
+	} else if l.sessionReportCounts[response.ID] < finalSessionReportCount {
+		delete(l.sessionReportCounts, response.ID)
+	}
+}
+
+// ListReportingIDs returns the peers whose report of a session with another process stands.
+func (l *Location) ListReportingIDs() []uint64 {
+	return slices.Collect(maps.Keys(l.sessionReportCounts))
 }
 
 // ListDialedURLs returns the URLs at one of which dialer has reached the process that it took for expectedID, or nil if that is another member.

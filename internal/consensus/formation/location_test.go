@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 func describeLocation(clusterID, term, index uint64, peerURLs ...string) Identity {
@@ -50,6 +51,28 @@ func TestOnlyDialOfListedURLsConfirmsLocation(t *testing.T) {
 	} {
 		if isConfirmed := location.IsConfirmedBy(location.ListDialedURLs(test.dialer, test.expectedID)); isConfirmed != test.isConfirmed {
 			t.Errorf("%s: IsConfirmedBy is %t, expected %t", name, isConfirmed, test.isConfirmed)
+		}
+	}
+}
+
+func TestPeerWithdrawsOnlyAShortReportOfASession(t *testing.T) {
+	members := createCluster(t, listPeers(3), 1, false, nil, formationTime)
+	own, reporting, stranger := members[0], members[1], createCluster(t, listPeers(3), 2, false, nil, formationTime)[2]
+	reporting.ConnectedPeers = []ReplacedMember{{ID: own.ID}}
+	stranger.ConnectedPeers = reporting.ConnectedPeers
+	for reportCount, expectedCount := range map[int]int{finalSessionReportCount - 1: 0, finalSessionReportCount: 1} {
+		location := NewLocation(own)
+		for range reportCount {
+			location.RecordSessionReport(require.Value(DecodeDescription(AppendDescription(nil, reporting))))
+		}
+		location.RecordSessionReport(stranger)
+		location.RecordSessionReport(members[2])
+		if ids := location.ListReportingIDs(); len(ids) != 1 || ids[0] != reporting.ID {
+			t.Errorf("%d reports: the reporting peers are %x, expected only %x", reportCount, ids, reporting.ID)
+		}
+		location.RecordSessionReport(members[1])
+		if ids := location.ListReportingIDs(); len(ids) != expectedCount {
+			t.Errorf("%d reports and a withdrawal: the reporting peers are %x, expected %d", reportCount, ids, expectedCount)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/node/replica"
+	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -174,7 +175,16 @@ func (m *Member) encodeIdentity(appendEncoding func([]byte, formation.Identity) 
 
 func (m *Member) respondToDiscovery() []byte { return m.encodeIdentity(formation.AppendIdentity) }
 
-func (m *Member) describeIdentity() []byte { return m.encodeIdentity(formation.AppendDescription) }
+func (m *Member) describeIdentity() []byte {
+	return m.encodeIdentity(func(destination []byte, identity formation.Identity) []byte {
+		for _, member := range identity.Position.Configuration.Members {
+			if m.transport.GetLinkStats(member.ID).Mode != transport.ModeDown {
+				identity.ConnectedPeers = append(identity.ConnectedPeers, formation.ReplacedMember{ID: member.ID, Generation: member.Generation})
+			}
+		}
+		return formation.AppendDescription(destination, identity)
+	})
+}
 
 func (m *Member) newUnrepairableError(store *storage.Storage) error {
 	quarantine := store.ListQuarantines()[0]

@@ -16,6 +16,7 @@ import (
 // Invariant: the transport gets its identity only once this process is at a peer URL that the latest known membership lists for
 // the member. Until then it has no session, UDP path, relay or service, and sends only queries, which change nothing on a peer.
 // The flags alone are no evidence: a copy can have the original's, and a moved member those of its first start.
+// A copy can also reach itself at that URL, so while a peer has a session with another process of the member, only a peer's dial counts.
 
 // locationGuard is safe for concurrent use.
 type locationGuard struct {
@@ -44,6 +45,9 @@ func (g *locationGuard) updateLocation(descriptions ...formation.Identity) {
 	defer g.mutex.Unlock()
 	for _, description := range descriptions {
 		g.listed.Update(description)
+		if !g.hasStartedSessions {
+			g.listed.RecordSessionReport(description)
+		}
 	}
 }
 
@@ -61,8 +65,9 @@ func (g *locationGuard) recordDial(dialer formation.Identity, expectedID uint64)
 func (g *locationGuard) confirmLocation() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	mayBeOnlyProcess := g.hasStartedSessions || len(g.listed.ListReportingIDs()) == 0
 	isListed := g.listed.IsConfirmedBy(g.dialedURLs) || slices.ContainsFunc(g.listed.PeerURLs, func(url string) bool {
-		return g.node.transport.IsAtURL(url) || g.isOriginal && slices.Contains(g.node.config.AdvertisePeerURLs, url)
+		return mayBeOnlyProcess && g.node.transport.IsAtURL(url) || g.isOriginal && slices.Contains(g.node.config.AdvertisePeerURLs, url)
 	})
 	if isListed && !g.hasStartedSessions {
 		g.hasStartedSessions = true
@@ -77,6 +82,12 @@ func (g *locationGuard) getLocation() (listedURLs []string, hasStartedSessions b
 	return g.listed.PeerURLs, g.hasStartedSessions
 }
 
+func (g *locationGuard) listReportingIDs() []uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.listed.ListReportingIDs()
+}
+
 // monitorLocation queries the listed peer URLs while this process is not known to be at one. It fails once the member runs there too.
 func (g *locationGuard) monitorLocation(ctx context.Context) error {
 	for isLogged := false; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
@@ -89,10 +100,10 @@ func (g *locationGuard) monitorLocation(ctx context.Context) error {
 		for _, url := range listedURLs {
 			peers = append(peers, formation.Peer{Name: g.node.config.Name, PeerURLs: []string{url}})
 		}
-		directory := g.node.describeDirectory(g.node.replica.GetRaftStatus())
+		directory, reportingIDs := g.node.describeDirectory(g.node.replica.GetRaftStatus()), g.listReportingIDs()
 		for _, member := range directory.Latest.Members {
 			// A voter may have a later membership. The query is also its evidence, if it cannot reach its own peer URL.
-			if !hasStartedSessions && !member.IsLearner && member.ID != g.node.identity.ID {
+			if !hasStartedSessions && (!member.IsLearner || slices.Contains(reportingIDs, member.ID)) && member.ID != g.node.identity.ID {
 				peers = append(peers, formation.Peer{Name: member.Name, PeerURLs: member.PeerURLs})
 			}
 		}
@@ -125,6 +136,11 @@ func (g *locationGuard) describeLocation() []string {
 	listedURLs, hasStartedSessions := g.getLocation()
 	if hasStartedSessions || len(g.node.replica.GetRaftStatus().Configuration.Members) == 1 {
 		return nil
+	}
+	if len(g.listReportingIDs()) > 0 {
+		return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process from its peers, which have had a session with another one since this one started; "+
+			"its data directory may be a copy, so it connects to no peer; if it is no copy, stop the other process, run `etcdctl member update %[2]x --peer-urls NEW_URLS` "+
+			"unless those URLs are right, and restart this one", strings.Join(listedURLs, ","), g.node.identity.ID)}
 	}
 	return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process, so its data directory may be a copy, and it connects to no peer; "+
 		"if it is no copy, repair those URLs, or run `etcdctl member update %[2]x --peer-urls NEW_URLS`", strings.Join(listedURLs, ","), g.node.identity.ID)}

@@ -103,9 +103,9 @@ func (n *node) checkReplacementAtStart() error {
 	ctx, cancel := context.WithTimeout(n.ctx, startSurveyTimeout)
 	defer cancel()
 	peers, _ := n.listUnconnectedPeers()
-	// While the cluster serves, this member adds no risk, and detectReplacement and detectOverride decide.
+	// While the cluster serves, this member adds no risk, and detectReplacement and detectOverride decide. Only a voter has a session with every member.
 	responses, _ := splitResults(n.querier.queryEach(ctx, append(peers, n.listSourcePeers()...), func(response formation.Identity) bool {
-		return response.ClusterID == n.identity.ClusterID && response.IsServing
+		return response.ClusterID == n.identity.ClusterID && response.IsServing && response.Position.Configuration.IsVoter(response.ID)
 	}))
 	record, _ := n.hostRecords.readMembershipRecord()
 	own, reinstatement := *n.member.describeSelf(), n.lineage.current.Load().Reinstatement
