@@ -23,7 +23,7 @@ type MarkerValue struct {
 // but not across a reboot. A directory that is behind it was rolled back.
 type Marker interface {
 	Load() MarkerValue
-	// Store is atomic if the process is killed. It may block, so only the log writer and Open call it.
+	// Store is atomic if the process is killed. It may block, so only the log writer, Open and RewriteMarker call it.
 	Store(value MarkerValue)
 	Close() error
 }
@@ -72,6 +72,16 @@ func (s *Storage) openMarker(identity []byte) error {
 	}
 	s.marker.replace(marker)
 	return nil
+}
+
+// RewriteMarker stores the last value again, because a copy of the directory that runs on this machine has the same marker.
+func (s *Storage) RewriteMarker() {
+	h := &s.marker
+	h.fileMutex.Lock()
+	defer h.fileMutex.Unlock()
+	if h.marker != nil && h.flushed != (MarkerValue{}) {
+		h.marker.Store(h.flushed)
+	}
 }
 
 // markerHolder lets WriteIdentity replace the marker while the writer stores to it.

@@ -24,7 +24,9 @@
 - **Cost.** A member that was moved without `member update` waits. If most voters move at once, they need `--force-new-cluster`. A member without a matching listener or marker spends one handshake with itself at a start.
 - **Limits.** A copy that runs 0.5.0 still joins, until cluster version 5 keeps that release out. A copy at which a listed URL does arrive, as through its own `/etc/hosts`, is at that URL.
   A directory that is started at its former URL while no peer answers knows no later membership: it exits only once its log has the update. A single voter's copy on the original's machine shares its marker ([bug 1440](bug-1440-copy-shares-marker.md)).
-- **The copy that reaches itself** is open, and `faults.TestCopyThatReachesItselfAtTheListedURLGetsNoSession` is the expected failure. While the original is down, no fix exists if a moved member must join without an operator's confirmation: the copy has the files and messages of a member
-  whose volume has moved to a new machine that its peers cannot dial, and that one joins today. A required confirmation is **left to try**, and would cost such a move an outage of that member. While the original runs, one is **left to try**. A peer's description could say when it last heard each member.
-  A process that has sent nothing since before that time is a copy, and could record a conflict. It was not built. A paused peer reads old packets late, so the evidence must persist for seconds, which delays starts after a reboot.
-  It would also stop the intended successor of a machine that still runs.
+- **Second fix, for a copy that reaches itself.** A description lists the peers with which the member has a session. While one has a session with the member's ID, a process that has started none ignores its listener and its own query.
+  A peer withdraws that report within a second of a crash, and dials the restarted member anyway. After five reports it is final, so the copy stays out when the original later stops. Nothing is recorded, so an intended successor joins at the first dial.
+  The test is `faults.TestCopyThatReachesItselfAtTheListedURLGetsNoSession`. It costs 16 bytes for each peer in a description, and up to 2 s at the restart of a member that has no marker and that no peer can dial.
+- **Rejected.** An acceptor that refuses a second session: one short pause of the original would let the copy in, which the same rule would then defend.
+- **Open.** The copy joins if the original is down at its start or within about 4 s, or if it reaches no peer of this release in its first second. `faults.TestCopyThatReachesItselfGetsNoSessionWhileTheOriginalIsDown` is the expected failure.
+  It then has the files and messages of a member whose volume has moved to a machine that its peers cannot dial, and that one joins today. A required confirmation is **left to try**, and would cost such a move an outage of that member.

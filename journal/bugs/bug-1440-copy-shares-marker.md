@@ -1,7 +1,11 @@
-# Bug 1440: a single voter's copy on the same machine makes the original stale (open)
+# Bug 1440: a single voter's copy on the same machine makes the original stale (partly fixed)
 
 - **Found by** a model, by reading for [bug 1200](bug-1200-copied-directory.md).
 - **Symptom.** A copy of a single voter's directory serves at other URLs, with the original's `--marker-dir`. If it writes last, the original takes its disk for an old copy at its next start, and does not serve. No data is changed.
 - **Cause.** The marker's name has only the cluster and member IDs. The copy of any other member gets no entries, and `--force-new-cluster` changes the IDs.
-- **Not fixed.** A marker for each path or peer URL would verify an old directory that returns to a former one, which can lose writes. A lock on the marker protects only a running original.
+- **Fix** (`Storage.RewriteMarker`). A member at its listed peer URL stores its marker again every second, so a copy that ends while the original runs leaves no trace. It costs one write to tmpfs per second.
+  `faults.TestRunningSingleVoterRewritesTheMarkerOfItsCopy` fails without it.
+- **Rejected.** A lock on the marker: a member that moves on its machine would run without one, and the former directory would stay verified.
+- **Open.** The original is stale if it stops before the copy's last write. It then has the files of a single voter's former directory after a move without `member update`, whose successor has acknowledged writes.
+  Serving from that one loses them, so every rule that lets the original start also loses writes there. A marker for each path or peer URL is such a rule.
 - **Test.** `faults.TestCopyOfSingleVoterOnItsMachineLeavesItsMarker`, an expected failure.

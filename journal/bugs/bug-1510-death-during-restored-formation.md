@@ -1,4 +1,4 @@
-# Bug 1510: restored members wait for one that died during their formation (open)
+# Bug 1510: restored members wait for one that died during their formation (fixed)
 
 **Found by** a model, and first recorded in [After a lost quorum](../lost-quorum.md#a-restored-majority).
 
@@ -6,6 +6,13 @@
 
 **Cause.** A process never drops an initial member from its tentative ID. That rule keeps two majorities from forming two clusters.
 
-**Fix.** None was tried.
+**Fix** (`formation.formWithAbsentMember`). The others keep the absent member in the ID, and form that cluster once a majority has reported no other ID. Any other cluster would need a report from one of that majority.
+A member without an ID adopts one that includes it. The absent member returns as an initial one, also if it had formed the cluster before it died.
 
-**Test.** `formation.TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation`, an expected failure.
+**Rejected.** Dropping the member after a timeout. If it had formed the first cluster, it would return with another cluster ID, and perhaps a later epoch.
+
+**Cost.** One byte in the description.
+
+**Limit.** Members that run 0.5.0, have restarted, or had already proposed a cluster without the dead one do not count. If the rest is no majority, they still wait for its return or their restart.
+
+**Tests.** `formation.TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation`. `TestMajoritiesOfRestoredMembersFormOneCluster` checks the agreement with lost and delayed responses.

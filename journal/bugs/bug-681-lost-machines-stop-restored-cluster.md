@@ -21,3 +21,6 @@ The [record in the marker directory](bug-112-wiped-founders.md) shows which clus
 **Failed attempt.** Restored members kept running beside the cluster that they had replaced. That was undone, because it caused [bug 735](bug-735-restored-cluster-splits.md).
 
 **Third fix.** The [replaced cluster stops](../restore-succession.md) instead (`TestReturningQuorumStopsBeforeItServes`), and the record of an empty survivor outlasts a reboot (`TestRebootedEmptyRemainingMemberDoesNotJoinFormerCluster`).
+
+**What remains** is an old majority that reaches no restored member. It has the files and messages of a majority whose other members are down, which must serve.
+[Stopping the restored side](../restore-succession.md#the-first-meeting-decides) needs a message between the two as well. With no common peer URL, the restored members could query the old ones, but would learn what a drill learns of production.

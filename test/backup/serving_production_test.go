@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -103,10 +102,9 @@ func TestAllMistakenlyRestoredMembersExitOnFirstServingReport(t *testing.T) {
 	requireServing(t, cluster, production...)
 }
 
-// The first member waits for the paused one to adopt its report, while production ends and the second is restored again.
+// Bug 1710: the first member waits for the paused one to adopt its report, while production ends and the second is restored again.
 func TestRepeatedRestoreAdoptsNoEarlierServingReport(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1710, "adopted a report from before its restore")
 	options := harness.Options{MemberCount: 3}
 	cluster, restored := harness.StartCluster(t, options), harness.NewCluster(t, options)
 	path, stopped := saveSnapshot(t, cluster), cluster.ListOthers(cluster.WaitForLeader())[0]

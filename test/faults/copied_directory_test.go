@@ -306,3 +306,26 @@ func TestCopyThatReachesItselfAtTheListedURLGetsNoSession(t *testing.T) {
 		requireKey(t, cluster, "kept", original)
 	})
 }
+
+// Bug 1440.
+func TestRunningSingleVoterRewritesTheMarkerOfItsCopy(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	original := cluster.Members[0]
+	putKey(t, cluster, "kept", original)
+	harness.RequireNoError(t, original.Pause())
+	copied := copyMember(t, cluster, original)
+	copied.Arguments = original.Arguments
+	cluster.StartMembers(copied)
+	harness.RequireNoError(t, original.Resume())
+	requireKey(t, cluster, "kept", original)
+	time.Sleep(time.Second)
+	for range 10 {
+		putKey(t, cluster, "other", copied)
+	}
+	copied.Kill()
+	time.Sleep(4 * time.Second)
+	original.Kill()
+	cluster.StartMembers(original)
+	requireKey(t, cluster, "kept", original)
+}

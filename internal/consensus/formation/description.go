@@ -17,7 +17,8 @@ const descriptionVersion = 2
 //	version byte | max cluster version byte | commit index uint64 | length-prefixed identity | length-prefixed first configuration |
 //	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64 |
 //	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64 |
-//	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name | connected peers
+//	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name | connected peers |
+//	may-have-reported-other-ID byte | report recipients
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -32,14 +33,15 @@ func AppendDescription(destination []byte, identity Identity) []byte {
 	destination = appendUint64s(appendSuccession(destination, identity.Succession), uint64(identity.SuccessionAge), uint64(identity.ServingDuration))
 	destination = appendUint64s(append(destination, byte(identity.InitialCopyLimit)), identity.WriteEnd.Index, identity.WriteEnd.Term)
 	destination = appendUint64s(appendMembers(destination, identity.SourceVoters), identity.ServingPredecessor.ClusterID)
-	return appendMembers(wire.AppendString(destination, identity.ServingPredecessor.MemberName), identity.ConnectedPeers)
+	destination = appendMembers(wire.AppendString(destination, identity.ServingPredecessor.MemberName), identity.ConnectedPeers)
+	return appendMembers(wire.AppendBool(destination, identity.MayHaveReportedOtherID), identity.ReportRecipients)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
 func DecodeDescription(data []byte) (Identity, error) {
 	if len(data) == 0 || data[0] != descriptionVersion {
 		identity, err := DecodeIdentity(data)
-		identity.FirstConfiguration = identity.Position.Configuration
+		identity.FirstConfiguration, identity.MayHaveReportedOtherID = identity.Position.Configuration, true
 		return identity, err
 	}
 	reader := wire.NewReader(data[1:])
@@ -64,6 +66,10 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	if reader.Remaining() > 0 {
 		identity.ConnectedPeers = readMembers(reader)
+	}
+	identity.MayHaveReportedOtherID = true
+	if reader.Remaining() > 0 {
+		identity.MayHaveReportedOtherID, identity.ReportRecipients = reader.Bool(), readMembers(reader)
 	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)

@@ -15,6 +15,7 @@
 //   - A process never drops an initial member from its tentative ID. Of two IDs that
 //     a common initial member has reported, one therefore covers the other's initial members,
 //     and the larger set cannot agree once the smaller one has formed.
+//   - An ID with an absent member is formed once a majority has reported no other. Every other cluster needs one of that majority.
 package formation
 
 import (
@@ -26,6 +27,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"steadykv.example/steadykv/internal/base/shell"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -184,31 +186,71 @@ func formCluster(own Identity, responses []Identity, minInitialMemberCount int) 
 		if index := slices.IndexFunc(all, func(identity Identity) bool { return identity.ID == member.ID }); index >= 0 {
 			nonces[i] = all[index].Nonce
 			initialMemberCount++
-		} else if len(own.InitialMemberNonces) > 0 && own.InitialMemberNonces[i] != 0 {
-			return own, nil
 		}
 	}
 	if initialMemberCount < minInitialMemberCount {
 		return own, nil
 	}
-	hashed, clusterVersion := appendUint64s(nil, nonces...), own.MaxVersion
+	for _, proposer := range all {
+		// A restarted member adopts no ID, so that restarts end any wait for an absent member.
+		mayAdopt := proposer.ID == own.ID || own.ClusterID == 0 && !own.MayHaveReportedOtherID && slices.Contains(proposer.InitialMemberNonces, own.Nonce)
+		if mayAdopt && hasAbsentMember(proposer.InitialMemberNonces, nonces) {
+			own.InitialMemberNonces, own.ClusterID = proposer.InitialMemberNonces, proposer.ClusterID
+			return formWithAbsentMember(own, responses), nil
+		}
+	}
+	clusterVersion := own.MaxVersion
 	for _, response := range responses {
 		clusterVersion = min(clusterVersion, response.MaxVersion)
 	}
 	if err := checkCopyLimit(own, responses, clusterVersion); err != nil {
 		return own, err
 	}
-	// Initial members that agree on the ID then agree on the version.
-	hashed = append(hashed, byte(clusterVersion))
-	own.InitialMemberNonces, own.ClusterID = nonces, xxhash.Sum64(hashed)|1
-	own.IsFormed = !slices.ContainsFunc(responses, func(response Identity) bool { return response.ClusterID != own.ClusterID })
-	if own.IsFormed {
-		configuration := raft.NewConfiguration(members)
-		for i, nonce := range nonces {
-			configuration.Members[i].Generation = nonce
-		}
-		configuration.Version, configuration.CopyLimit = clusterVersion, own.InitialCopyLimit
-		own.Position.Configuration = configuration
+	clusterID := computeClusterID(nonces, clusterVersion)
+	own.MayHaveReportedOtherID = own.MayHaveReportedOtherID || own.ClusterID != 0 && own.ClusterID != clusterID
+	own.InitialMemberNonces, own.ClusterID = nonces, clusterID
+	if slices.ContainsFunc(responses, func(response Identity) bool { return response.ClusterID != own.ClusterID }) {
+		return own, nil
 	}
-	return own, nil
+	return completeFormation(own, clusterVersion), nil
+}
+
+// computeClusterID includes clusterVersion, so initial members that agree on the ID agree on the version.
+func computeClusterID(nonces []uint64, clusterVersion version.Cluster) uint64 {
+	return xxhash.Sum64(append(appendUint64s(nil, nonces...), byte(clusterVersion))) | 1
+}
+
+// hasAbsentMember reports whether proposedNonces, which may be nil, has a member whose element of presentNonces is 0.
+func hasAbsentMember(proposedNonces, presentNonces []uint64) bool {
+	return len(proposedNonces) == len(presentNonces) && !slices.EqualFunc(proposedNonces, presentNonces, func(proposed, present uint64) bool { return proposed == 0 || present != 0 })
+}
+
+// formWithAbsentMember forms the tentative cluster of own if it is the only one that a majority has reported.
+func formWithAbsentMember(own Identity, responses []Identity) Identity {
+	agreeingIDs := map[uint64]bool{}
+	for _, member := range append([]Identity{own}, responses...) {
+		if member.ClusterID == own.ClusterID && !member.MayHaveReportedOtherID {
+			agreeingIDs[member.ID] = true
+		}
+	}
+	if len(agreeingIDs) <= len(own.InitialMemberNonces)/2 {
+		return own
+	}
+	// Only the ID shows which version the absent member allows.
+	for clusterVersion := version.MinCluster; clusterVersion <= own.MaxVersion; clusterVersion++ {
+		if computeClusterID(own.InitialMemberNonces, clusterVersion) == own.ClusterID {
+			return completeFormation(own, clusterVersion)
+		}
+	}
+	return own
+}
+
+func completeFormation(own Identity, clusterVersion version.Cluster) Identity {
+	configuration := raft.NewConfiguration(own.Position.Configuration.Members)
+	for i, nonce := range own.InitialMemberNonces {
+		configuration.Members[i].Generation = nonce
+	}
+	configuration.Version, configuration.CopyLimit = clusterVersion, own.InitialCopyLimit
+	own.IsFormed, own.Position.Configuration = true, configuration
+	return own
 }

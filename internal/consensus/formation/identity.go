@@ -59,6 +59,10 @@ type Identity struct {
 	ServingPredecessor ServingPredecessor
 	// ConnectedPeers has the members with which this one has a working session. It is nil in a host record, and up to release 0.5.0.
 	ConnectedPeers []ReplacedMember
+	// MayHaveReportedOtherID is false while the directory has reported no tentative ClusterID but the present one. It is true up to release 0.5.0.
+	MayHaveReportedOtherID bool
+	// ReportRecipients has the initial members that ran when ServingPredecessor was found, with their nonces as generations.
+	ReportRecipients []ReplacedMember
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -6,7 +6,6 @@ import (
 
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/testing/knownbug"
-	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The second restore is from another file, and runs on a machine without a host record, whose clock is an hour behind.
@@ -35,25 +34,5 @@ func TestForceProceedsOnOneOfTwoMembersWithDivergedLogs(t *testing.T) {
 	recovering, later := createLog(2, 10, 1), createLog(3, 9, 0)
 	if firstErr, secondErr := checkOther(recovering, later), checkOther(later, recovering); firstErr != nil && secondErr != nil {
 		t.Errorf("each member waits for the other:\n%v\n%v", firstErr, secondErr)
-	}
-}
-
-func TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation(t *testing.T) {
-	knownbug.ExpectFailure(t, 1510, "has formed no cluster")
-	const minInitialMemberCount, roundCount = 2, 100
-	peers := listPeers(3)
-	first, second, dying := createIdentity(t, peers, 0, 1, 7), createIdentity(t, peers, 1, 3, 7), createIdentity(t, peers, 2, 5, 7)
-	advance := func(own Identity, responses ...Identity) Identity {
-		if own.IsFormed {
-			return own
-		}
-		return require.Value(AdvanceWithMinCount(own, responses, false, minInitialMemberCount))
-	}
-	first, second = advance(first, second, dying), advance(second, first, dying)
-	for range roundCount {
-		first, second = advance(first, second), advance(second, first)
-	}
-	if !first.IsFormed || !second.IsFormed {
-		t.Errorf("the remaining majority has formed no cluster in %d rounds", roundCount)
 	}
 }

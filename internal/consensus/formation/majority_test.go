@@ -3,6 +3,9 @@ package formation
 import (
 	"math/rand/v2"
 	"testing"
+
+	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // Each member gets delayed answers from a random subset of its peers, and allows a majority at random times.
@@ -55,5 +58,32 @@ func TestMajoritiesOfRestoredMembersFormOneCluster(t *testing.T) {
 	}
 	if partialCount < 100 {
 		t.Errorf("only %d clusters formed without all members, expected at least 100", partialCount)
+	}
+}
+
+// Bug 1510.
+func TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation(t *testing.T) {
+	const minInitialMemberCount, roundCount = 2, 3
+	advance := func(own Identity, responses ...Identity) Identity {
+		if own.IsFormed {
+			return own
+		}
+		return require.Value(AdvanceWithMinCount(own, responses, false, minInitialMemberCount))
+	}
+	for _, isSeenByBoth := range []bool{true, false} {
+		peers := listPeers(3)
+		first, second, dying := createIdentity(t, peers, 0, 1, 7), createIdentity(t, peers, 1, 3, 7), createIdentity(t, peers, 2, 5, 7)
+		dying.MaxVersion = version.MinCluster
+		if first = advance(first, second, dying); isSeenByBoth {
+			second = advance(second, first, dying)
+		}
+		for range roundCount {
+			first, second = advance(first, second), advance(second, first)
+		}
+		for _, member := range []Identity{first, second, advance(dying, first, second)} {
+			if !member.IsFormed || member.ClusterID != first.ClusterID || !member.IsInitialMember() || member.Position.Configuration.GetVersion() != version.MinCluster {
+				t.Errorf("isSeenByBoth=%t: the member is %+v, expected an initial member of cluster %x in version %d", isSeenByBoth, member, first.ClusterID, version.MinCluster)
+			}
+		}
 	}
 }

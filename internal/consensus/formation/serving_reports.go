@@ -60,12 +60,28 @@ type ServingPredecessor struct {
 	MemberName string
 }
 
-// FindServingPredecessor returns the final report for which another initial member of the restore of i is about to exit, if responses has one.
-func (i Identity) FindServingPredecessor(responses []Identity) (_ ServingPredecessor, isFound bool) {
+// AddServingPredecessor returns i with a final report for the initial members among responses, which with i are a majority.
+// Those that start later are too few to form the cluster, and may belong to a repeated restore.
+func (i Identity) AddServingPredecessor(serving ServingPredecessor, responses []Identity) Identity {
+	i.ServingPredecessor, i.ReportRecipients = serving, nil
 	for _, response := range responses {
-		if response.ServingPredecessor.ClusterID != 0 && response.StateDigest == i.StateDigest && i.Position.Configuration.FindMember(response.ID) != nil {
-			return response.ServingPredecessor, true
+		i.ReportRecipients = append(i.ReportRecipients, ReplacedMember{response.ID, response.Nonce})
+	}
+	return i
+}
+
+// IsRecipientOf reports whether the final report of sender is for the process of i.
+func (i Identity) IsRecipientOf(sender Identity) bool {
+	return slices.Contains(sender.ReportRecipients, ReplacedMember{i.ID, i.Nonce})
+}
+
+// AdoptServingPredecessor returns i with the final report for which another initial member of its restore is about to exit, if responses has one for i.
+func (i Identity) AdoptServingPredecessor(responses []Identity) (_ Identity, isFound bool) {
+	for _, response := range responses {
+		if i.IsRecipientOf(response) && response.StateDigest == i.StateDigest && i.Position.Configuration.FindMember(response.ID) != nil {
+			i.ServingPredecessor, i.ReportRecipients = response.ServingPredecessor, response.ReportRecipients
+			return i, true
 		}
 	}
-	return ServingPredecessor{}, false
+	return i, false
 }

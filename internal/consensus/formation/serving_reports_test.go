@@ -53,10 +53,17 @@ func TestFinalReportAppliesOnlyToInitialMembersOfSameRestore(t *testing.T) {
 		"no initial member": {sender: createIdentity(t, listPeers(4), 3, 2, stateDigest), sent: report},
 	} {
 		sender := test.sender
-		sender.StopsIfReplaced, sender.FirstConfiguration, sender.ServingPredecessor = true, sender.Position.Configuration, test.sent
+		sender.StopsIfReplaced, sender.FirstConfiguration = true, sender.Position.Configuration
+		if test.sent == report {
+			sender = sender.AddServingPredecessor(report, []Identity{own})
+		}
 		response, err := DecodeDescription(AppendDescription(nil, sender))
-		actual, isFound := own.FindServingPredecessor([]Identity{response})
-		if err != nil || actual != test.expected || isFound != (test.expected == report) {
+		// Bug 1710.
+		if _, isFound := createIdentity(t, listPeers(3), 0, own.Nonce+2, stateDigest).AdoptServingPredecessor([]Identity{response}); isFound {
+			t.Errorf("%s: a directory that was restored again adopts the report", name)
+		}
+		reporting, isFound := own.AdoptServingPredecessor([]Identity{response})
+		if actual := reporting.ServingPredecessor; err != nil || actual != test.expected || isFound != (test.expected == report) {
 			t.Errorf("%s: report=%+v, isFound=%t, err=%v; expected %+v", name, actual, isFound, err, test.expected)
 		}
 	}

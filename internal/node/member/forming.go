@@ -85,6 +85,7 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 		return nil, err
 	}
 	identity.MaxVersion, identity.InitialCopyLimit = m.config.getMaxVersion(), m.config.InitialCopyLimit
+	identity.MayHaveReportedOtherID = recorded.Nonce != 0
 	// A restored directory is for a new cluster, whichever way its member joined the old one.
 	joinsOnly := m.config.JoinsExistingCluster && identity.StateDigest == 0
 	if joinsOnly && len(peers) == 1 {
@@ -185,11 +186,11 @@ func (f *forming) pollPeers() (current round, err error) {
 	isRestored := f.identity.StateDigest != 0
 	if !f.joinsOnly {
 		if isRestored {
-			if serving, isFound := f.identity.FindServingPredecessor(current.responses); isFound && !hasFormedResponse {
-				return current, f.gate.stopForServingPredecessor(f.identity, serving)
+			if reporting, isFound := f.identity.AdoptServingPredecessor(current.responses); isFound && !hasFormedResponse {
+				return current, f.gate.stopForServingPredecessor(reporting)
 			}
 			f.allowMajority(&current)
-			waitReason, conflict := f.gate.checkPredecessors(f.identity, !hasFormedResponse && len(current.responses)+1 >= current.minInitialMemberCount)
+			waitReason, conflict := f.gate.checkPredecessors(f.identity, current.responses, !hasFormedResponse && len(current.responses)+1 >= current.minInitialMemberCount)
 			if conflict != nil {
 				return current, conflict
 			}

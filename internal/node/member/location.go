@@ -89,10 +89,12 @@ func (g *locationGuard) listReportingIDs() []uint64 {
 }
 
 // monitorLocation queries the listed peer URLs while this process is not known to be at one. It fails once the member runs there too.
+// While it is at one, it undoes a copy's writes to the marker.
 func (g *locationGuard) monitorLocation(ctx context.Context) error {
 	for isLogged := false; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 		g.updateLocation(*g.node.member.describeSelf())
 		if g.confirmLocation() {
+			g.node.storage.RewriteMarker()
 			continue
 		}
 		listedURLs, hasStartedSessions := g.getLocation()

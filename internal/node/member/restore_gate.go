@@ -81,7 +81,7 @@ func (g *restoreGate) takeDialers() (dialers []formation.Identity) {
 
 // checkPredecessors returns a reason to wait, or a conflict, with which the member exits. It decides only once enough
 // initial members run, so that the members of a cluster can be restored one after the other.
-func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitialMembers bool) (waitReason, conflict error) {
+func (g *restoreGate) checkPredecessors(own formation.Identity, initialMembers []formation.Identity, hasEnoughInitialMembers bool) (waitReason, conflict error) {
 	m, dialers := g.member, g.takeDialers()
 	g.isOpen = g.isOpen && hasEnoughInitialMembers
 	if g.isOpen || !hasEnoughInitialMembers {
@@ -116,7 +116,7 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 			return fmt.Errorf("member %q of the earlier cluster serves, or has not yet noticed the loss of its leader", sender.Name), nil
 		}
 		// Otherwise the next outage of that cluster would let this member replace it.
-		return nil, g.stopForServingPredecessor(own, formation.ServingPredecessor{ClusterID: sender.ClusterID, MemberName: sender.Name})
+		return nil, g.stopForServingPredecessor(own.AddServingPredecessor(formation.ServingPredecessor{ClusterID: sender.ClusterID, MemberName: sender.Name}, initialMembers))
 	}
 	if majority != nil {
 		return fmt.Errorf("this restore replaces a cluster of which a majority still runs; stop %s", formatPeers(majority)), nil
@@ -126,13 +126,12 @@ func (g *restoreGate) checkPredecessors(own formation.Identity, hasEnoughInitial
 	return waitReason, conflict
 }
 
-// stopForServingPredecessor returns the conflict once every running initial member has adopted serving, or after reportPropagationTimeout.
+// stopForServingPredecessor returns the conflict once every running recipient has adopted own.ServingPredecessor, or after reportPropagationTimeout.
 // After an immediate exit they would lack enough initial members to query the earlier cluster, and could later form during its outage.
-func (g *restoreGate) stopForServingPredecessor(own formation.Identity, serving formation.ServingPredecessor) error {
-	m, reason := g.member, describeServingPredecessor(serving)
+func (g *restoreGate) stopForServingPredecessor(own formation.Identity) error {
+	m, reason := g.member, describeServingPredecessor(own.ServingPredecessor)
 	// The conflict must outlast a crash during the wait. recordConflict repeats the write, and logs its error.
 	_ = g.store.MarkConflict(reason)
-	own.ServingPredecessor = serving
 	m.identity.Store(&own)
 	ctx, cancel := context.WithTimeout(m.ctx, reportPropagationTimeout)
 	defer cancel()
@@ -140,7 +139,7 @@ func (g *restoreGate) stopForServingPredecessor(own formation.Identity, serving 
 		if result.err != nil {
 			return errors.Is(result.err, transport.RejectionUnavailable) || errors.Is(result.err, transport.ErrNoResponse)
 		}
-		return !result.response.IsFormed && result.response.ServingPredecessor.ClusterID == 0
+		return result.response.IsRecipientOf(own) && !result.response.IsFormed && result.response.ServingPredecessor.ClusterID == 0
 	}
 	for slices.ContainsFunc(m.querier.queryEach(ctx, m.config.listOthers(own.ListPeers()), nil), lacksReport) {
 		if wait.Sleep(ctx, discoveryInterval) != nil {
