@@ -31,7 +31,7 @@ With 2 million values of 4 KB, it took 112 s for a file of 2.0 GB, including the
 
 A member that starts later is no founder, so it is stale until it has caught up. The majority waits 3 s, so that members which start together are all founders.
 `model/` has no formation, and no rule of elections changed. Its first state did: the cases with `lateVoters` begin with those members stale, and with no generation named for them.
-If a founder dies in the few rounds of the agreement, the others wait for it until they are restarted.
+If a founder dies in the few rounds of the agreement, the others [form the cluster with it](bugs/bug-1510-death-during-restored-formation.md).
 
 A founder that returns to its restored directory could form a second cluster with the absent members, and lose the first one's writes. Its host record has the first cluster's origin, so it then waits for that cluster's members.
 A cluster that begins empty still needs all: it has no origin by which to recognize that case.
