@@ -1,4 +1,4 @@
-# Bug 1510: restored members wait for one that died during their formation (fixed)
+# Bug 1510: restored members wait for one that died during their formation (partly fixed)
 
 **Found by** a model, and first recorded in [After a lost quorum](../lost-quorum.md#a-restored-majority).
 
@@ -13,6 +13,6 @@ A member without an ID adopts one that includes it. The absent member returns as
 
 **Cost.** One byte in the description.
 
-**Limit.** Members that run 0.5.0, have restarted, or had already proposed a cluster without the dead one do not count. If the rest is no majority, they still wait for its return or their restart.
+**Open.** Members that run 0.5.0, have restarted, or had already proposed a cluster without the dead one do not count. If the rest is no majority, they still wait for its return or their restart. `formation.TestRestoredMajorityFormsAfterALateMemberDiesDuringFormation` is the expected failure. Ballots, as in Paxos, are left to try.
 
 **Tests.** `formation.TestRestoredMajorityFormsAfterAnInitialMemberDiesDuringFormation`. `TestMajoritiesOfRestoredMembersFormOneCluster` checks the agreement with lost and delayed responses.

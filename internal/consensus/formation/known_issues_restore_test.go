@@ -6,6 +6,7 @@ import (
 
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The second restore is from another file, and runs on a machine without a host record, whose clock is an hour behind.
@@ -35,4 +36,21 @@ func TestForceProceedsOnOneOfTwoMembersWithDivergedLogs(t *testing.T) {
 	if firstErr, secondErr := checkOther(recovering, later), checkOther(later, recovering); firstErr != nil && secondErr != nil {
 		t.Errorf("each member waits for the other:\n%v\n%v", firstErr, secondErr)
 	}
+}
+
+// The third member starts and dies in the round in which the others agree without it.
+func TestRestoredMajorityFormsAfterALateMemberDiesDuringFormation(t *testing.T) {
+	knownbug.ExpectFailure(t, 1510, "has formed no cluster")
+	peers := listPeers(3)
+	first, second, dying := createIdentity(t, peers, 0, 1, 7), createIdentity(t, peers, 1, 3, 7), createIdentity(t, peers, 2, 5, 7)
+	advance := func(own Identity, responses ...Identity) Identity {
+		return require.Value(AdvanceWithMinCount(own, responses, false, 2))
+	}
+	first = advance(advance(first, second), second, dying)
+	for range 10 {
+		if first, second = advance(first, second), advance(second, first); first.IsFormed || second.IsFormed {
+			return
+		}
+	}
+	t.Error("the remaining majority has formed no cluster")
 }
