@@ -281,9 +281,6 @@ func (w *watchSession) HandleRequest(data []byte) error {
 	case request.GetCancelRequest() != nil:
 		w.stream.Cancel(request.GetCancelRequest().WatchId)
 	case request.GetProgressRequest() != nil:
-		if c, isMemberCall := w.call.(*call); isMemberCall && w.stream.HasEventAtCurrentRevision() {
-			c.commitEmptyRevision()
-		}
 		w.stream.RequestProgress()
 	}
 	if w.payForRequest(request) != nil {

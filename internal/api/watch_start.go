@@ -93,7 +93,6 @@ func (w *watchSession) handleCreation(request *pb.WatchCreateRequest) error {
 			return err
 		}
 	}
-	w.selectCreationRevision(c, request)
 	for !w.createWatch(request, c.mayWaitForWatchMemory(request)) {
 		c.waitForWatchMemory(w.stream, request)
 	}

@@ -241,10 +241,6 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 	case kindOpenSession:
 		result.SessionIndex = current.entry.Index
 		m.openSession(reader, current.entry.Index)
-	case kindEmptyRevision:
-		if revision := m.store.Revision(); m.store.RevisionGaps().GetLatestEnd() != revision {
-			m.store.SkipRevisions(revision + 1)
-		}
 	case kindRetirement:
 	case kindHashCheck:
 		record := HashRecord{Index: current.entry.Index, Hash: m.computeHash()}

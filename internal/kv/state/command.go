@@ -42,11 +42,7 @@ const (
 	kindLimit                           // limit.AppendChange
 	kindDiskShortage                    // appendDiskShortage
 	kindLeaseCheckpoint                 // as kindLeaseExpiry | lease.AppendCheckpoints
-	kindEmptyRevision                   // nothing
 )
-
-// NewEmptyRevisionCommand adds a revision without a change, unless the latest one has none.
-func NewEmptyRevisionCommand() Command { return Command{kindEmptyRevision} }
 
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.
 func NewTxnCommand(request *pb.TxnRequest) Command { return AppendTxnCommand(nil, request) }

@@ -47,8 +47,6 @@ type Stream struct {
 	// watchers keeps a compacted watcher until the client cancels it, as etcd does.
 	watchers watcherSet
 	nextID   int64
-	// creationRevision, unless 0, is the "created" revision of the next watch without a start revision.
-	creationRevision int64
 	// user is the argument of SetUser.
 	user string
 	// activeCount counts the watchers that have not ended, lagging ones included.
@@ -150,9 +148,6 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 		return true
 	}
 	id, revision := request.WatchId, h.config.Source.Revision()
-	if request.StartRevision == 0 {
-		revision = cmp.Or(s.creationRevision, revision)
-	}
 	if id == 0 {
 		for s.watchers.find(h, s.nextID) != nil {
 			s.nextID++
