@@ -56,6 +56,8 @@ type timer struct {
 	lease Lease
 	// renewTime is the time of the last renewal, plus elapsedSeconds.
 	renewTime time.Duration
+	// lastRenewalTime is that of the last renewal itself. Neither a checkpoint nor a restart moves it.
+	lastRenewalTime time.Duration
 	// elapsedSeconds is the applied checkpoint, and pendingSeconds the one that an expiring timer waits for, or pendingExpiry.
 	elapsedSeconds, pendingSeconds int64
 	// carrier is nil before the first renewal. unhealthyTimeAtRenewal is its total at renewTime.
@@ -315,7 +317,7 @@ func (k *ExpiryTracker) getStatus(found *timer) Status {
 }
 
 func (t *timer) markRenewed(now time.Duration) {
-	t.renewTime, t.unhealthyTimeAtRenewal = now, t.carrier.getUnhealthyTime(now)
+	t.renewTime, t.lastRenewalTime, t.unhealthyTimeAtRenewal = now, now, t.carrier.getUnhealthyTime(now)
 }
 
 func (k *ExpiryTracker) start(now time.Duration, started *timer) {

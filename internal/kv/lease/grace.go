@@ -48,7 +48,7 @@ func (c *carrier) getUnhealthyTime(now time.Duration) time.Duration {
 func (k *ExpiryTracker) getDeadlineAt(now time.Duration, live *timer, seconds int64) time.Duration {
 	deadline := k.getDeadlineWithoutGrace(live, seconds)
 	if c := live.carrier; c != nil {
-		deadline += min(c.getUnhealthyTime(now)-max(live.unhealthyTimeAtRenewal, c.unhealthyTimeAtRestart), live.getMaxGrace())
+		deadline += min(c.getUnhealthyTime(now)-max(live.unhealthyTimeAtRenewal, c.unhealthyTimeAtRestart), k.getMaxGrace(live))
 	}
 	return deadline
 }
@@ -67,7 +67,7 @@ func (k *ExpiryTracker) getPeriodEnd(live *timer, seconds int64) time.Duration {
 	}
 	deadline := k.getDeadlineAt(c.changeTime, live, seconds)
 	if c.isUnhealthy && deadline > c.changeTime {
-		return k.getDeadlineWithoutGrace(live, seconds) + live.getMaxGrace()
+		return k.getDeadlineWithoutGrace(live, seconds) + k.getMaxGrace(live)
 	}
 	return deadline
 }
@@ -76,8 +76,15 @@ func (k *ExpiryTracker) getDeadlineWithoutGrace(live *timer, seconds int64) time
 	return max(live.renewTime, k.restartTime) + time.Duration(seconds)*time.Second
 }
 
-func (t *timer) getMaxGrace() time.Duration {
-	return min(time.Duration(t.lease.TTL)*time.Second, maxGrace)
+// getMaxGrace returns one TTL. With checkpoints it deducts the time that restarts have added since the
+// last renewal. A grace that began again in each term could precede, and so prevent, every checkpoint.
+func (k *ExpiryTracker) getMaxGrace(live *timer) time.Duration {
+	grace := min(time.Duration(live.lease.TTL)*time.Second, maxGrace)
+	if !k.usesCheckpoints {
+		return grace
+	}
+	addedTime := max(live.renewTime, k.restartTime) - live.lastRenewalTime - time.Duration(live.elapsedSeconds)*time.Second
+	return grace - min(max(addedTime, 0), grace)
 }
 
 func (k *ExpiryTracker) findOrAddCarrier(id uint64) *carrier {
