@@ -7,4 +7,6 @@ Both come from the project's own documents, and etcd has both. [Resuming idle wa
   That file is synced, so it outlasts a power loss: `clients.TestIdleWatchesResumeAfterAPowerLossOfAllMembers` and `vfs.TestReplaceFileInStepsIsDurable`.
   A compaction whose records no member has received or saved still gives etcd's answer.
 - **Repeated event.** clientv3 up to 3.5.7 resumes at the revision of requested progress, not after it. That request equals the one of a new watch from that revision, which must get the event. Progress cannot be withheld at an event's revision, because kube-apiserver's consistent lists wait for it. Nor can it name the next revision, whose events the program would then take for delivered.
+  That leaves progress at a revision without a change, which the commit "Prototype empty revisions for clientv3's resumption" adds whenever a watch has an event at the current one.
+  kube-apiserver requests progress for its consistent lists, so reads then raise the revision, and etcd's validator rejected the history of its Kubernetes traffic as not linearizable (one run). No header tells 3.5.7 from 3.5.8, so all of 3.5 would pay. It was removed.
   `clients.TestClient357RepeatsNoEventAfterRequestedProgress` is expected to fail. The proxy hides a member's kill: `clients.TestClient357ThroughTheProxyRepeatsNoEventAfterAKillOfItsMember`.

@@ -9,6 +9,12 @@
   a watch through etcd's `grpc-proxy` 3.7.4 missed its first put in 2 of 2 runs, and in 0 of 2 without the attempt.
 - **Why no response can fix it.** The kill can follow the "created" response directly, so that response must set the resume revision. clientv3 takes it from the header's revision
   or from the last event. A program with `WithCreatedNotify` receives both, and that option is not sent. So the response needs a revision that is too high, or an event from before the creation.
-  An empty revision for each such watch would avoid both, but turn watches into writes, and give later writes other revisions than on etcd.
+  Only a "created" revision that has no matching change avoids both. If the latest one has such a change and no write follows, the member must add a revision without a change.
+- **Third attempt: an empty revision.** The commit "Prototype empty revisions for clientv3's resumption" commits one before it creates such a watch, at most one after each write. Both tests below then passed,
+  and so did Kubernetes' storage suite, whose watches name a start revision. But a put, a watch and a put then give revisions 2 and 4, without any fault, and every other watch of those keys sees 3 missing.
+  With one more client that opened such a watch each second, etcd's own validator rejected the history as not linearizable, for both its etcd and its Kubernetes traffic (one run each, without the part for bug 130).
+  It accepted both when only the empty revision was left out. So each program that counts revisions to find a gap would get a false alarm in plain use, to save another one real event after a kill. It was removed.
+  No load was measured, because no speed would change that result.
+- **A related effect.** If that revision is compacted meanwhile, the watch ends as compacted although it has missed nothing. An idle record cannot cover a revision with a matching change.
 - **Test.** `faults.TestIdleWatchGetsNoEarlierWriteAfterAKill` and `TestIdleWatchGetsNoEarlierWriteAfterAKillOfTheProxy` are expected to fail. `faults.TestFirstResponseOfAWatchIsItsFirstEvent` fails with the attempt.
 - **Not affected.** A watch with a start revision, a member's kill behind the proxy, and a graceful stop of a member or the proxy (bug 682). [Resuming idle watches](../idle-watches.md) shows why no memory in a server can help either.
