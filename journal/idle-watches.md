@@ -30,7 +30,7 @@ The third deletes the most code, but steadykv moves streams where etcd does not,
 
 - **Move only streams that can resume.** One idle watch would keep a whole stream on a lossy or cut-off member, and a stop would end it as compacted anyway.
 - **Prove from the store that a range was idle.** That needs a persistent summary of compacted deletions, and changes the answer to every watch from a compacted revision.
-- **Commit an empty revision.** Each revision must change a key.
+- **Commit an empty revision.** Each revision must change a key. A later [prototype](bugs/bug-692-resumed-watch-gets-an-earlier-write.md) failed etcd's validator.
 
 ## Idle records
 
@@ -99,7 +99,7 @@ It gets the empty response, since the event would wake the program too and is fa
 The tester read clientv3 3.7.4 again for a way through the proxy. The "created" response of a *resumption* is always hidden, and an event in it advances the watch.
 So the proxy could end the stream after each such creation. But the request that follows is ambiguous in the same way, and a kill can precede it.
 
-To keep this exception narrow, a new watch examines up to 256 changes of R. It ignores the filters, and assumes a match in a larger revision.
+To keep this exception narrow, a new watch [examines the changes of R](bugs/bug-1314-idle-watch-after-a-large-revision.md). It ignores the filters.
 
 **The repeated event (bug 130).** clientv3 up to 3.5.7 resumes at requested progress, with the same bytes as a new watch from that revision.
 Through the proxy, the client resumes only if the proxy ends the stream.

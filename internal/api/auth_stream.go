@@ -142,6 +142,13 @@ func (s *watchAccess) recheckWatch(keys keyrange.Range) error {
 	return s.access.checkLocally(func(c *caller) error { return c.checkRead(keys.Key, keys.End) }, false)
 }
 
+// needsLogin is true for a stream that got its watches before auth was enabled, because a client gets no token until then.
+// The next stream of a client without credentials has no permitted watch, so it stays open for the rejections.
+func (s *watchAccess) needsLogin() bool {
+	return s.hasPermittedWatch && s.access.identity.Load() == nil && actsForClientV3(s.access.ctx) &&
+		s.access.checkLocally(func(*caller) error { return nil }, false) != nil
+}
+
 // hasAuthChanged reports whether the stream's user may have lost access since the previous call.
 func (s *watchAccess) hasAuthChanged() bool {
 	previous, current := s.seen, s.access.authorizer.loadState()

@@ -21,7 +21,6 @@ import (
 	"steadykv.example/steadykv/internal/api/gateway"
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/apierror"
-	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/kv/auth"
 	"steadykv.example/steadykv/internal/kv/requestid"
@@ -185,7 +184,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 		ctx = metadata.AppendToOutgoingContext(ctx, requestid.ClientAddressKey, c.getClient(&getCallMemory(c.ctx).callAdmission).Peer.String())
 	}
 	if serving.IsClientV3(c.ctx) {
-		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, version.EtcdCluster)
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, serving.GetClientVersion(c.ctx))
 	}
 	if c.isWatch() {
 		ctx = markForwardedWatch(context.WithoutCancel(ctx))

@@ -48,6 +48,8 @@ type watchAuthorizer interface {
 	recheckWatch(keys keyrange.Range) error
 	// hasAuthChanged reports whether permissions may differ from its last call.
 	hasAuthChanged() bool
+	// needsLogin reports whether the stream is clientv3's, and has no valid credentials although auth is enabled.
+	needsLogin() bool
 	// getUserName returns the user of the last checkWatch, or "" without auth.
 	getUserName() string
 }
@@ -108,6 +110,9 @@ func (s *watchService) newSession(hub *watch.Hub, call sessionCall, authorizer w
 	if serving.IsClientV3(call.Context()) {
 		w.stream.MarkClientV3()
 	}
+	if serving.ResumesAfterProgress(call.Context()) {
+		w.stream.MarkResumptionAfterProgress()
+	}
 	return w
 }
 
@@ -135,7 +140,9 @@ func (w *watchSession) sendQueued() error {
 	if serving.IsClientV3(w.call.Context()) || needsLogin {
 		// After the reconnection, clientv3 could deadlock on two rejections in a row.
 		if needsLogin && w.authorizer.hasAuthChanged() {
-			w.revokeWatches()
+			if err := w.revokeWatches(); err != nil {
+				return err
+			}
 		}
 		if c, isMemberCall := w.call.(*call); isMemberCall && c.isMovedByDrain() {
 			w.stream.FinishWithoutBacklog()
@@ -215,7 +222,7 @@ func (w *watchSession) sendResponse() (bool, error) {
 	// Skipping discarded responses shrinks the backlog too.
 	w.signalSent()
 	if err != nil {
-		return false, newUnreadableError(err)
+		return false, err
 	}
 	switch {
 	case message.Head == nil:
@@ -249,17 +256,28 @@ func (w *watchSession) takeResponse() (watch.Message, error) {
 			hasChanged = w.authorizer.hasAuthChanged()
 			return hasChanged
 		})
+		if err != nil {
+			return message, newUnreadableError(err)
+		}
 		if !hasChanged {
+			return message, nil
+		}
+		if err := w.revokeWatches(); err != nil {
 			return message, err
 		}
-		w.revokeWatches()
 	}
 }
 
-func (w *watchSession) revokeWatches() {
+// revokeWatches returns an error if the stream must end without another response. clientv3 then logs in and
+// resumes its watches, or reports their rejection. It would hide a cancellation from the program.
+func (w *watchSession) revokeWatches() error {
 	w.authMutex.Lock()
 	defer w.authMutex.Unlock()
+	if w.authorizer.needsLogin() {
+		return rpctypes.ErrGRPCInvalidAuthToken
+	}
 	w.stream.Revoke(w.authorizer.recheckWatch)
+	return nil
 }
 
 func (w *watchSession) HandleRequest(data []byte) error {

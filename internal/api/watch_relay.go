@@ -42,7 +42,9 @@ func (w *relayedWatch) newRelay(handover resume.Handover) *watchrelay.Driver {
 	// The local stream may have sent, or may still send, a cancellation.
 	isClientV3 := serving.IsClientV3(w.call.ctx)
 	handover.IsProgressSplit = isClientV3
-	w.protocol = watchrelay.New(watchrelay.Config{Send: w.sendResponse, Handover: handover, IsClientV3: isClientV3})
+	w.protocol = watchrelay.New(watchrelay.Config{
+		Send: w.sendResponse, Handover: handover, IsClientV3: isClientV3, ResumesAfterProgress: serving.ResumesAfterProgress(w.call.ctx),
+	})
 	return watchrelay.NewDriver(w.protocol)
 }
 

@@ -76,7 +76,6 @@ func TestLockOnProxyLeavesNoKeyIfItsJWTExpiresAsItBeginsToWait(t *testing.T) {
 
 func TestRevokedWatchGetsNoProgress(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1506, "got progress after the revocation")
 	cluster := startCluster(t, harness.Options{})
 	conn := connect(t, cluster, 0)
 	stream, err := pb.NewWatchClient(conn).Watch(logIn(t, conn, "agent"))

@@ -25,13 +25,22 @@ func putUntilSuccess(t *testing.T, client *clientv3.Client, key string) (revisio
 	return revision
 }
 
-// clientv3 reads nothing while it sends the cancellations, and the server reads nothing while its responses are unread.
 func TestMassCancellationHangsNoOtherWatchOfTheStream(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1273, "the remaining watch has no event")
-	const watchCount, timeout = 40_000, 10 * time.Second
 	cluster := harness.StartCluster(t, harness.Options{})
-	client, writer := cluster.NewClient(), cluster.NewClient()
+	checkMassCancellation(t, cluster, cluster.Members[0])
+}
+
+func TestMassCancellationThroughTheProxyHangsNoOtherWatchOfTheStream(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	checkMassCancellation(t, cluster, cluster.StartProxy())
+}
+
+// clientv3 reads nothing while it sends the cancellations, so endpoint must read them while its responses are unread.
+func checkMassCancellation(t *testing.T, cluster *harness.Cluster, endpoint *harness.Member) {
+	const watchCount, timeout = 40_000, harness.Timeout
+	client, writer := cluster.NewClient(endpoint), cluster.NewClient()
 	remaining := client.Watch(t.Context(), "remaining")
 	ctx, cancel := context.WithCancel(t.Context())
 	for range watchCount {
@@ -50,7 +59,6 @@ func TestMassCancellationHangsNoOtherWatchOfTheStream(t *testing.T) {
 
 func TestRebalancedStreamGetsRequestedProgress(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1274, "has no progress")
 	const streamCount, timeout = 60, 5 * time.Second
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	returning := cluster.ListOthers(cluster.WaitForLeader())[0]

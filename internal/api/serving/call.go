@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -95,6 +96,19 @@ func GetToken(ctx context.Context) string {
 func IsClientV3(ctx context.Context) bool {
 	_, hasVersion := grpcserver.GetMetadata(ctx).Lookup(rpctypes.MetadataClientAPIVersionKey)
 	return hasVersion
+}
+
+// GetClientVersion returns the API version of the clientv3 in ctx, such as "3.5", or "".
+func GetClientVersion(ctx context.Context) string {
+	return grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataClientAPIVersionKey)
+}
+
+// ResumesAfterProgress reports whether the caller in ctx is clientv3 3.6 or later, which resumes a watch after
+// a progress revision. Releases up to 3.5.7 resume at it, and the API version has no patch number.
+func ResumesAfterProgress(ctx context.Context) bool {
+	var major, minor int
+	_, err := fmt.Sscanf(GetClientVersion(ctx), "%d.%d", &major, &minor)
+	return err == nil && (major > 3 || major == 3 && minor >= 6)
 }
 
 // RequiresLeader reports whether the call of ctx must fail while the cluster has no leader.

@@ -48,7 +48,9 @@ func (c *call) serveWatch() error {
 		return err
 	}
 	s := &session{call: c}
-	s.relayed = streams.Call{Cluster: c.cluster, Client: s}.NewWatchSession(context.Background(), serving.IsClientV3(c.Context()), c.service.watchBudget)
+	s.relayed = streams.Call{Cluster: c.cluster, Client: s}.NewWatchSession(context.Background(), streams.WatchOptions{
+		IsClientV3: serving.IsClientV3(c.Context()), ResumesAfterProgress: serving.ResumesAfterProgress(c.Context()), Budget: c.service.watchBudget,
+	})
 	s.start(0)
 	return nil
 }

@@ -71,7 +71,7 @@ func (t *transport) openStream(ctx context.Context, description *grpc.StreamDesc
 	})
 	switch relayed := (streams.Call{Cluster: t.cluster, Client: s}); method {
 	case pb.Watch_Watch_FullMethodName:
-		s.session = relayed.NewWatchSession(s.ctx, true, nil)
+		s.session = relayed.NewWatchSession(s.ctx, streams.WatchOptions{IsClientV3: true, ResumesAfterProgress: true})
 	case pb.Lease_LeaseKeepAlive_FullMethodName:
 		s.session = relayed.NewKeepAliveSession(s.ctx)
 	default:

@@ -22,23 +22,35 @@ type Session struct {
 	relay      *watchrelay.Relay
 	renewals   *watchrelay.Renewals
 	isClientV3 bool
+	// backlog is set for a watch stream of clientv3.
+	backlog *watchrelay.Backlog
 	// route is the latest, and belongs to the goroutine of Run.
 	route  *upstream.Route
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 }
 
-// NewWatchSession returns a Session that ends with ctx. budget may be nil.
-func (c Call) NewWatchSession(ctx context.Context, isClientV3 bool, budget watchrelay.Budget) *Session {
+// WatchOptions has the fields of watchrelay.Config that depend on the client.
+type WatchOptions struct {
+	IsClientV3, ResumesAfterProgress bool
+	Budget                           watchrelay.Budget
+}
+
+// NewWatchSession returns a Session that ends with ctx.
+func (c Call) NewWatchSession(ctx context.Context, options WatchOptions) *Session {
 	c.Cluster.RetainCompactedHistory(c.Client.GetMetadata())
-	s := &Session{call: c, method: pb.Watch_Watch_FullMethodName, isClientV3: isClientV3}
+	s := &Session{call: c, method: pb.Watch_Watch_FullMethodName, isClientV3: options.IsClientV3}
 	s.relay = watchrelay.New(watchrelay.Config{
-		Send: c.Client.SendResponse, Budget: budget, GetSeenRevision: c.Cluster.GetSeenRevision, IsClientV3: isClientV3,
+		Send: c.Client.SendResponse, Budget: options.Budget, GetSeenRevision: c.Cluster.GetSeenRevision,
+		IsClientV3: options.IsClientV3, ResumesAfterProgress: options.ResumesAfterProgress,
 		SetIdleTimeout:         func(timeout time.Duration) { s.route.SetIdleTimeout(timeout) },
 		MayReportEarlyProgress: func() bool { return s.route.MayReportEarlyProgress() },
 	})
 	s.driver = watchrelay.NewDriver(s.relay)
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	if options.IsClientV3 {
+		s.backlog = watchrelay.NewBacklog(s.driver, s.cancel)
+	}
 	return s
 }
 
@@ -84,7 +96,9 @@ func (s *Session) Cancel(cause error) { s.cancel(cause) }
 
 // Submit takes the client's next request, which it does not retain. It may wait until the client has read responses.
 func (s *Session) Submit(request []byte) {
-	if err := s.driver.Submit(request); err != nil {
+	if s.backlog != nil {
+		s.backlog.Add(request)
+	} else if err := s.driver.Submit(request); err != nil {
 		s.cancel(err)
 	}
 }

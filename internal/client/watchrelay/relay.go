@@ -62,6 +62,8 @@ type Config struct {
 	MayReportEarlyProgress func() bool
 	// IsClientV3 has the effect of watch.Stream.MarkClientV3.
 	IsClientV3 bool
+	// ResumesAfterProgress has the effect of watch.Stream.MarkResumptionAfterProgress.
+	ResumesAfterProgress bool
 }
 
 // Relay is the Protocol of a watch stream. It does not decode or copy events.
@@ -464,7 +466,11 @@ func (r *Relay) handleProgress(response *pb.WatchResponse) error {
 		return nil
 	}
 	// clientv3 would resume a watch after the progress, and get events that precede its start revision.
-	if !r.allowsEarlyProgress && r.hasStartAfter(revision) {
+	resumeRevision := revision
+	if r.config.ResumesAfterProgress {
+		resumeRevision++
+	}
+	if !r.allowsEarlyProgress && r.hasStartAfter(resumeRevision) {
 		return nil
 	}
 	if revision < r.minProgressRevision {

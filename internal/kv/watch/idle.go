@@ -8,19 +8,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
 // This file writes and reads the idle records of clientv3's watches, which package resume explains.
 
-const (
-	// recordShareDivisor limits the idle records to this fraction of Config.MaxWatcherBytes.
-	recordShareDivisor = 8
-	// maxCreationChanges bounds the changes of its "created" revision that a new watch examines.
-	maxCreationChanges = 256
-)
+// recordShareDivisor limits the idle records to this fraction of Config.MaxWatcherBytes.
+const recordShareDivisor = 8
 
 // idleState is the part of a watcher that says where clientv3 would resume it. It is zero for other clients.
 type idleState struct {
@@ -81,9 +76,9 @@ func (s *Stream) FindMissingIdleRecord(request *pb.WatchCreateRequest) (lookup r
 	return lookup, isCompacted && lookup != resume.Lookup{}
 }
 
-// beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision. recorded is from findFirstRevision.
-// It reports whether a relay must learn that w has no earlier event. It requires the locks of TryCreate.
-func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, createdRevision int64, recorded resume.Interval) (isIdleCreation bool) {
+// beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision. recorded is from findFirstRevision,
+// and latest from checkLatestRevision. It reports whether a relay must learn that w has no earlier event. It requires the locks of TryCreate.
+func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, createdRevision int64, recorded resume.Interval, latest revisionCheck) (isIdleCreation bool) {
 	idleRevision, isRelayed := resume.GetIdleRevision(request)
 	switch {
 	case !isRelayed && !s.progress.isClientV3:
@@ -96,25 +91,13 @@ func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, c
 		if max(w.idleRevision, w.recordedRevision+1) < s.hub.config.Source.CompactRevision() {
 			s.hub.isRecordingDue.Store(true)
 		}
-	case s.hub.mayChangeRange(GetRange(request), createdRevision):
+	case !s.hub.recheckRevision(GetRange(request), createdRevision, latest).isUnchanged:
 		w.idleRevision, w.hasEarlierEvent = createdRevision+1, true
 	default:
 		w.idleRevision = createdRevision
 		return isRelayed
 	}
 	return false
-}
-
-// mayChangeRange returns false only if revision changes no key in keys. The caller holds mutex.
-func (h *Hub) mayChangeRange(keys keyrange.Range, revision int64) bool {
-	isChanged := false
-	query := h.buildQuery(&h.storage, func(key []byte) (isSelected, needsPrevious bool) {
-		isChanged = isChanged || keys.Contains(key)
-		return false, false
-	}, revision, revision)
-	query.MaxChanges, query.Sequence = maxCreationChanges, new(uint32)
-	_, nextRevision, err := h.config.Source.ReadChanges(query)
-	return isChanged || err != nil || nextRevision <= revision
 }
 
 // hasHistory reports whether the store still has the changes of revision, which may be compacted.

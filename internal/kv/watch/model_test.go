@@ -215,20 +215,23 @@ func (c *modelClient) checkComplete(t *testing.T) {
 	// A call that only drops discarded responses returns none, but makes room and thereby schedules a replay.
 	for runSteps(t, c.stream.hub); c.receive(t) || c.stream.hub.replays.hasStreams(); runSteps(t, c.stream.hub) {
 	}
-	revision, activeCount, hasFutureStart := c.source.Revision(), 0, false
+	revision, activeCount, hasFutureStart, mustDrop := c.source.Revision(), 0, false, false
 	for _, w := range c.watches {
 		if w.isCompacted {
 			continue
 		}
 		activeCount++
 		hasFutureStart = hasFutureStart || w.request.StartRevision > revision
+		// No release of clientv3 gets an event before its start if it resumes at revision.
+		canResume := c.stream.progress.isClientV3 && len((&modelWatch{request: w.request, nextRevision: revision}).scanHistory(c.source, revision)) == 0
+		mustDrop = mustDrop || w.request.StartRevision > revision+1 || w.request.StartRevision == revision+1 && !canResume
 		if missing := w.scanHistory(c.source, revision); len(missing) > 0 {
 			t.Errorf("watch %v misses %v", w.request, missing)
 		}
 	}
 	c.stream.RequestProgress()
-	if hasResponse, expected := c.receive(t), activeCount > 0 && !hasFutureStart; hasResponse != expected {
-		t.Errorf("progress answered=%t, expected %t", hasResponse, expected)
+	if hasResponse := c.receive(t); hasResponse && (activeCount == 0 || mustDrop) || !hasResponse && activeCount > 0 && !hasFutureStart {
+		t.Errorf("progress answered=%t with activeCount=%d, hasFutureStart=%t and mustDrop=%t", hasResponse, activeCount, hasFutureStart, mustDrop)
 	}
 }
 

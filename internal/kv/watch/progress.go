@@ -11,7 +11,7 @@ type progressState struct {
 	// has reached minRevision.
 	requestCount int
 	minRevision  int64
-	// maxStart is the largest start revision of the active watchers, or only an
+	// maxStart is the largest getMinProgressRevision of the active watchers, or only an
 	// upper bound of it if isMaxStartStale.
 	maxStart        int64
 	isMaxStartStale bool
@@ -19,6 +19,8 @@ type progressState struct {
 	allowsEarlyProgress bool
 	// isSplit is set once a stream with isClientV3 has sent a cancellation.
 	isClientV3, isSplit bool
+	// resumesAfterProgress is set by MarkResumptionAfterProgress.
+	resumesAfterProgress bool
 	// hasQueuedSplitResponse makes further requests wait, because each response takes one response for each watch.
 	hasQueuedSplitResponse bool
 	// recipientIDs are the watches that have yet to get the first queued response, if that is split progress.
@@ -31,14 +33,34 @@ const maxProgressRequests = 16
 
 func (p *progressState) observeCreation(w *watcher, revision int64) {
 	p.minRevision = revision
-	p.maxStart = max(p.maxStart, w.startRevision)
+	p.maxStart = max(p.maxStart, w.getMinProgressRevision())
+}
+
+// restoreRequest follows the removal of a queued response for the whole stream, which may be partly sent.
+func (p *progressState) restoreRequest() {
+	p.requestCount, p.hasQueuedSplitResponse, p.recipientIDs = min(p.requestCount+1, maxProgressRequests), false, nil
 }
 
 func (p *progressState) observeEnd(w *watcher) {
-	p.isMaxStartStale = p.isMaxStartStale || w.startRevision == p.maxStart
+	p.isMaxStartStale = p.isMaxStartStale || w.getMinProgressRevision() == p.maxStart
 }
 
-// startsAfter reports whether an active watcher starts above revision. The caller
+// getMinProgressRevision returns the lowest progress after which the client resumes w without an event before its start.
+func (w *watcher) getMinProgressRevision() int64 {
+	if w.acceptsProgressBeforeStart {
+		return w.startRevision - 1
+	}
+	return w.startRevision
+}
+
+// MarkResumptionAfterProgress states that the client resumes a watch after a progress revision. clientv3 up to 3.5.7 resumes at it.
+func (s *Stream) MarkResumptionAfterProgress() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progress.resumesAfterProgress = true
+}
+
+// startsAfter reports whether an active watcher starts too late for progress at revision. The caller
 // holds mutex.
 func (s *Stream) startsAfter(revision int64) bool {
 	p := &s.progress
@@ -46,7 +68,7 @@ func (s *Stream) startsAfter(revision int64) bool {
 		p.maxStart, p.isMaxStartStale = 0, false
 		for w := range s.watchers.iterate(s.hub) {
 			if w.state != stateEnded {
-				p.maxStart = max(p.maxStart, w.startRevision)
+				p.maxStart = max(p.maxStart, w.getMinProgressRevision())
 			}
 		}
 	}
@@ -64,6 +86,7 @@ func (s *Stream) AllowEarlyProgress() {
 // RequestProgress queues a progress response for the whole stream as soon as all
 // its watches have caught up with the store's current revision. Like etcd, it drops
 // the request if the stream has no watch or one that starts above that revision.
+// The exception is a watch of clientv3 from the next revision, at which it resumes a stream that has moved.
 func (s *Stream) RequestProgress() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -10,7 +10,7 @@ const (
 	eventReferenceBytes   = 16
 	// maxEnvelopeBytes bounds the encoded size of a response without its events.
 	maxEnvelopeBytes = 64
-	// A stream is backlogged once its responses without events exceed its share of
+	// A stream is backlogged once its responses to create and progress requests exceed its share of
 	// the fraction 1/controlShareDivisor of Config.MaxTotalBytes, within these bounds.
 	minControlResponses, maxControlResponses = 16, 4096
 	controlShareDivisor                      = 8
@@ -141,7 +141,7 @@ func (q *responseQueue) push(response queuedResponse) uint64 {
 func (q *responseQueue) countResponse(response *queuedResponse, sign int) {
 	q.bytes += sign * response.bytes
 	q.eventCount += sign * len(response.getEvents())
-	if response.kind != kindEvents {
+	if response.kind == kindCreated || response.kind == kindRejected || response.kind == kindProgress && response.watchID == noWatchID {
 		q.controlCount += sign
 	}
 }
@@ -238,8 +238,11 @@ func (s *Stream) publishQueue(priority wakePriority) {
 	q.publishedBytes, q.unpublishedEvents = ownBytes, 0
 }
 
-// IsBacklogged reports whether so many responses without events are queued that
+// IsBacklogged reports whether so many responses to create and progress requests are queued that
 // the caller should pass no more requests until NextMessage has taken some.
+//
+// The other responses without events are bounded by the watchers, and must not count:
+// clientv3 reads no response while it waits to send its cancellations.
 func (s *Stream) IsBacklogged() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

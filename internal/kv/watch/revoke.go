@@ -52,6 +52,7 @@ func (s *Stream) listRecipients() ([]watcherReference, []keyrange.Range) {
 // discardEvents replaces the first queued events of each watcher in reasons by its
 // cancellation, and discards its later responses. A cancellation at the end of the
 // queue would follow progress that claims the delivery of the discarded events.
+// Progress for the whole stream is queued again, after the cancellations.
 func (s *Stream) discardEvents(reasons map[watcherReference]string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -59,11 +60,15 @@ func (s *Stream) discardEvents(reasons map[watcherReference]string) {
 	for i := range q.getResponses() {
 		response := &q.getResponses()[i]
 		w := response.watcher
+		if response.kind == kindProgress && response.watchID == noWatchID {
+			s.replaceResponse(response, queuedResponse{kind: kindDiscarded})
+			s.progress.restoreRequest()
+		}
 		if w == nil {
 			continue
 		}
 		switch reason, isRevoked := reasons[s.hub.makeReference(w)]; {
-		case isCanceled[w]:
+		case isCanceled[w], isRevoked && response.kind == kindProgress:
 			s.replaceResponse(response, queuedResponse{kind: kindDiscarded})
 		case isRevoked && response.kind == kindEvents && !response.isPartial:
 			isCanceled[w] = true
@@ -71,4 +76,5 @@ func (s *Stream) discardEvents(reasons map[watcherReference]string) {
 		}
 	}
 	s.publishQueue(wakeImmediate)
+	s.respondToProgress()
 }

@@ -40,9 +40,10 @@ func TestRevokeReplacesEventsOfEveryWatchByOneCancellation(t *testing.T) {
 			func(_ *fakeSource, stream *Stream) {
 				stream.NotifyIdle()
 				stream.NotifyIdle()
+				stream.Create(&pb.WatchCreateRequest{Key: []byte("public")})
 				stream.RequestProgress()
 			},
-			[]string{"-1@2"},
+			[]string{"0@2 created", "-1@2"},
 		},
 		"finished": {
 			func(source *fakeSource, stream *Stream) {
@@ -87,4 +88,15 @@ func TestFinishSendsNoStreamProgressAfterARevocation(t *testing.T) {
 	if responses := receiveAll(t, stream); len(responses) != 2 || !responses[0].Canceled || responses[1].WatchId != 1 || responses[1].Header.Revision != 2 {
 		t.Errorf("responses = %v, expected a cancellation and progress at revision 2 for watch 1 alone", responses)
 	}
+}
+
+func TestRevokedIdleWatchGetsNoQueuedProgress(t *testing.T) {
+	_, stream := newTestStream(Config{})
+	stream.Create(newNotifiedRequest("secret", 0))
+	stream.Create(newRequest("public", 0))
+	receiveAll(t, stream)
+	stream.NotifyIdle()
+	stream.RequestProgress()
+	stream.Revoke(denySecret)
+	expectResponses(t, stream, "0@1 canceled(denied)", "-1@1")
 }

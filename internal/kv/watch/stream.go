@@ -136,6 +136,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 		return false
 	}
 	firstRevision, isCompacted, _, recorded := s.findFirstRevision(request)
+	latest := s.checkLatestRevision(request)
 	// A watch that resumes does not enter the live index yet.
 	if firstRevision > 0 && firstRevision <= h.revision.Load() {
 		s.mutex.Lock()
@@ -164,7 +165,8 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	w.usesReserve = usesReserve
 	s.addWatcherBytes(getWatcherBytes(keys), usesReserve)
 	h.watcherCount.Add(1)
-	isIdleCreation := s.beginIdleInterval(w, request, revision, recorded)
+	isIdleCreation := s.beginIdleInterval(w, request, revision, recorded, latest)
+	w.acceptsProgressBeforeStart = s.progress.resumesAfterProgress || latest.isUnchanged && latest.revision == w.startRevision-1
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision, isIdleCreation: isIdleCreation})
 	s.progress.observeCreation(w, revision)
 

@@ -76,6 +76,8 @@ type watcher struct {
 	// hasEarlierEvent means that the "created" revision may have a matching change. clientv3
 	// would get it if it resumed the watch before any other response (bug 692).
 	hasEarlierEvent bool
+	// acceptsProgressBeforeStart means that progress at startRevision-1 cannot make the client receive an event of that revision.
+	acceptsProgressBeforeStart bool
 	// isEvicted means that the watcher lags because of its cost. See eviction.go.
 	isEvicted bool
 }

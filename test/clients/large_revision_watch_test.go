@@ -7,15 +7,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
 
 func TestIdleWatchAfterALargeRevisionSurvivesACompaction(t *testing.T) {
 	t.Parallel()
-	// A member that drains on a busy machine sends progress, which hides the bug.
-	knownbug.AllowFailure(t, 1314, "required revision has been compacted")
 	const keyCount = 300
 	cluster, ctx := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{fmt.Sprint("--max-txn-ops=", keyCount)}}), harness.NewContext(t)
 	leader := cluster.WaitForLeader()
