@@ -20,9 +20,19 @@ Tests: `faults.TestShortPausesDoNotCountAgainstLease`, `lease.TestClockCountsAtM
 
 The cost: about a fifth of a core during those samples, and later expiries while pauses repeat.
 
-## Short pauses without a signal (open)
+## Short pauses by the cgroup freezer (fixed)
 
-A CPU quota, the cgroup freezer or a hypervisor sends no signal. Its pauses under 15 ms count, and so do 4 ms of a round in which the leader ran for less.
+This file also used to claim that the freezer is invisible, because it sends no signal. But it interrupts each thread's system call, and the kernel never restarts `epoll_wait`.
+One goroutine now waits there for nothing, and each `EINTR` starts the sampling above. That costs one sleeping thread. `faults.TestShortFreezesDoNotCountAgainstLease` saw an expiry after 1.2 s of a TTL of 2 s without it.
+
+| Running and frozen time in ms, version 1 freezer | Upper bound of the running time of a 3 s lease before, two runs | After |
+|---|---|---|
+| 1, 4 | 1.3, 1.8 | 6.2, 8.5 |
+| 5, 5 | 1.8, 1.7 | 3.9, 3.8 |
+
+## Short pauses by a CPU quota or a hypervisor (open)
+
+These interrupt no system call. Its pauses under 15 ms count, and so do 4 ms of a round in which the leader ran for less.
 A quorum answers throughout the counted time, so a holder can renew, and a lease still lasts its TTL in real time.
 
 **Attempt.** Permanent sampling sees every kind of pause. In two runs on a busy machine, an otherwise idle member then used 23-27% of a core instead of 5%, and a 5 s lease

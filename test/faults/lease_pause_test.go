@@ -98,15 +98,20 @@ func waitForExpiry(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
 
 // These pauses are shorter than a tick, so no step of the member is late enough to reveal them.
 func TestShortPausesDoNotCountAgainstLease(t *testing.T) {
-	const ttl = 2 * time.Second
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1, Arguments: []string{"--election-timeout=1000"}})
+	checkLeaseUnderShortPauses(t, cluster, func(duration time.Duration) time.Duration { return pauseMembers(t, cluster.Members, duration) })
+}
+
+// checkLeaseUnderShortPauses requires that pause returns a lower bound of the time for which the member did not run.
+func checkLeaseUnderShortPauses(t *testing.T, cluster *harness.Cluster, pause func(time.Duration) time.Duration) {
+	const ttl = 2 * time.Second
 	client, startedAt := cluster.NewClient(cluster.WaitForLeader()), time.Now()
 	granted, err := client.Grant(harness.NewContext(t), int64(ttl.Seconds()))
 	harness.RequireNoError(t, err)
 	var pausedTime time.Duration
 	for time.Since(startedAt) < ttl {
-		pausedTime += pauseMembers(t, cluster.Members, 3*time.Millisecond)
+		pausedTime += pause(3 * time.Millisecond)
 		time.Sleep(2 * time.Millisecond)
 	}
 	waitForExpiry(t, client, granted.ID)

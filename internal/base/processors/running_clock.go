@@ -2,6 +2,7 @@ package processors
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"sync"
@@ -11,14 +12,14 @@ import (
 )
 
 const (
-	// After each SIGCONT, a RunningClock takes resumeSampleCount samples at resumeSampleInterval.
+	// After each pause, a RunningClock takes resumeSampleCount samples at resumeSampleInterval.
 	resumeSampleCount    = 500
 	resumeSampleInterval = 100 * time.Microsecond
 	// maxSampleGap is the longest interval between two of those samples that counts as running time.
 	maxSampleGap = 500 * time.Microsecond
 )
 
-// RunningClock measures time without the pauses that end with SIGCONT. A process cannot observe the start
+// RunningClock measures time without the pauses by SIGSTOP or the cgroup freezer. A process cannot observe the start
 // of a pause, so the clock samples frequently after one, in case more follow. It is safe for concurrent use.
 type RunningClock struct {
 	// FirstPauseDuration is deducted for a pause that began while the clock did not sample.
@@ -60,11 +61,16 @@ func (c *RunningClock) setSampling(isSampling bool) {
 	c.isSampling = isSampling
 }
 
-// Run handles SIGCONT until ctx ends, and returns nil.
+// Run detects pauses until ctx ends. It returns an error only if it cannot start.
 func (c *RunningClock) Run(ctx context.Context) error {
 	resumed := make(chan os.Signal, 1)
 	signal.Notify(resumed, unix.SIGCONT)
 	defer signal.Stop(resumed)
+	stopNotifications, err := notifyThaws(resumed)
+	if err != nil {
+		return fmt.Errorf("detect the cgroup freezer: %w", err)
+	}
+	defer stopNotifications()
 	for {
 		select {
 		case <-ctx.Done():
