@@ -57,7 +57,20 @@ None was kept:
 - `throttled_time` is a sum over CPUs, and grew up to 2.2 times as fast as real time. With all of it deducted, the lease had not expired when the run ended.
 - A capped deduction still ended leases before a loop had run for 3 s. The cap of 90% also made one last 12 times as long as before.
 
-**No complete fix.** The freezer and a hypervisor do not change that counter. Without a signal, a pause that lies between two samples changes no time that the process reads, at any sampling interval.
+**Third attempt: random samples.** A goroutine slept for 0-20 ms, and a sleep counted only if it and the previous one ended within 1 ms. Random times hit a pause with the probability of its share, whatever its cause, at 100 wakeups a second.
+The table has the real seconds until a 3 s lease of one member expired, on four CPUs of a busy machine, and in parentheses the CPU time of a busy loop in its cgroup.
+
+| Condition | Unchanged | Random samples |
+|---|---|---|
+| Idle | 3.1, 3.1 | 3.1, 3.1 |
+| 4 busy loops, no quota | 3.1, 3.1 | 3.3, 3.4 |
+| 16 busy loops, no quota | 3.5, 3.2 | 4.7, 5.2 |
+| Quota of 5 ms in 10 | 4.0 (1.7), 3.3 (1.4) | 7.7 (3.0), 5.3 (2.0) |
+| Quota of 1 ms in 5 | 7.4 (1.1) | over 30 (4.3) |
+
+It was not kept. One of the three leases under a quota still ended early, another never did within the run, which is the first half of this bug, and ordinary waits for a processor delayed every expiry.
+
+**No complete fix.** A hypervisor does not change the throttle counter. A pause that lies between two samples changes no time that the process reads, at any sampling interval, so samples can only estimate the running time.
 `lease.TestPausesBetweenTicksDoNotCount` is expected to fail.
 
 `server.TestRepairUnderOpenCallsLeavesNoGoroutine` counted the permanent goroutine of `os/signal` as a leak. It now starts that goroutine before its first count. A model reviewer found it as strict.
