@@ -9,4 +9,6 @@
 - **What remains.** A stopped member does not know whether its recovery entry was committed, which would commit the entries before it. So if the two logs end in different
   terms without those entries, each member can wait for the other. The operator then stops one. After a restart, `steadykv status` counts the entry too.
   Any later entry, also one without a write, makes the recovery count as completed.
+- **Why no rule breaks that tie.** If the recovery entry was committed, clients may have read the entries before it. If it was not, the other log may have acknowledged writes. The two disks are equal in both cases,
+  so either choice can lose data that a running member has. Each message names the other log, and what its stop loses.
 - **Test.** Four cases of `formation.TestRecoveryEntriesHideNoWritesFromForcedMember` fail without the fix.

@@ -1,11 +1,19 @@
-# Bug 1501: two forced members form two clusters (open)
+# Bug 1501: two forced members form two clusters (fixed once they reach each other)
 
 **Found by** a model, and first recorded in [After a lost quorum](../lost-quorum.md).
 
-**Symptom.** Two members that cannot reach each other are started with `--force-new-cluster`, and both acknowledge writes. They keep doing so after the link returns. etcd does the same.
+**Symptom.** Two members that cannot reach each other are started with `--force-new-cluster`, and both acknowledge writes. They kept doing so after the link returned, as etcd does.
 
-**Cause.** A forced member asks the old cluster's members only before it forms its cluster, and one that is unreachable counts as lost. Afterwards the two share no peer URL.
+**Cause.** A forced member asked the old cluster's members only before it formed its cluster, and one that is unreachable counts as lost. Afterwards the two share no peer URL.
 
-**Fix.** None was tried. During the cut, each has the files and messages of the only survivor.
+**Fix** (`formation/rival.go`). A single voter that has taken the peer URL of a voter in its source asks the others at its start, and then each second.
+If one of them has continued the same source, which the random generations show, one cluster stops and keeps its directory. The order is that of other restores:
+the earlier stops, unless it has served since before the later one formed. A single voter also stops for a cluster that has grown. Deleting the conflict file reverses the order.
 
-**Test.** `backup.TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster`, an expected failure.
+**Cost.** Such a single voter sends those queries until it has a second voter. A drill from an older backup at a lost voter's peer URL is such a cluster too.
+
+**Limit.** While they cannot reach each other, both serve. No rule can prevent that: each has the files, flags and messages of the only survivor, for which the flag exists.
+Two clusters that have both grown to several voters by then ask nobody, and keep serving.
+
+**Tests.** `backup.TestEarlierForcedMemberDoesNotStartBesideALaterOne`, `TestEarlierForcedMemberStopsOnceItReachesALaterOne` and `formation.TestOnlyOneOfTwoRivalsStops`.
+`backup.TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster` is the expected failure for the limit.

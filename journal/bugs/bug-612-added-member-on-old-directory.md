@@ -11,4 +11,5 @@ With `--initial-cluster-state=existing`, a directory with another name and addre
 
 **Test.** `TestAddedMemberDoesNotTakeIDFromAnotherDirectory`.
 
-**Limit.** An added member with the old one's name does not wait. If its peers are down and its log predates the addition, it exits only at its next query, which follows each second until it has had a leader.
+**With the old member's name** it did not wait, and ran with that ID while its peers were down. It now waits for any response from its cluster, so members that have all moved still start.
+The test is `TestAddedMemberWithTheNameOfAnotherDirectoryDoesNotTakeItsID`. The cost is that a moved member with `--initial-cluster-state=existing` stays in the phase `forming` until a peer runs.

@@ -29,23 +29,14 @@ func TestReplacedClusterDoesNotServeWhileItReachesNoRestoredMember(t *testing.T)
 	}
 }
 
-// Each member is down while the other is forced.
+// Each member is down while the other is forced, and the first returns while the second is paused.
 func TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1501, "both forced members acknowledge writes")
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
-	first, second := cluster.Members[0], cluster.Members[1]
-	putOnAll(t, cluster, "kept")
-	cluster.Kill()
-	addForceFlag(first, second)
-	cluster.StartMembers(first)
-	first.Kill()
-	startMembers(t, second)
-	if !acceptsWrite(t, cluster, second) {
-		return
-	}
+	knownbug.ExpectFailure(t, 1501, "both forced members have acknowledged writes")
+	cluster, first, second := forceTwoMembersInTurn(t)
+	defer pauseMembers(t, second)()
 	startMembers(t, first)
-	if acceptsWrite(t, cluster, first) && acceptsWrite(t, cluster, second) {
-		t.Error("both forced members acknowledge writes")
+	if acceptsWrite(t, cluster, first) {
+		t.Error("both forced members have acknowledged writes")
 	}
 }

@@ -168,11 +168,12 @@ func (d Directory) MayBeMismatched(responses []Identity) bool {
 	return len(d.Others) > 0 && d.CountUnknownPeers() == len(d.Others) && d.HasOtherAddress() && d.CountConfirmations(responses) == 0
 }
 
-// MayBeOfOtherMember reports whether the directory has another name and address than the flags, and answers
-// lacks the current membership that CheckMember needs. A peer without a commit may answer with its first one.
+// MayBeOfOtherMember reports whether the directory has another address than the flags, and answers
+// lacks the current membership that CheckMember needs. A peer without a commit may answer with its first one, which suffices only
+// for the directory's own name, so that members that have all moved do not wait for each other.
 func (d Directory) MayBeOfOtherMember(name string, responses []Identity) bool {
-	return name != d.Identity.Name && d.HasOtherAddress() && !d.IsSingleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(responses, func(response Identity) bool {
-		return response.ClusterID == d.Identity.ClusterID && response.CommitIndex > 0
+	return d.HasOtherAddress() && !d.IsSingleVoter() && len(d.Others) > 0 && !slices.ContainsFunc(responses, func(response Identity) bool {
+		return response.ClusterID == d.Identity.ClusterID && (response.CommitIndex > 0 || name == d.Identity.Name)
 	})
 }
 

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -20,7 +21,7 @@ func (n *node) listSourcePeers() []formation.Peer {
 	return slices.DeleteFunc(peers, func(peer formation.Peer) bool { return formation.FindByPeerURLs(configuration, peer.PeerURLs) != nil })
 }
 
-// detectOverride queries the source peers while an initial member is unconnected. A connected one would get their dials.
+// detectOverride queries the source peers while an initial member is unconnected. A connected one would get their dials. A rival sends none.
 func (n *node) detectOverride(ctx context.Context) error {
 	if n.lineage.current.Load().Source == nil {
 		return nil
@@ -29,7 +30,7 @@ func (n *node) detectOverride(ctx context.Context) error {
 		return member.ID != n.identity.ID && n.transport.GetLinkStats(member.ID).Mode == transport.ModeDown
 	}
 	for wait.Sleep(ctx, directoryCheckInterval) == nil {
-		if !slices.ContainsFunc(n.member.describeSelf().ListInitialMembers(), isUnconnected) {
+		if own := n.member.describeSelf(); !own.MayHaveRival() && !slices.ContainsFunc(own.ListInitialMembers(), isUnconnected) {
 			continue
 		}
 		responses, _ := n.querier.queryPeers(ctx, n.listSourcePeers())
@@ -63,6 +64,11 @@ func (n *node) checkOverride(descriptions []formation.Identity) error {
 	own := *n.member.describeSelf()
 	// A member that was down can lack a reinstatement.
 	own.Succession = own.MergeSuccessions(descriptions)
+	if index := slices.IndexFunc(descriptions, own.YieldsToRival); index >= 0 {
+		rival := descriptions[index]
+		reason := fmt.Sprintf("member %q was forced or restored from the same cluster, and runs cluster %x; each may have writes that the other lacks", rival.Name, rival.ClusterID)
+		return n.member.recordConflict(n.storage, reason, own.PlanReinstatement(rival))
+	}
 	index := slices.IndexFunc(descriptions, own.IsOverriddenBy)
 	if index < 0 {
 		return nil

@@ -1,0 +1,47 @@
+package formation
+
+import (
+	"testing"
+	"time"
+
+	"steadykv.example/steadykv/internal/consensus/raft"
+)
+
+// createRival returns a serving single voter that has continued the voter with id of three, at the epoch id.
+func createRival(id uint64, age, servingDuration time.Duration) Identity {
+	voters := []ReplacedMember{{1, 11}, {2, 12}, {3, 13}}
+	return Identity{
+		ID: id, ClusterID: 100 + id, IsFormed: true, StateDigest: id, IsServing: true, StopsIfReplaced: true, SuccessionAge: age, ServingDuration: servingDuration,
+		Position: raft.Position{Configuration: raft.NewConfiguration([]raft.Member{{ID: id}})}, SourceVoters: voters, Succession: Succession{Epoch: id, Replaced: voters[id-1 : id]},
+	}
+}
+
+func TestOnlyOneOfTwoRivalsStops(t *testing.T) {
+	addVoter := func(identity *Identity) {
+		identity.Position.Configuration = raft.NewConfiguration([]raft.Member{{ID: identity.ID}, {ID: 9}})
+	}
+	for name, test := range map[string]struct {
+		change                   func(earlier, later *Identity)
+		stopsEarlier, stopsLater bool
+	}{
+		"the earlier has restarted":    {change: func(_, _ *Identity) {}, stopsEarlier: true},
+		"both have restarted":          {change: func(_, later *Identity) { later.ServingDuration = time.Millisecond }, stopsEarlier: true},
+		"the earlier has kept serving": {change: func(earlier, _ *Identity) { earlier.ServingDuration = time.Hour }, stopsLater: true},
+		"the earlier has grown":        {change: func(earlier, _ *Identity) { addVoter(earlier) }, stopsLater: true},
+		"the later does not serve":     {change: func(_, later *Identity) { later.IsServing = false }},
+		"both start": {change: func(earlier, later *Identity) {
+			earlier.IsServing, earlier.ServingDuration, later.IsServing, later.ServingDuration = false, 0, false, 0
+		}, stopsEarlier: true},
+		"the later is a drill": {change: func(_, later *Identity) { later.Succession.Replaced = nil }},
+		"the sources are unrelated": {change: func(_, later *Identity) {
+			later.SourceVoters = []ReplacedMember{{1, 21}, {2, 22}}
+			later.Succession.Replaced = later.SourceVoters[1:]
+		}},
+	} {
+		earlier, later := createRival(1, time.Hour, time.Second), createRival(2, time.Minute, time.Minute)
+		test.change(&earlier, &later)
+		if stopsEarlier, stopsLater := earlier.YieldsToRival(later), later.YieldsToRival(earlier); stopsEarlier != test.stopsEarlier || stopsLater != test.stopsLater {
+			t.Errorf("%s: stopsEarlier=%t stopsLater=%t, expected %t and %t", name, stopsEarlier, stopsLater, test.stopsEarlier, test.stopsLater)
+		}
+	}
+}
