@@ -11,7 +11,8 @@ import (
 type Directory struct {
 	Identity Identity
 	// Latest is the configuration at the end of the directory's log.
-	Latest *raft.Configuration
+	Latest    *raft.Configuration
+	LastIndex uint64
 	// OwnURLs and Others are this member's and the remaining entries of --initial-cluster.
 	OwnURLs []string
 	Others  []Peer
@@ -126,7 +127,20 @@ func (d Directory) IsOutdatedBy(response Identity, lastIndex uint64) bool {
 // LacksSender reports whether answer is from a member of the directory's cluster whose committed addition the directory lacks.
 // A member can join by an addition that a crash then loses, so an unconfirmed one counts only beside another unknown voter.
 func (d Directory) LacksSender(response Identity) bool {
-	return response.ClusterID == d.Identity.ClusterID && !d.KnowsMember(response.ID) && (!response.HasUnconfirmedAddition || d.lacksVoter(response, response.ID))
+	isUnknown := !d.KnowsMember(response.ID) && !hasForgottenMember(raft.Position{Index: d.LastIndex, Configuration: d.Latest}, response)
+	return response.ClusterID == d.Identity.ClusterID && isUnknown && (!response.HasUnconfirmedAddition || d.lacksVoter(response, response.ID))
+}
+
+// hasForgottenMember reports whether the log that ends at position has removed member so long ago that its configuration no longer says so.
+// A member that was added after position would have a longer log, or the same recent removals.
+func hasForgottenMember(position raft.Position, member Identity) bool {
+	latest := position.Configuration
+	return latest.FindMember(member.ID) == nil && position.Index > member.Position.Index && latest.HasForgottenRemovalsOf(member.Position.Configuration)
+}
+
+// IsForgottenBy reports whether response, from i's cluster, shows a removal of i's member of which the peers can no longer tell it.
+func (i Identity) IsForgottenBy(response Identity) bool {
+	return response.IsFormed && response.ClusterID == i.ClusterID && hasForgottenMember(response.Position, i)
 }
 
 // lacksVoter reports whether answer has a voter other than excludedID whose addition the directory lacks.

@@ -138,6 +138,12 @@ func (c *Configuration) getGeneration(id uint64) uint64 {
 	return 0
 }
 
+// HasForgottenRemovalsOf reports whether RemovedIDs is full, and may have dropped the removal of a member whose log ends with earlier.
+// Such a log ends near that removal, and so lacks the one in the middle of RemovedIDs.
+func (c *Configuration) HasForgottenRemovalsOf(earlier *Configuration) bool {
+	return len(c.RemovedIDs) >= maxRemovedIDs && !earlier.IsRemoved(c.RemovedIDs[maxRemovedIDs/2])
+}
+
 // IsRemoved reports whether id is a former member. The configuration may be nil.
 func (c *Configuration) IsRemoved(id uint64) bool {
 	return c != nil && slices.Contains(c.RemovedIDs, id)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -28,7 +29,8 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 	var hashCheckedAt time.Duration
 	var hashedRevision int64
 	var backlog backlogSample
-	removedCount, discardLog := 0, rate.Sometimes{Interval: time.Minute}
+	var removedIDs []uint64
+	discardLog := rate.Sometimes{Interval: time.Minute}
 	for wait.Sleep(ctx, housekeepingInterval) == nil {
 		status, store := n.replica.GetRaftStatus(), n.machine.Store()
 		if status.Failure != nil {
@@ -42,8 +44,8 @@ func (n *node) runHousekeeping(ctx context.Context) error {
 			return ErrRemoved
 		}
 		// Only a committed removal may end a member's sessions.
-		if applied := n.machine.Applied().Configuration; applied != nil && len(applied.RemovedIDs) != removedCount {
-			removedCount = len(applied.RemovedIDs)
+		if applied := n.machine.Applied().Configuration; applied != nil && !slices.Equal(applied.RemovedIDs, removedIDs) {
+			removedIDs = applied.RemovedIDs
 			time.AfterFunc(removalGracePeriod, func() { n.network.removePeers(applied.RemovedIDs) })
 		}
 		n.steps.ReportHistory()

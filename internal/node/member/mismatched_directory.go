@@ -24,7 +24,10 @@ const maxUnaddedDialers = 64
 func (n *node) describeDirectory(status raft.Status) formation.Directory {
 	identity := n.identity
 	identity.Succession = n.member.GetSuccession()
-	return formation.Directory{Identity: identity, Latest: status.Configuration, OwnURLs: n.config.getOwnURLs(), Others: n.config.listOthers(n.config.InitialCluster)}
+	return formation.Directory{
+		Identity: identity, Latest: status.Configuration, LastIndex: status.LastIndex,
+		OwnURLs: n.config.getOwnURLs(), Others: n.config.listOthers(n.config.InitialCluster),
+	}
 }
 
 // confirmDirectory delays the start of a member that could serve without any member
@@ -72,6 +75,7 @@ func (n *node) detectMismatchedDirectory(ctx context.Context) error {
 	group.Go(func() error { return n.detectPreviousCluster(ctx) })
 	group.Go(func() error { return n.detectReplacement(ctx) })
 	group.Go(func() error { return n.detectOverride(ctx) })
+	group.Go(func() error { return detectForgottenRemoval(ctx, n) })
 	group.Go(func() error { return n.measureServingPeriod(ctx) })
 	group.Go(func() error {
 		for confirmationCount := 0; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
