@@ -84,10 +84,7 @@ func (r *reconfigurer) findVotersClock() uint64 {
 func (r *reconfigurer) recordRevisionJump(next *Configuration, isRecovery bool) *Configuration {
 	latest := r.members.getLatest()
 	isReinstated := r.config.GetReinstatementMicros != nil && r.config.GetReinstatementMicros() > latest.RevisionJump.ClockMicros
-	// A voter that has not voted may have entries that never committed, and a later recovery may commit them at their revisions.
-	hasAbsentVoter := slices.ContainsFunc(r.peers, func(p *peer) bool { return p.isVoter && !p.vote.isGranted })
-	mayReuseRevisions := hasAbsentVoter && latest.GetVersion() >= version.Cluster5 && latest != r.config.InitialConfiguration
-	mayLackWrites := isRecovery || !r.hasVerifiedVotes() || isReinstated || mayReuseRevisions
+	mayLackWrites := isRecovery || !r.hasVerifiedVotes() || isReinstated
 	if cmp.Or(next, latest).GetVersion() < version.Cluster4 || !mayLackWrites && latest != r.config.InitialConfiguration {
 		return next
 	}
