@@ -42,7 +42,7 @@ func newSnapshotRestoreCommand() *cobra.Command {
 	flags := command.Flags()
 	addSourceFlags(command, &options.Source)
 	flags.Uint64Var(&options.BumpRevision, "bump-revision", 0,
-		"Amount to add to the revision before the new cluster raises it to its clock. "+
+		"Amount to add to the revision before the new cluster raises it to its clock. Above 1000000000, it must not exceed that clock. "+
 			"An explicit 0 keeps revisions and history, and is safe only if no write followed the backup.")
 	flags.BoolVar(&marksCompacted, "mark-compacted", true,
 		"End all watches as compacted. False keeps the history, and is safe only if the file is a backup of the cluster that the clients used last.")

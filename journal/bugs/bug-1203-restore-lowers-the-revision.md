@@ -31,3 +31,16 @@
 | Refuse a restore into version 3 | It would fail in a disaster during an upgrade's trial period. |
 
 - **Tests.** `test/backup/revision_order_test.go` has seeded sequences, the round trip through etcd, version 3, and the remainder as an expected failure.
+
+## Third fix
+
+- **A bump above 10^9 is refused if it would exceed the clock.** That reverses the trade-off above. The lead that one restore can add falls from any length to 17 minutes, which its jump at most doubles.
+  It costs the remedy for a lost history that only etcd or 0.4.0 served, further ahead than that. Clients must then be restarted.
+- **A record is only a revision, and a restore exceeds every record on its machines.** The member IDs and the rules that related clusters are deleted. They could not be right: see bugs [1952](bug-1952-backups-without-common-member.md) and [1953](bug-1953-record-of-a-drill.md).
+- **The first election after a restore or `--force-new-cluster` raises the term to the clock.** It was 2, below every lost term, except in cluster version 3.
+- **The limit** is a restore within a lead, if no voter of its first election has a record. Take a backup, and two histories from it. In one, etcd's usual bump has put the lost revision 10^9 ahead of what this release would have chosen at that time. In the other it has not.
+  New machines have the same file, flags and clock in both, so one rule gives one revision. To be right, it must grow by 10^9 in the seconds that such a bump takes, and again for each repetition, which passes 2^53 within a few years.
+  No refusal or record of steadykv affects that, because etcd made the bump and served it. Waiting for the clock does not either, because the restore cannot know for how long.
+  A cluster that was restored into version 3 within a lead also has its term ahead of the clock, so a later restore or rollback can get a lower one.
+- **Tests.** `backup.TestRandomRestoresAndRecoveriesExceedAllLostRevisionsAndTerms` replaces the sequences of restores and reboots. It adds both recovery commands, rollbacks, returns to etcd and 0.4.0, cluster version 3 and the terms, on one member.
+  `TestRestoreRejectsLargeBumpAheadOfTheClock` has the refusal.

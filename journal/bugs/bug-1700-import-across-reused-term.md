@@ -25,3 +25,12 @@
 - **Checks.** `model/abandoned_entries.go` checks the rule without assuming that a recovery has a higher term, and has a counterexample for a recovery that skips no revision.
   In 1,200 seeds of the simulator, 5 of 3,288 imports discarded their keys, all by the older rules. So the new one raised no false alarm there, and no seed needed it.
 - **Tests.** `snapshot.TestImportKeepsNoVersionOfSkippedRevision`, `snapshot.TestImportFromSkippedRevisionOmitsNoHistory`, and `faults.TestImportAcrossRollbackToLowerTermHasVotersHistory`, which repeats the tester's steps.
+
+## No term is ahead of a right clock
+
+Each election without a verified majority added 1 to 2 million terms, however little time had passed. That was the cause of the lower term, in every cluster version.
+Such an election now takes exactly the clock, and first waits until that is 2^20 µs beyond the last entry's term (`awaitsClock`). It does not wait for over 2.1 s, because a clock is then wrong, and the earlier rule applies.
+
+- **Cost.** A second such election within 1 s of the first, as after an immediate second reboot, starts up to 1 s and one election timeout later. An importer with abandoned entries now stops, as after any other rollback, where it used to start again.
+- **Remains** in cluster version 3, if a clock is wrong, an earlier release has won those elections, or the cluster was restored while a bump had its revision ahead of the clock.
+- **Tests.** `raft.TestQuickRebootsKeepTermBehindClock`. `faults.TestImportAcrossRollbackToLowerTermHasVotersHistory` now gets its lower term from such a restore, and is otherwise unchanged.

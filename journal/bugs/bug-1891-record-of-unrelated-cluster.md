@@ -1,4 +1,4 @@
-# Bug 1891: the record of an unrelated cluster put production's revision ahead of the clock (partly fixed)
+# Bug 1891: the record of an unrelated cluster put production's revision ahead of the clock (merged into bug 1203)
 
 - **Found by** a model tester, in the fix of [bug 1556](bug-1556-record-of-one-voter.md). No release has it.
 - **Symptom.** One machine had run a bumped cluster. A reboot or a restore of a new production jumped 12 days ahead, and a later restore on new machines lowered the revision.
@@ -13,3 +13,6 @@
   A drill of the same backup does it at any URL ([bug 1953](bug-1953-record-of-a-drill.md)).
 - **Tests.** `backup.TestRebootIgnoresTheRecordOfAnUnrelatedCluster`, `TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL` and `formation.TestRevisionRecordAppliesOnlyToRelatedClusters`.
   `backup.TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtItsPeerURL` is the expected failure. The model and the simulator have no host records.
+
+**Later, that fix and its tests were removed**, because it caused [bug 1952](bug-1952-backups-without-common-member.md). A cluster again takes over any record of its peer URLs, and a restore any record of its machines.
+A higher revision is never a wrong answer. It exposes the cluster to the limit of bug 1203 for as long as the lead lasts, and the bump of 12 days that showed this bug is now refused (`backup.TestRestoreRejectsLargeBumpAheadOfTheClock`).

@@ -1,10 +1,13 @@
 package backup_test
 
 import (
+	"errors"
 	"fmt"
-	"math/rand/v2"
+	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,11 +17,9 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-var (
-	usualBumpFlags = []string{"--bump-revision=1000000000", "--mark-compacted"}
-	// largeBumpFlags add what release 0.4.0 does by default, which is 11 days of the clock.
-	largeBumpFlags = []string{"--bump-revision=1000000000000", "--mark-compacted"}
-)
+var usualBumpFlags = []string{"--bump-revision=1000000000", "--mark-compacted"}
+
+func readClockRevision() int64 { return time.Now().UnixMicro() - raft.RevisionClockEpoch }
 
 // revisionHistory is a single member whose revision must rise with every step.
 type revisionHistory struct {
@@ -62,31 +63,6 @@ func (h *revisionHistory) restore(path string, isNewMachine bool, flags ...strin
 	})
 }
 
-func TestRandomRestoresAndRebootsNeverLowerTheRevision(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			h, random := startRevisionHistory(t), rand.New(rand.NewPCG(seed, 0))
-			// Only a bump needs the host record.
-			allowsBump := seed%2 == 0
-			paths := []string{saveSnapshot(t, h.Cluster)}
-			for range 10 {
-				paths = append(paths, saveSnapshot(t, h.Cluster))
-				switch path := paths[random.IntN(len(paths))]; random.IntN(4) {
-				case 0:
-					h.reboot()
-				case 1:
-					h.restore(path, !allowsBump)
-				default:
-					if allowsBump {
-						h.restore(path, false, [][]string{usualBumpFlags, largeBumpFlags}[random.IntN(2)]...)
-					}
-				}
-			}
-		})
-	}
-}
-
 func TestRestoreOnANewMachineExceedsARoundTripThroughEtcd(t *testing.T) {
 	h := startRevisionHistory(t)
 	h.reboot()
@@ -117,9 +93,13 @@ func TestRestoreBesideANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=" + clusterVersion}})
 			path, majority := saveSnapshot(t, cluster), cluster.Members[:2]
-			cluster.Kill()
-			restoreMembers(t, path, cluster.Members, fmt.Sprint("--bump-revision=", time.Now().Add(time.Hour).UnixMicro()-raft.RevisionClockEpoch))
-			cluster.StartMembers(cluster.Members...)
+			// The second restore bumps the revision to which the first has jumped.
+			for range 2 {
+				latestPath := saveSnapshot(t, cluster)
+				cluster.Kill()
+				restoreMembers(t, latestPath, cluster.Members, usualBumpFlags...)
+				cluster.StartMembers(cluster.Members...)
+			}
 			lostRevision := putKey(t, cluster.NewClient(), "key")
 			harness.RequireNoError(t, cluster.Terminate(time.Minute))
 			cluster.ReinstallMachine(majority[0])
@@ -139,15 +119,24 @@ func (h *revisionHistory) changePeerURL(member *harness.Member) {
 	member.InitialCluster = localcluster.FormatInitialCluster(h.Members)
 }
 
+func restoreWithProgram(t *testing.T, program, path string, member *harness.Member, flags ...string) {
+	t.Helper()
+	harness.RequireNoError(t, member.Erase())
+	harness.RunCommand(t, exec.Command(program, append([]string{"snapshot", "restore", path, "--data-dir", member.DataDirectory,
+		"--name", member.Name, "--initial-cluster", member.InitialCluster, "--initial-advertise-peer-urls", member.PeerURL}, flags...)...))
+}
+
 // Bugs 1556 and 1892.
 func TestRestoreAtANewPeerURLExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	t.Parallel()
 	for name, bump := range map[string]string{"12 days": "1000000000000", "35 days": "3000000000000"} {
 		t.Run(name, func(t *testing.T) {
-			h := startRevisionHistory(t)
+			h := startRevisionHistory(t, "--max-cluster-version=4")
 			h.reboot()
 			path := saveSnapshot(t, h.Cluster)
-			h.restore(path, false, "--bump-revision="+bump, "--mark-compacted")
+			h.restart("bump by the latest release", func(member *harness.Member) {
+				restoreWithProgram(t, harness.LatestRelease.Build(t), path, member, "--bump-revision="+bump, "--mark-compacted")
+			})
 			h.restart("restore at a new peer URL", func(member *harness.Member) {
 				h.changePeerURL(member)
 				restoreMembers(t, path, h.Members)
@@ -161,74 +150,25 @@ func TestRestoreByTheLatestReleaseAtANewPeerURLExceedsAHistoryAheadOfTheClock(t 
 	h := startRevisionHistory(t, "--max-cluster-version=4")
 	h.reboot()
 	path := saveSnapshot(t, h.Cluster)
-	h.restore(path, false, largeBumpFlags...)
+	h.restore(path, false, usualBumpFlags...)
 	h.restart("restore by the latest release at a new peer URL", func(member *harness.Member) {
 		h.changePeerURL(member)
-		harness.RequireNoError(t, member.Erase())
-		harness.RunCommand(t, exec.Command(harness.LatestRelease.Build(t), "snapshot", "restore", path, "--data-dir", member.DataDirectory,
-			"--name", member.Name, "--initial-cluster", member.InitialCluster, "--initial-advertise-peer-urls", member.PeerURL))
+		restoreWithProgram(t, harness.LatestRelease.Build(t), path, member)
 	})
 }
 
-// startAfterBumpedCluster returns a new cluster on a machine that has the record of a deleted one.
-func startAfterBumpedCluster(t *testing.T, hasNewPeerURL bool) *revisionHistory {
+// Bugs 1203, 1891 and 1953: each needed a revision that is days ahead of the clock.
+func TestRestoreRejectsLargeBumpAheadOfTheClock(t *testing.T) {
 	h := startRevisionHistory(t)
-	h.reboot()
-	h.restore(saveSnapshot(t, h.Cluster), false, largeBumpFlags...)
-	h.revision = 0
-	h.restart("new cluster", func(member *harness.Member) {
-		harness.RequireNoError(t, member.Erase())
-		if hasNewPeerURL {
-			h.changePeerURL(member)
-		}
-	})
-	return h
-}
-
-func (h *revisionHistory) requireNoLead() {
-	h.t.Helper()
-	if lead := h.revision - (time.Now().UnixMicro() - raft.RevisionClockEpoch); lead > time.Minute.Microseconds() {
-		h.t.Errorf("the revision is ahead of the clock by %d", lead)
+	h.restore(saveSnapshot(t, h.Cluster), true, "--bump-revision=1000000000000")
+	directory := filepath.Join(t.TempDir(), "data")
+	output, err := exec.Command(harness.BuildSteadykv(t), "snapshot", "restore", saveSnapshot(t, h.Cluster), "--data-dir", directory, "--bump-revision=1000000000000").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "expected at most 1000000000,") {
+		t.Errorf("the restore printed %q with error %v, expected a refusal", output, err)
 	}
-}
-
-// Bug 1891.
-func TestRebootIgnoresTheRecordOfAnUnrelatedCluster(t *testing.T) {
-	h := startAfterBumpedCluster(t, false)
-	h.reboot()
-	h.requireNoLead()
-}
-
-// Bug 1891.
-func TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL(t *testing.T) {
-	h := startAfterBumpedCluster(t, true)
-	h.restore(saveSnapshot(t, h.Cluster), false)
-	h.requireNoLead()
-}
-
-func TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtItsPeerURL(t *testing.T) {
-	knownbug.ExpectFailure(t, 1891, "the revision is ahead of the clock")
-	h := startAfterBumpedCluster(t, false)
-	h.restore(saveSnapshot(t, h.Cluster), false)
-	h.requireNoLead()
-}
-
-func TestRestoreIgnoresTheRecordOfADrillAtAnotherPeerURL(t *testing.T) {
-	knownbug.ExpectFailure(t, 1953, "the revision is ahead of the clock")
-	h := startRevisionHistory(t)
-	h.reboot()
-	path, productionURL := saveSnapshot(t, h.Cluster), h.Members[0].PeerURL
-	h.restart("drill at another peer URL", func(member *harness.Member) {
-		h.changePeerURL(member)
-		restoreMembers(t, path, h.Members, largeBumpFlags...)
-	})
-	h.revision = 0
-	h.restart("restore of production", func(member *harness.Member) {
-		member.PeerURL = productionURL
-		member.InitialCluster = localcluster.FormatInitialCluster(h.Members)
-		restoreMembers(t, path, h.Members)
-	})
-	h.requireNoLead()
+	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("os.Stat of the data directory returned %v, expected that it does not exist", err)
+	}
 }
 
 // replaceMember adds a voter, and removes the only other one.
@@ -252,13 +192,13 @@ func (h *revisionHistory) replaceMember() {
 	added.InitialCluster, added.InitialClusterState = localcluster.FormatInitialCluster(h.Members), "new"
 }
 
+// Bug 1952.
 func TestRestoreOfAnOlderMembershipAtANewPeerURLExceedsAHistoryAheadOfTheClock(t *testing.T) {
-	knownbug.ExpectFailure(t, 1952, "restore of the older backup")
 	h := startRevisionHistory(t)
 	h.reboot()
 	olderPath := saveSnapshot(t, h.Cluster)
 	h.replaceMember()
-	h.restore(saveSnapshot(t, h.Cluster), false, largeBumpFlags...)
+	h.restore(saveSnapshot(t, h.Cluster), false, usualBumpFlags...)
 	h.restart("restore of the older backup", func(member *harness.Member) {
 		h.changePeerURL(member)
 		restoreMembers(t, olderPath, h.Members)
@@ -270,7 +210,7 @@ func TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	h := startRevisionHistory(t)
 	h.reboot()
 	path := saveSnapshot(t, h.Cluster)
-	h.restore(path, false, largeBumpFlags...)
+	h.restore(path, false, usualBumpFlags...)
 	h.restore(path, true)
 }
 
@@ -291,7 +231,7 @@ func TestExplicitBumpIsAddedAndAtMostDoubled(t *testing.T) {
 	h.reboot()
 	minRevision := h.revision + bump
 	h.restore(saveSnapshot(t, h.Cluster), true, fmt.Sprint("--bump-revision=", bump), "--mark-compacted")
-	if maxRevision := time.Now().UnixMicro() - raft.RevisionClockEpoch + 2*bump; h.revision <= minRevision || h.revision > maxRevision {
+	if maxRevision := readClockRevision() + 2*bump; h.revision <= minRevision || h.revision > maxRevision {
 		t.Errorf("the revision is %d, expected %d to %d", h.revision, minRevision, maxRevision)
 	}
 }

@@ -1,10 +1,15 @@
 package faults
 
 import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"testing"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -54,9 +59,29 @@ func finishImport(t *testing.T, cluster *harness.Cluster, replica *harness.Membe
 	}
 }
 
-// Bug 1700: quick reboots take the term ahead of the clock, so the rollback gets a lower one.
+// putTermAheadOfClock restores a single voter into cluster version 3, in which the term follows a bumped revision.
+func putTermAheadOfClock(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	voter, path := cluster.Members[0], filepath.Join(t.TempDir(), "snapshot.db")
+	killMembers(voter)
+	startAfterReboot(t, cluster, voter)
+	cluster.WaitForMembers(voter)
+	harness.RunCommand(t, cluster.NewEtcdctl("snapshot", "save", path))
+	harness.RequireNoError(t, voter.Erase())
+	harness.RunCommand(t, exec.Command(voter.Binary, "snapshot", "restore", path, "--data-dir", voter.DataDirectory, "--bump-revision=1000000000"))
+	arguments := voter.Arguments
+	for _, maxVersion := range []version.Cluster{version.Cluster3, version.MaxCluster} {
+		killMembers(voter)
+		voter.Arguments = append(slices.Clip(arguments), fmt.Sprintf("--max-cluster-version=%d", maxVersion))
+		cluster.StartMembers(voter)
+	}
+	cluster.WaitForStatus(voter, "has left cluster version 3", func(status harness.Status) bool { return status.ClusterVersion > 3 })
+}
+
+// Bug 1700: while the term is ahead of the clock, each reboot adds to it, so the rollback gets a lower one.
 func TestImportAcrossRollbackToLowerTermHasVotersHistory(t *testing.T) {
 	cluster := startClusterWithGenerations(t, 1)
+	putTermAheadOfClock(t, cluster)
 	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 1, nil))
 	voter, replica := cluster.Members[0], cluster.Replicas[0]
 	killMembers(voter)

@@ -210,17 +210,22 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 }
 
 func (e *elector) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
-	return Message{
+	response := Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
 		Index: e.log.getLastIndex(), LogTerm: e.log.getLastTerm(), CommitIndex: e.log.commitIndex,
 		Extension: Extension{Recovery: e.recovery.action, RecoveryEntry: e.stall.findUnacknowledgedSuffix(), AccessDigest: e.recovery.accessDigest, ImportedEntry: e.importedEntry},
 		Flags:     FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	}
+	response.Extension.EarlierRecoveries = e.findLostTermStart(request.LogTerm)
+	return response
 }
 
 func (e *elector) handlePreVoteResponse(response *Message) {
 	peer := e.findPeer(response.From)
 	if peer == nil || !e.isPolling || response.Round < max(e.firstPollID, peer.preVote.pollID) || response.Round > e.pollID {
+		return
+	}
+	if e.discardOverwrittenEntries(response.Extension.EarlierRecoveries) {
 		return
 	}
 	if response.Term > e.term {
@@ -248,7 +253,7 @@ func (e *elector) evaluatePoll(isFinal bool) bool {
 	if !e.canCampaign() || isRecovery && (!e.hasElectionQuorum(getRecord, true) || !e.recovery.hasLongestLog(isFinal)) {
 		return false
 	}
-	if !isRecovery && e.mayLackCommits(isFinal) {
+	if !isRecovery && e.mayLackCommits(isFinal) || e.awaitsClock(isRecovery) {
 		return false
 	}
 	e.isRecovery = isRecovery
@@ -259,7 +264,7 @@ func (e *elector) evaluatePoll(isFinal bool) bool {
 // startCampaign votes for this member in the next term. releaseVotes continues after the sync.
 func (e *elector) startCampaign(isHandoff bool) {
 	e.revokePreVotes()
-	e.hasSkippedTerms = e.isRecovery || !e.quorum.hasVerifiedMajority(func(p *peer) *voteRecord { return &p.preVote })
+	e.hasSkippedTerms = e.mustSkipTerms(e.isRecovery)
 	if e.hasSkippedTerms {
 		e.skipTerms()
 	}

@@ -19,6 +19,8 @@ type memberState struct {
 	term, vote uint64
 	trust      diskTrust
 	log        raftLog
+	// termStarts is Status.TermStarts.
+	termStarts []RecoveryEntry
 
 	members membership
 	peers   []*peer

@@ -196,7 +196,7 @@ func (r *reconfigurer) maintainConfiguration() {
 func (r *reconfigurer) appendFirstEntry(isRecovery bool) {
 	promoted := r.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale })
 	promoted = r.migrateConfiguration(promoted)
-	if isRecovery || !r.hasVerifiedVotes() {
+	if isRecovery || r.isAtRestoredState() || !r.hasVerifiedVotes() {
 		promoted = r.stall.recordRecovery(promoted, isRecovery)
 	}
 	promoted = r.recordRevisionJump(promoted, isRecovery)

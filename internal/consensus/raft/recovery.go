@@ -17,6 +17,8 @@ const (
 	// minSkippedTerms is how many terms an election without a verified majority skips at least. Its disks
 	// may have forgotten terms, and a second leader of one would hide a conflict between logs.
 	minSkippedTerms = 1 << 20
+	// maxClockWaitMicros bounds the time for which such an election waits for the clock to reach its term. It allows for a skew of 1 s.
+	maxClockWaitMicros = 2 * minSkippedTerms
 	// maxEarlierRecoveries bounds Configuration.EarlierRecoveries.
 	maxEarlierRecoveries = 64
 )
@@ -336,15 +338,41 @@ func (e *elector) hasElectionQuorum(getRecord func(*peer) *voteRecord, isRecover
 	return (!e.trust.isAccepted || ownStatus < DiskStale) && e.members.hasQuorum(votes, false)
 }
 
+// mustSkipTerms reports whether a campaign after the current poll may start from a state that another history has continued.
+func (e *elector) mustSkipTerms(isRecovery bool) bool {
+	return isRecovery || e.isAtRestoredState() || !e.quorum.hasVerifiedMajority(func(p *peer) *voteRecord { return &p.preVote })
+}
+
+// isAtRestoredState reports whether the log has the state of a backup, and no entry yet. In cluster version 3, the founders begin in the term of their clock instead.
+func (m *memberState) isAtRestoredState() bool {
+	latest := m.members.getLatest()
+	return latest == m.config.InitialConfiguration && latest.GetVersion() >= version.Cluster4 && m.log.getLastIndex() > 0
+}
+
+// getMinSkipTarget returns the lowest term to which skipTerms may go.
+func (e *elector) getMinSkipTarget() uint64 { return max(e.term, e.log.getLastTerm()+minSkippedTerms) }
+
+// awaitsClock reports whether a campaign that skips terms must wait, because its term would be ahead of a clock that may be right.
+// A later rollback could then get a lower term, or the same.
+func (e *elector) awaitsClock(isRecovery bool) bool {
+	clock, target := e.config.readWallClock(), e.getMinSkipTarget()
+	return clock >= uint64(RevisionClockEpoch) && clock < target && target-clock <= maxClockWaitMicros && e.mustSkipTerms(isRecovery)
+}
+
 // skipTerms precedes an election without a verified majority. The wall clock orders two such elections that
 // start from the same copy. Otherwise one member of the first could depose the majority of the second.
 func (e *elector) skipTerms() {
+	clock := e.config.readWallClock()
+	if clock >= max(e.getMinSkipTarget(), uint64(RevisionClockEpoch)) {
+		e.term = clock
+		return
+	}
+	// A clock is or was wrong, so only a random number separates two such elections.
 	previousTerm := e.term
 	if !e.isRecovery {
-		// Each skip is worth more than a second, so failed campaigns would soon take the term ahead of the clock.
 		previousTerm = e.log.getLastTerm()
 	}
-	e.term = max(e.term, previousTerm+minSkippedTerms+e.config.Random.Uint64N(minSkippedTerms), e.config.readWallClock())
+	e.term = max(e.term, previousTerm+minSkippedTerms+e.config.Random.Uint64N(minSkippedTerms), clock)
 }
 
 // recoverySuffix describes the entries that this process appended in consecutive terms

@@ -3,6 +3,7 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -152,5 +153,40 @@ func TestLearnerUsesReadIndexOfNextLeaderAfterPowerLoss(t *testing.T) {
 	})
 	if learner.Status().FeedRoute == uncoveredRoute {
 		t.Errorf("FeedRoute = %d, expected a rise that repeats the learner's queries", uncoveredRoute)
+	}
+}
+
+// Bug 1700: a term that is ahead of the clock can exceed that of a later rollback.
+func TestQuickRebootsKeepTermBehindClock(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		c := newClusterForJumps(t, voterCount, Config{})
+		startTime := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+		for _, node := range c.nodes {
+			node.startTime = startTime
+		}
+		for range 10 {
+			previousTerm := c.getLeader().core.term
+			c.cutPower(c.nodes...)
+			c.start(c.nodes...)
+			c.commitCommand()
+			c.waitUntilPromoted(c.nodes...)
+			if term, clock := c.getLeader().core.term, uint64(startTime.Add(c.now).UnixMicro()); term > clock || !MaySpanRecovery(previousTerm, term) {
+				c.failf("term %d follows term %d at the clock %d, expected a skip to at most the clock", term, previousTerm, clock)
+			}
+		}
+	}
+}
+
+// A founder that starts late has only the backup's entry, and must keep its keys if it has to import.
+func TestFirstElectionAfterRestoreIsRecordedRecoveryAtClock(t *testing.T) {
+	clock, restored := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC), LogEnd{1, 1}
+	core := New(Config{
+		ID: 1, Incarnation: 1, IsInitialMember: true, InitialConfiguration: &Configuration{Version: version.MaxCluster, Members: []Member{{ID: 1}}},
+		Random: rand.New(rand.NewPCG(1, 2)), ReadWallClock: func() time.Time { return clock },
+	}, Restored{Applied: Position{Index: restored.Index, Term: restored.Term}}, 0)
+	core.ReportSynced(core.TakeOutput().WriteID)
+	status := core.Status()
+	if status.Role != RoleLeader || status.Term < uint64(clock.UnixMicro()) || !status.Configuration.HasRecoveryThatKept(restored) {
+		t.Errorf("role=%v term=%d configuration=%+v, expected a leader in the term of its clock, and a recovery entry", status.Role, status.Term, status.Configuration)
 	}
 }

@@ -42,20 +42,19 @@ type revisionClock struct {
 	recordedRevision atomic.Int64
 }
 
-func newRevisionClock(m *Member, identity formation.Identity, machine *state.Machine) *revisionClock {
-	records, lineage := m.hostRecords, *m.lineage.current.Load()
+// newRevisionClock reads the record of this member's peer URLs. A restore can take over the clients of any URLs, so it reads every record.
+func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClock {
 	c := &revisionClock{records: records, recordName: revisionRecordPrefix + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
 	for _, directory := range records.directories {
 		// recordRevisions reports a directory that cannot be used.
 		files, _ := os.ReadDir(directory)
 		for _, file := range files {
-			if !strings.HasPrefix(file.Name(), revisionRecordPrefix) {
+			if file.Name() != c.recordName && (!machine.AwaitsRestoreJump() || !strings.HasPrefix(file.Name(), revisionRecordPrefix)) {
 				continue
 			}
 			content, _ := storage.ReadHostRecord(filepath.Join(directory, file.Name()))
-			record, err := formation.DecodeRevisionRecord(content)
-			if err == nil && record.AppliesTo(identity, lineage, machine.Applied().Configuration, file.Name() == c.recordName, machine.AwaitsRestoreJump()) {
-				c.recordedRevision.Store(max(c.recordedRevision.Load(), int64(record.Revision)))
+			if revision, err := formation.DecodeRevisionRecord(content); err == nil {
+				c.recordedRevision.Store(max(c.recordedRevision.Load(), int64(revision)))
 			}
 		}
 	}
@@ -103,9 +102,7 @@ func (n *node) recordRevisions(ctx context.Context) error {
 			continue
 		}
 		c.recordedRevision.Store(revision)
-		record := formation.NewRevisionRecord(n.identity, *n.member.lineage.current.Load(), n.machine.Applied().Configuration)
-		record.Revision = uint64(revision)
-		if err := c.records.writeRecord(c.recordName, formation.AppendRevisionRecord(nil, record)); err != nil {
+		if err := c.records.writeRecord(c.recordName, formation.AppendRevisionRecord(nil, uint64(revision))); err != nil {
 			failureLog.Do(func() {
 				n.logger.Warn("cannot record a revision that is ahead of the clock in --host-record-dir or --marker-dir, so a restore may reuse revisions", "error", err)
 			})
@@ -120,5 +117,5 @@ func (m *Member) selectFirstTerm(identity formation.Identity, machine *state.Mac
 	if !identity.IsInitialMember() || !machine.HasPendingJump() || identity.Position.Configuration.GetVersion() >= version.Cluster4 {
 		return restoredTerm
 	}
-	return max(restoredTerm, uint64(max(0, newRevisionClock(m, identity, machine).readMicros())))
+	return max(restoredTerm, uint64(max(0, newRevisionClock(m.hostRecords, machine).readMicros())))
 }

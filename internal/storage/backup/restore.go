@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,8 +21,12 @@ import (
 	"steadykv.example/steadykv/internal/storage"
 )
 
-// maxBumpedRevision leaves a quarter of the revisions that a JSON client reads exactly to writes and jumps.
-const maxBumpedRevision = 3 << 51
+const (
+	// maxBumpedRevision leaves a quarter of the revisions that a JSON client reads exactly to writes and jumps.
+	maxBumpedRevision = 3 << 51
+	// usualBump is what etcd's documentation recommends. It is the largest bump that may put the revision ahead of the clock, by 17 minutes.
+	usualBump = 1_000_000_000
+)
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -148,9 +153,13 @@ func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machi
 // planRevision returns what the restore of capture adds to the revision, and the state.Metadata.PendingJump that remains.
 func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, pending state.PendingJump, err error) {
 	maxBump := max(maxBumpedRevision-capture.Revision, 0)
-	switch {
+	clockRevision := time.Now().UnixMicro() - raft.RevisionClockEpoch //nolint:forbidigo // No monotonic clock spans restores.
+	switch maxClockBump := max(clockRevision-capture.Revision, usualBump); {
 	case options.BumpRevision > uint64(maxBump):
 		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because JSON clients cannot read revisions from 2^53 on", options.BumpRevision, maxBump)
+	case options.BumpRevision > uint64(maxClockBump):
+		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because a later restore could fall below a revision that is ahead of the clock; "+
+			"omit the flag, and the revision jumps to the clock, which is now %d", options.BumpRevision, maxClockBump, clockRevision)
 	case options.BumpRevision > 0:
 		return int64(options.BumpRevision), options.Jump, nil
 	case options.Jump == state.JumpKeepingHistory && capture.CompactRevision == capture.Revision:
