@@ -29,3 +29,6 @@ Forgetting the entries, and applying them to later terms, each have a counterexa
 
 With three elections, the model also showed a cost. An uncommitted recovery can exclude an entry that a later leader commits. A source at exactly that entry is then rejected, until it applies that leader's own entry or the importer hears a leader.
 The model runs the operator's command only once.
+
+A later review by a model found that the limit excludes only a fix that prevents the import. The member could still discard its state after the conflict and import again, instead of stopping.
+That is not built, because it cannot know that its source, or any other copy of the abandoned writes, still exists.

@@ -214,15 +214,24 @@ func TestRestoreOnANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	h.restore(path, true)
 }
 
-func TestRestoredClusterWithLimitsAtVersion3OpensInPreviousRelease(t *testing.T) {
-	knownbug.ExpectFailure(t, 1309, "process is not running")
+// Bug 1309: release 0.4.0 could not open that cluster's directories.
+func TestBackupWithLimitsFormsNoClusterAtVersion3(t *testing.T) {
 	h := startRevisionHistory(t)
 	harness.RunCommand(t, exec.Command(harness.BuildSteadykv(t), "limit", "set", "--prefix=/limited/", "--max-keys=1", "--endpoints="+h.Members[0].ClientURL))
 	path := filepath.Join(t.TempDir(), "compact.db")
 	runSnapshotCommand(t, "save", path, "--endpoints="+h.Members[0].ClientURL)
-	h.Members[0].Arguments = append(h.Members[0].Arguments, "--max-cluster-version=3")
-	h.restore(path, true)
-	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
+	etcdPath := saveSnapshot(t, h.Cluster)
+	h.restart("restore into version 4", func(member *harness.Member) {
+		restoreMembers(t, path, h.Members)
+		member.Arguments = append(member.Arguments, "--max-cluster-version=3")
+		requireRejectedStart(t, h.Cluster, "the restored backup has limits", member)
+		member.Arguments[len(member.Arguments)-1] = "--max-cluster-version=4"
+	})
+	h.revision = 0
+	h.restart("return to 0.4.0", func(member *harness.Member) {
+		member.Binary, member.Arguments = harness.PreviousRelease.Build(t), member.Arguments[:len(member.Arguments)-1]
+		restoreWithProgram(t, member.Binary, etcdPath, member)
+	})
 }
 
 func TestExplicitBumpIsAddedAndAtMostDoubled(t *testing.T) {

@@ -29,6 +29,9 @@ func (m *Machine) GetLimits() *limit.Table {
 	return nil
 }
 
+// HasLimitState reports whether the state has limits or owners of leases, whether or not they are in force. No entry may be applied meanwhile.
+func (m *Machine) HasLimitState() bool { return m.limits.Load() != nil || m.leaseOwners.Clone() != nil }
+
 func (m *Machine) changeLimit(change limit.Change) error {
 	if m.ClusterVersion() < version.Cluster4 {
 		return ErrLimitsUnsupported

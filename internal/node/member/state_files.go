@@ -1,6 +1,8 @@
 package member
 
 import (
+	"fmt"
+
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/storage"
@@ -10,6 +12,10 @@ import (
 func selectLayout(store *storage.Storage, clusterVersion version.Cluster) error {
 	if clusterVersion >= version.Cluster4 {
 		return nil
+	}
+	if store.Machine().HasLimitState() {
+		return fmt.Errorf("the restored backup has limits, which cluster version %d cannot store; start every member with a --max-cluster-version of at least %d, "+
+			"or restore a file from etcdctl snapshot save with release 0.4.0", clusterVersion, version.Cluster4)
 	}
 	return store.UseFlatLayout()
 }
