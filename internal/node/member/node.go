@@ -131,7 +131,7 @@ func (n *node) run() {
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.location.monitorLocation,
-		n.recordRevisions, n.recordTermStarts, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues,
+		n.recordRevisions, termRecorder{n}.run, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

@@ -22,7 +22,7 @@ func (h *hostRecords) getTermRecordName() string {
 // readTermStarts returns the first valid copy of the record of clusterID, or nil.
 func (h *hostRecords) readTermStarts(clusterID uint64) []raft.RecoveryEntry {
 	for _, directory := range h.directories {
-		// recordTermStarts reports a directory that cannot be used.
+		// termRecorder reports a directory that cannot be used.
 		content, _ := storage.ReadHostRecord(filepath.Join(directory, h.getTermRecordName()))
 		if record, err := formation.DecodeTermRecord(content); err == nil && record.ClusterID == clusterID {
 			return record.TermStarts
@@ -31,8 +31,12 @@ func (h *hostRecords) readTermStarts(clusterID uint64) []raft.RecoveryEntry {
 	return nil
 }
 
-// recordTermStarts keeps the record until ctx ends. No commit waits for it, and a failure only loses evidence.
-func (n *node) recordTermStarts(ctx context.Context) error {
+// termRecorder writes the record of one node.
+type termRecorder struct{ node *node }
+
+// run keeps the record until ctx ends. No commit waits for it, and a failure only loses evidence.
+func (r termRecorder) run(ctx context.Context) error {
+	n := r.node
 	written, failureLog := n.startStatus.TermStarts, rate.Sometimes{First: 1}
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(ctx, hostRecordPollInterval) == nil
