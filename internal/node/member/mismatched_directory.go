@@ -74,7 +74,7 @@ func (n *node) detectMismatchedDirectory(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.detectPreviousCluster(ctx) })
 	group.Go(func() error { return n.detectReplacement(ctx) })
-	group.Go(func() error { return n.detectOverride(ctx) })
+	group.Go(func() error { return overrideGuard{n}.detectOverride(ctx) })
 	group.Go(func() error { return detectForgottenRemoval(ctx, n) })
 	group.Go(func() error { return n.measureServingPeriod(ctx) })
 	group.Go(func() error {
@@ -117,11 +117,12 @@ func (n *node) checkDirectoryWithPeers(ctx context.Context) ([]formation.Identit
 	if err != nil {
 		return nil, fmt.Errorf("data directory %q %w", n.config.DataDirectory, err)
 	}
-	if err := n.checkOverride(responses); err != nil {
+	override := overrideGuard{n}
+	if err := override.checkOverride(responses); err != nil {
 		return nil, err
 	}
 	for _, response := range responses {
-		if err := n.checkRestoreMistake(response); err != nil {
+		if err := override.checkRestoreMistake(response); err != nil {
 			return nil, err
 		}
 		if err := n.checkDeferredLearner(response); err != nil {

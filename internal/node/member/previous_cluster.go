@@ -85,7 +85,7 @@ func (n *node) checkMismatchedDial(dial transport.MismatchedDial, dialerIDs map[
 	if dial.ClusterID == n.identity.ClusterID && n.transport.IsDeferred(dial.DialerID) {
 		return n.checkDeferredDial(dial)
 	}
-	if err := n.checkDialOfPredecessor(dialer); err != nil {
+	if err := (overrideGuard{n}).checkDialOfPredecessor(dialer); err != nil {
 		return err
 	}
 	status := n.replica.GetRaftStatus()

@@ -70,20 +70,6 @@ func (n *node) stopAsReplaced(own, replacement formation.Identity) error {
 	return n.member.recordConflict(n.storage, reason, own.PlanReinstatement(replacement))
 }
 
-// checkRestoreMistake stops this member if it yields to the cluster of other, which has answered or dialed.
-func (n *node) checkRestoreMistake(other formation.Identity) error {
-	own := *n.member.describeSelf()
-	if !own.YieldsTo(other) {
-		return nil
-	}
-	return n.stopAsYielded(own, other)
-}
-
-func (n *node) stopAsYielded(own, other formation.Identity) error {
-	n.guard.hasYielded.Store(true)
-	return n.member.recordConflict(n.storage, describeServingPredecessor(formation.ServingPredecessor{ClusterID: other.ClusterID, MemberName: other.Name}), own.PlanReinstatement(other))
-}
-
 // listUnconnectedPeers splits the other members by whether this one has a session with them.
 func (n *node) listUnconnectedPeers() (unconnected []formation.Peer, connectedIDs []uint64) {
 	for _, member := range n.replica.GetRaftStatus().Configuration.Members {
@@ -104,7 +90,7 @@ func (n *node) checkReplacementAtStart() error {
 	defer cancel()
 	peers, _ := n.listUnconnectedPeers()
 	// While the cluster serves, this member adds no risk, and detectReplacement and detectOverride decide. Only a voter has a session with every member.
-	responses, _ := splitResults(n.querier.queryEach(ctx, append(peers, n.listSourcePeers()...), func(response formation.Identity) bool {
+	responses, _ := splitResults(n.querier.queryEach(ctx, append(peers, overrideGuard{n}.listSourcePeers()...), func(response formation.Identity) bool {
 		return response.ClusterID == n.identity.ClusterID && response.IsServing && response.Position.Configuration.IsVoter(response.ID)
 	}))
 	record, _ := n.hostRecords.readMembershipRecord()
@@ -117,7 +103,7 @@ func (n *node) checkReplacementAtStart() error {
 	if replacement := survey.FindReplacement(); replacement != nil {
 		return n.stopAsReplaced(own, *replacement)
 	}
-	if err := n.checkOverride(responses); err != nil {
+	if err := (overrideGuard{n}).checkOverride(responses); err != nil {
 		return err
 	}
 	succession := own.MergeSuccessions(responses).Merge(survey.Reinstatement)
