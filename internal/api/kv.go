@@ -40,7 +40,7 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 	}
 	hasFence := fence != requestid.Fence{}
 	if !hasGuard && write == nil && !hasFence {
-		return s.proposer.Propose(ctx, command)
+		return s.proposer.Propose(ctx, s.addCompareHints(command))
 	}
 	buffer := pool.Get(state.MaxFenceBytes + state.IdentityBytes + guard.GetMaxBytes() + len(command))
 	if hasFence {
@@ -54,12 +54,19 @@ func (s *backend) propose(ctx context.Context, command state.Command) (state.Res
 	} else {
 		command = append(buffer.Data, command...)
 	}
-	result, err := s.proposer.Propose(ctx, command)
+	result, err := s.proposer.Propose(ctx, s.addCompareHints(command))
 	if write != nil {
 		write.isRecorded, write.outcome = result.IsRecorded, result.Err
 	}
 	releaseCommand(buffer, err)
 	return result, err
+}
+
+func (s *backend) addCompareHints(command state.Command) state.Command {
+	if machine := s.reader.Machine(); machine != nil {
+		return machine.AddCompareHints(command)
+	}
+	return command
 }
 
 // releaseCommand recycles the buffer of a command whose proposal returned err. After

@@ -57,6 +57,29 @@ func TestReplayRepeatsComparesOfCorruptedValue(t *testing.T) {
 	}
 }
 
+func TestHintsDecideComparesOfLostValueWithoutLoggedResult(t *testing.T) {
+	f := newCompareFixture(t, version.MaxCluster)
+	machine := f.storage.Machine()
+	machine.SetCompareLogger(nil)
+	var commands []state.Command
+	for result := range pb.Compare_CompareResult(len(pb.Compare_CompareResult_name)) {
+		equal := &pb.Compare{Key: []byte("a"), RangeEnd: []byte("b"), Target: pb.Compare_VALUE, Result: result, TargetUnion: &pb.Compare_Value{Value: []byte(comparedValue)}}
+		for _, compare := range []*pb.Compare{equal, newCollidingCompare(result)} {
+			put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte{'b', byte(len(commands))}}}}
+			commands = append(commands, machine.AddCompareHints(state.NewTxnCommand(&pb.TxnRequest{Compare: []*pb.Compare{compare}, Success: []*pb.RequestOp{put}})))
+		}
+	}
+	f.commitEntry(raft.EntryCommand, state.AppendBatch(nil, state.BatchHeader{Member: 1, Incarnation: 2, Sequence: 1}, commands))
+	expectedHash := machine.Store().Hash()
+	f.restartWithCorruptedValue()
+	opened, err := OpenReadOnly(ReadOnlyOptions{Directory: f.copyToDisk(f.config.Directory)})
+	f.requireNoError(err)
+	defer opened.Close()
+	if hash := opened.Machine.Store().Hash(); hash != expectedHash || len(opened.Losses) != 0 {
+		t.Errorf("hash %x and losses %q, expected hash %x and none", hash, opened.Losses, expectedHash)
+	}
+}
+
 func TestCompareOfLostValueWithoutLoggedResult(t *testing.T) {
 	f := newCompareFixture(t, version.MaxCluster)
 	f.storage.Machine().SetCompareLogger(nil) // Every member crashes before it writes the result.

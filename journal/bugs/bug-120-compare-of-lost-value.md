@@ -38,12 +38,19 @@ which lists its assumption, and a restore, which ends the watches of clients tha
 
 Entries of cluster version 2 keep that version's rule. The log of release 04687cf has no results, and without the rule `TestReplayOfCompareOfCorruptedValueKeepsTheDirectory` ended in a quarantine.
 
-Considered and not built: the proposer could add the compared key's revision and its own result to the entry, which decides every case in which the key did not change meanwhile.
-It would put a read of the value on the path of every value compare, for a case that needs a fault on every member.
+**Fourth fix (cluster version 5): hints.** The proposer evaluates each value compare that the digests do not decide, and adds the version's ID, the order and the value's length to the command.
+An applier or an export that cannot read the value uses the hint for that version. The hint is durable with the entry, so the two runs above now have different disks.
+The cost is one read of each compared value on the proposer, and about 20 bytes for each.
+
+**What remains.** There is no valid hint if the key changes between the proposal and the entry, if the proposer lags behind its last change, beyond 128 keys or 4 MiB of values in one transaction, or below cluster version 5.
+Rejecting such a transaction for a new proposal would close that, but a compare of order on a busy key, or one of many keys, could then be rejected for ever on healthy disks.
 
 **Tests.** `TestReplayRepeatsComparesOfCorruptedValue`, `TestCompareOfLostValueWithoutLoggedResult` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`,
 `sim.TestLaggingMemberImportsResultOfCollidingCompare` and `sim.TestNoMemberGuessesResultOfCompareOfLostValue`. The last one replaces `TestCompareOfLostValueStopsNoWrites`, which demanded the guess.
 A random run that reaches this state ends there, after the simulator has confirmed that its faults destroyed every copy.
+
+`sim.TestHintDecidesCompareOfLostValue`, `storage.TestHintsDecideComparesOfLostValueWithoutLoggedResult` and `mvcc.TestHintDecidesOnlyItsOwnVersion` cover the hints.
+The earlier scenarios now omit them, and `sim.TestWritesContinueAfterACompareOfALostValueWithoutAHint` is an expected failure.
 
 **Replaced tests.** The new record changes the simulator's schedules. `TestOperatorLosesNoWriteOfMemberWithHungDisk` no longer reached the operator's command with its seed; it now runs that seed and seven more.
 In `TestLossyFollowerRedirectsCallsAfterOneStall`, a simulated watch client had read 1,977 of 2,049 revisions at the limit, while the member waited for room in its queue. Such a client now polls faster after the workload; the limit is unchanged.

@@ -90,8 +90,8 @@ func TestChargedWorkIsEqualAfterImportRestartAndLossOfValues(t *testing.T) {
 		}
 		for name, store := range copies {
 			options := ApplyOptions{NeedsResponse: true, DigestPolicy: DigestProvesInequality}
-			if store.PrepareTxn(encoded, options.DigestPolicy) != nil {
-				if options.DigestPolicy = DigestAssumesEquality; store.PrepareTxn(encoded, options.DigestPolicy) == nil {
+			if store.PrepareTxn(encoded, options.DigestPolicy, CompareHints{}) != nil {
+				if options.DigestPolicy = DigestAssumesEquality; store.PrepareTxn(encoded, options.DigestPolicy, CompareHints{}) == nil {
 					lostCompareCount++
 				} else {
 					options.CompareResults = &CompareResults{Encoded: recorded.Encoded, IsReplayed: true}

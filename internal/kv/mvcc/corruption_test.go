@@ -130,7 +130,7 @@ func TestTransientReadErrorIsNotCorruption(t *testing.T) {
 	store.SetPeers(NoPeers{})
 	store.config.Values = failingReader{syscall.EMFILE}
 	_, err := store.getValue("a")
-	for _, err := range []error{err, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "x")), DigestAssumesEquality)} {
+	for _, err := range []error{err, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "x")), DigestAssumesEquality, CompareHints{})} {
 		if !errors.Is(err, syscall.EMFILE) || errors.Is(err, ErrCorrupted) || store.Stats().CorruptedValues != 0 {
 			t.Errorf("error = %v with %d damaged values, expected only %v", err, store.Stats().CorruptedValues, syscall.EMFILE)
 		}
@@ -247,15 +247,15 @@ func TestCommittedCompareOfLostValueUsesItsDigest(t *testing.T) {
 	} {
 		store := newRestartedStore(t).corruptValue("value-a")
 		encoded := AppendTxn(nil, makeValueCompare("a", test.result, test.operand))
-		requireValueError(t, store.PrepareTxn(encoded, DigestAssumesEquality), "a", false)
+		requireValueError(t, store.PrepareTxn(encoded, DigestAssumesEquality, CompareHints{}), "a", false)
 		store.SetPeers(NoPeers{})
-		requireValueError(t, store.PrepareTxn(encoded, DigestUnused), "a", true)
-		if err := store.PrepareTxn(encoded, DigestAssumesEquality); (err == nil) != test.isDecided {
+		requireValueError(t, store.PrepareTxn(encoded, DigestUnused, CompareHints{}), "a", true)
+		if err := store.PrepareTxn(encoded, DigestAssumesEquality, CompareHints{}); (err == nil) != test.isDecided {
 			t.Errorf("%+v: error = %v", test, err)
 		} else if err == nil && store.applyCompare(t, encoded, DigestAssumesEquality) != test.holds {
 			t.Errorf("%+v: the compare has the opposite result", test)
 		}
-		if err := store.PrepareTxn(encoded, DigestProvesInequality); (err == nil) != (test.isDecided && test.operand != "value-a") {
+		if err := store.PrepareTxn(encoded, DigestProvesInequality, CompareHints{}); (err == nil) != (test.isDecided && test.operand != "value-a") {
 			t.Errorf("%+v: error = %v with DigestProvesInequality", test, err)
 		}
 	}
@@ -286,7 +286,7 @@ func TestValueCorruptedInItsEntryIsComparedButNotServed(t *testing.T) {
 	_, err = store.getValue("a")
 	requireValueError(t, err, "a", true)
 	compare := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "count=3"))
-	require.NoError(t, store.PrepareTxn(compare, DigestUnused))
+	require.NoError(t, store.PrepareTxn(compare, DigestUnused, CompareHints{}))
 	if !store.applyCompare(t, compare, DigestUnused) {
 		t.Error("the compare fails, but it holds in release 0.2.0")
 	}
@@ -358,7 +358,7 @@ func TestCompareOfValueEvictedAfterPrepareTxnReadsTheDisk(t *testing.T) {
 	value, colliding := "header"+appendOwnChecksum("first"), "header"+appendOwnChecksum("other")
 	store.mustApply(t, makePut("a", value))
 	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, colliding))
-	require.NoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
+	require.NoError(t, store.PrepareTxn(encoded, DigestAssumesEquality, CompareHints{}))
 	store.getResidentValue(store.getLatest(store.findKey([]byte("a"))))[storedHeaderBytes] ^= 1
 	store.requireValue(t, "a", value)
 	if store.applyCompare(t, encoded, DigestAssumesEquality) {
@@ -371,7 +371,7 @@ func TestDigestDoesNotDecideCompareOfValuesThatEndInTheirChecksum(t *testing.T) 
 	store.mustApply(t, makePut("a", appendOwnChecksum("first")))
 	store = store.restart(t).corruptValue("first")
 	store.SetPeers(NoPeers{})
-	requireValueError(t, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, appendOwnChecksum("second"))), DigestAssumesEquality), "a", true)
+	requireValueError(t, store.PrepareTxn(AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, appendOwnChecksum("second"))), DigestAssumesEquality, CompareHints{}), "a", true)
 }
 
 func TestReadableHistoryStartsAfterUnavailableValue(t *testing.T) {
@@ -396,7 +396,7 @@ func TestCompareOfLostValueIsDecidedAfterPeerBecomesUnreachable(t *testing.T) {
 	store := newRestartedStore(t).corruptValue("value-a")
 	encoded := AppendTxn(nil, makeValueCompare("a", pb.Compare_EQUAL, "value-a"))
 	store.SetPeers(NoPeers{})
-	require.NoError(t, store.PrepareTxn(encoded, DigestAssumesEquality))
+	require.NoError(t, store.PrepareTxn(encoded, DigestAssumesEquality, CompareHints{}))
 	store.SetPeers(testPeers{nil})
 	store.repair(t)
 	if !store.applyCompare(t, encoded, DigestAssumesEquality) {

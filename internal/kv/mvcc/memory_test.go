@@ -136,7 +136,7 @@ func TestValuesBeyondMemoryLimitAreReadOnDemand(t *testing.T) {
 		Key: []byte("key/"), RangeEnd: []byte("key0"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL,
 		TargetUnion: &pb.Compare_Value{Value: []byte(makeSeededValue(keyCount-1, valueBytes))},
 	}}}
-	require.NoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality))
+	require.NoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality, CompareHints{}))
 	if response, err := store.apply(compareAll); err != nil || response.Succeeded {
 		t.Fatalf("the compare returned %v, %v, expected that it finds the last value", response, err)
 	}

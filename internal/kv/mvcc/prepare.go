@@ -26,13 +26,14 @@ func (s *Store) HasUnloadedValues() bool {
 }
 
 // PrepareTxn loads the values that encoded may compare in any branch. Once it has
-// succeeded, ApplyTxn with the same policy reads nothing for encoded, even
+// succeeded, ApplyTxn with the same policy and hints reads nothing for encoded, even
 // after other transactions, unless the values far exceed Config.MemoryBytes.
 // It ignores a malformed encoding.
-func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy) error {
+func (s *Store) PrepareTxn(encoded []byte, policy DigestPolicy, hints CompareHints) error {
 	return s.loader.loadComparedValues(encoded, func(it *item, compare *comparison) bool {
 		_, isDecided := s.loader.compareUnreadableItem(it, compare, policy)
-		return isDecided && it.record.condition == conditionLost
+		_, hasHint := hints.findHint(&it.record, compare)
+		return hasHint || isDecided && it.record.condition == conditionLost
 	})
 }
 

@@ -37,7 +37,7 @@ func TestApplierRepeatsTransientReadOfEvictedValue(t *testing.T) {
 			store.EvictExcessValues()
 		}
 		compareAll := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("key/"), RangeEnd: []byte("key0"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL}}}
-		require.NoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality))
+		require.NoError(t, store.PrepareTxn(AppendTxn(nil, compareAll), DigestAssumesEquality, CompareHints{}))
 		for failureCount, expected := range map[int]error{3: nil, math.MaxInt: syscall.EMFILE} {
 			log.failureCount = failureCount
 			if response, err := store.apply(compareAll); !errors.Is(err, expected) || response.GetSucceeded() != (expected == nil) {

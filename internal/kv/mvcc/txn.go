@@ -38,6 +38,8 @@ type ApplyOptions struct {
 	KeepsLock bool
 	// DigestPolicy applies to compares of lost values.
 	DigestPolicy DigestPolicy
+	// CompareHints decide compares of unreadable values.
+	CompareHints CompareHints
 	// CompareResults, unless nil, records or supplies the results of value compares.
 	CompareResults *CompareResults
 	// MaxComparedKeys, unless 0, fails a transaction once its successful compares have covered more keys.
@@ -315,6 +317,9 @@ func (t *transaction) compareValue(items []item, compare *comparison) (holds boo
 	}
 	// The condition has changed since PrepareTxn, and an entry cannot wait once it has begun.
 	if t.mode == modeApply && errors.Is(err, ErrCorrupted) {
+		if hint, isFound := t.options.CompareHints.findHint(&items[0].record, compare); isFound {
+			return compare.accepts(hint.order), t.chargeComparedValue(compare, hint.valueBytes)
+		}
 		if holds, isDecided := t.loader.compareUnreadableItem(&items[0], compare, t.options.DigestPolicy); isDecided {
 			// With a budget, only DigestAssumesEquality decides here, so the value has the operand's length.
 			return holds, t.chargeComparedValue(compare, len(compare.value))

@@ -207,7 +207,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		result.Txn, result.Err = m.store.ApplyTxn(reader.Raw(reader.Remaining()), address, mvcc.ApplyOptions{
 			NeedsResponse: current.isLocal, HasLease: m.hasLease, Rejection: rejection, KeepsLock: true,
 			CompareResults: &m.compares.current, DigestPolicy: m.getDigestPolicy(), MaxComparedKeys: m.getMaxComparedKeys(),
-			Budget: m.getBudget(current),
+			Budget: m.getBudget(current), CompareHints: m.compares.hints,
 		})
 	case kindCompact:
 		result.Err = m.store.Compact(reader.Varint())

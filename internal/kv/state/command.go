@@ -44,6 +44,9 @@ const (
 	kindLeaseCheckpoint                 // as kindLeaseExpiry | lease.AppendCheckpoints
 )
 
+// kindHinted precedes every other prefix: mvcc.Store.AppendCompareHints as a byte string | a command with a transaction.
+const kindHinted byte = 30
+
 // NewTxnCommand encodes a request that passed mvcc.ValidateTxn, and compresses its values.
 func NewTxnCommand(request *pb.TxnRequest) Command { return AppendTxnCommand(nil, request) }
 

@@ -13,6 +13,8 @@ const compareResultsVersion = 1
 // compareLog keeps the results of value compares across a restart. It belongs to the caller of Apply.
 type compareLog struct {
 	current mvcc.CompareResults
+	// hints are those of the current entry, if a value may be unreadable.
+	hints mvcc.CompareHints
 	// recorded has, by index, the encoded results of entries that an earlier run applied and this one has not.
 	recorded     map[uint64][]byte
 	appendRecord func(index uint64, record []byte)
@@ -39,7 +41,7 @@ func (m *Machine) RestoreCompareResults(index uint64, record []byte) {
 
 func (l *compareLog) beginEntry(entry *raft.Entry) {
 	encoded, isRecorded := l.recorded[entry.Index]
-	l.current = mvcc.CompareResults{Encoded: encoded, IsReplayed: isRecorded}
+	l.current, l.hints = mvcc.CompareResults{Encoded: encoded, IsReplayed: isRecorded}, mvcc.CompareHints{}
 }
 
 func (l *compareLog) finishEntry(entry *raft.Entry) {

@@ -69,7 +69,9 @@ type identity struct {
 
 // readIdentity reads the start of a command up to its next kind byte.
 func readIdentity(reader *wire.Reader) (write identity, isIdentified bool, kind byte) {
-	kind = reader.Byte()
+	if kind = reader.Byte(); kind == kindHinted {
+		_, kind = reader.Bytes(), reader.Byte()
+	}
 	if kind == kindFenced {
 		write.fence, kind = requestid.ReadFence(reader), reader.Byte()
 	}

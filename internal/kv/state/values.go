@@ -3,8 +3,10 @@ package state
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/mvcc"
 )
@@ -55,7 +57,9 @@ func (m *Machine) loadValues(entry *raft.Entry) error {
 	}
 	for command := range iterateCommands(entry) {
 		if encoded := command.getTxn(); encoded != nil {
-			if err := m.store.PrepareTxn(encoded, m.getDigestPolicy()); err != nil {
+			hints, _ := command.SplitCompareHints()
+			m.compares.hints.AddHints(hints, encoded)
+			if err := m.store.PrepareTxn(encoded, m.getDigestPolicy(), m.compares.hints); err != nil {
 				return fmt.Errorf("%w: %w", ErrValueNeeded, err)
 			}
 		}
@@ -73,6 +77,28 @@ func (m *Machine) CheckValues(command Command) error {
 		return m.store.CheckTxn(encoded)
 	}
 	return nil
+}
+
+// AddCompareHints returns command, or a copy with the hints that decide its compares if their values are lost before it is applied.
+func (m *Machine) AddCompareHints(command Command) Command {
+	encoded := command.getTxn()
+	if encoded == nil || m.ClusterVersion() < version.Cluster5 {
+		return command
+	}
+	hints := m.store.AppendCompareHints(nil, encoded)
+	if len(hints) == 0 {
+		return command
+	}
+	return slices.Concat(wire.AppendBytes([]byte{kindHinted}, hints), []byte(command))
+}
+
+// SplitCompareHints reverses Machine.AddCompareHints.
+func (c Command) SplitCompareHints() (hints []byte, original Command) {
+	reader := wire.NewReader(c)
+	if reader.Byte() != kindHinted {
+		return nil, c
+	}
+	return reader.Bytes(), reader.Raw(reader.Remaining())
 }
 
 // getTxn returns the encoded transaction in c, or nil if c is of another kind.

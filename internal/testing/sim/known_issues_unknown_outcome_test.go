@@ -28,11 +28,7 @@ func TestWriteOfAFollowerThatMustImportHasAKnownOutcome(t *testing.T) {
 	})
 }
 
-func TestWritesContinueAfterACompareOfALostValue(t *testing.T) {
+func TestWritesContinueAfterACompareOfALostValueWithoutAHint(t *testing.T) {
 	knownbug.ExpectFailure(t, 120, "no write at member")
-	runConfigured(t, 3, configureLostCompare, func(s *simulation) {
-		s.loseResultOfCompare(false)
-		s.waitUntil("a member leads", func() bool { return s.findLeader() != nil })
-		s.findLeader().measureCommit(progressTimeout)
-	})
+	runConfigured(t, 3, configureLostCompare, func(s *simulation) { s.requireCommitAfterLostCompare(false) })
 }

@@ -5,9 +5,17 @@ import (
 	"slices"
 
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/kv/state"
 )
 
 const lostCompareCounter = "result of a compare lost"
+
+func (p *process) addCompareHints(command state.Command) state.Command {
+	if p.parameters.omitsCompareHints {
+		return command
+	}
+	return p.machine.AddCompareHints(command)
+}
 
 // isCompareResultLost reports whether all members run, and the one that has applied most waits for a value
 // that a fault has destroyed on every member. Only an export and a restore end that state.

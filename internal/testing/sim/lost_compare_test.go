@@ -13,7 +13,7 @@ import (
 
 // One member is down during a compare whose operand has the CRC32C of a different value. Every copy of that value is then lost.
 func TestLaggingMemberImportsResultOfCollidingCompare(t *testing.T) {
-	runConfigured(t, 3, func(p *parameters) { p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0 }, func(s *simulation) {
+	runConfigured(t, 3, configureLostCompare, func(s *simulation) {
 		var segments [][]segmentFile
 		var lost *mvccpb.KeyValue
 		s.waitUntil("a current value can be damaged", func() bool {
@@ -54,8 +54,24 @@ func TestNoMemberGuessesResultOfCompareOfLostValue(t *testing.T) {
 	runCompareOfLostValue(t, true)
 }
 
+// Bug 120.
+func TestHintDecidesCompareOfLostValue(t *testing.T) {
+	for _, isMemberDown := range []bool{false, true} {
+		runConfigured(t, 3, func(p *parameters) { configureLostCompare(p); p.omitsCompareHints = false }, func(s *simulation) {
+			s.requireCommitAfterLostCompare(isMemberDown)
+		})
+	}
+}
+
+func (s *simulation) requireCommitAfterLostCompare(isMemberDown bool) {
+	s.loseResultOfCompare(isMemberDown)
+	s.waitUntil("a member leads", func() bool { return s.findLeader() != nil })
+	s.findLeader().measureCommit(progressTimeout)
+	s.workload.isPaused = false
+}
+
 func configureLostCompare(p *parameters) {
-	p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0
+	p.keyCount, p.raft.MaxLogBytes, p.holdProbability, p.omitsCompareHints = 48, 8<<20, 0, true
 }
 
 // loseResultOfCompare corrupts every copy of a value, commits a compare of it, and restarts all members before they apply that.

@@ -129,6 +129,7 @@ func (p *process) commitEntry(entry *raft.Entry) {
 		o.configuration = appended.configuration
 	case result.Sequence != 0:
 		for i, command := range splitBatch(header, entry.Data) {
+			_, command = command.SplitCompareHints()
 			if request := p.workload.identified[string(command)]; request != nil {
 				p.commitCopy(request, result.Results[i])
 			} else {

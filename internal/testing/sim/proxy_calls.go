@@ -220,7 +220,7 @@ func (p *process) serveCopy(request *write, command state.Command, reply func(er
 		reply(apierror.ErrRedirect)
 		return
 	}
-	p.replica.Propose(command, newCallback(p, func(result state.Result, err error) {
+	p.replica.Propose(p.addCompareHints(command), newCallback(p, func(result state.Result, err error) {
 		switch {
 		case err != nil:
 		case !result.IsRecorded:

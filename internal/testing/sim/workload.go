@@ -220,7 +220,7 @@ func (p *process) submitWrite(request *write) {
 		return
 	}
 	request.proposer = p.incarnation
-	p.replica.ProposeFor(p.newCaller(request), request.command, newCallback(p, func(result state.Result, err error) { p.finishWrite(request, result, err) }))
+	p.replica.ProposeFor(p.newCaller(request), p.addCompareHints(request.command), newCallback(p, func(result state.Result, err error) { p.finishWrite(request, result, err) }))
 }
 
 // newCallback returns the callback of one request, which runs handle as a later event of p.
