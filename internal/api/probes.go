@@ -12,6 +12,7 @@ import (
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/base/apierror"
+	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
 )
@@ -38,11 +39,14 @@ func (s *Server) registerProbes(mux *http.ServeMux) {
 	})
 }
 
-// checkAlive passes while the member loads, forms its cluster or catches up,
+// checkAlive passes while the member loads, forms its cluster, catches up or waits for its failed disk,
 // because a restart would only delay it. It blocks if the consensus loop is stuck.
 func (s *Server) checkAlive(context.Context) error {
 	s.admin.Status()
-	return s.member.Err()
+	if err := s.member.Err(); !vfs.IsDeviceFailure(err) {
+		return err
+	}
+	return nil
 }
 
 func (s *Server) checkCorruption(context.Context) error {

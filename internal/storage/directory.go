@@ -27,6 +27,8 @@ const (
 	divergedName = "diverged"
 	// incompleteName exists until Creation.Finish has succeeded.
 	incompleteName = "incomplete"
+	// syncProbeName is only ever a temporary file, and no part of the state.
+	syncProbeName = "sync-probe"
 )
 
 const smallFileMagic = "steadykv"
@@ -110,7 +112,7 @@ func (d directory) prepare() error {
 	if slices.Contains(names, incompleteName) || slices.Contains(names, incompleteName+vfs.TemporarySuffix) {
 		return errors.New("the restore that created it did not finish: delete the directory and restore again")
 	}
-	for _, name := range []string{formatName, identityName, checkpointName, corruptName} {
+	for _, name := range []string{formatName, identityName, checkpointName, corruptName, syncProbeName} {
 		if err := vfs.RemoveIfPresent(d.fileSystem, d.getPath(name+vfs.TemporarySuffix)); err != nil {
 			return err
 		}

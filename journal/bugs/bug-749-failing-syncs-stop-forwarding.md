@@ -1,4 +1,4 @@
-# Bug 749: a member whose syncs keep failing forwards nothing (open)
+# Bug 749: a member whose syncs keep failing forwarded nothing
 
 **Found by** a model tester. Release 04687cf has it too.
 
@@ -6,8 +6,10 @@
 
 **Cause.** After a failed sync the member restarts, and opening its directory needs a sync. It has no peer sessions or routes until that succeeds.
 
-**No fix was tried.** Forwarding would need the identity, membership and auth state of a directory that is not open. The member is not ready meanwhile, like a dead one, and etcd exits.
-The member could instead postpone its restart, like one with a hung disk, until the sync of a new file succeeds. But it would then run for long with some of its workers ended, which the simulator does not model,
-and only a restart replaces an unreadable directory. `faults.TestMemberRestartsOnItsDataAfterFailedSync` requires the restart.
+**Fix.** The member hands off, and then postpones its restart until the sync of a temporary file stops failing, which it tries every second. Meanwhile it stores and acknowledges nothing,
+fails `/readyz`, passes `/livez` and serves or forwards calls, exactly as with a hung disk. It restarts anyway after 5 s without another leader, so a fault of all disks ends as before.
+In the simulator, a process now runs for up to 5 s after its failed sync.
 
-**Expected failure.** `faults.TestMemberWhoseSyncsKeepFailingForwardsWrites`.
+**Limit.** A process that starts on such a disk, or has restarted for lack of a leader, forwards nothing: that needs the identity, membership and auth state of a directory that is not open.
+
+**Tests.** `faults.TestMemberWhoseSyncsKeepFailingForwardsWrites`. `recoverFromFailedSync` demanded the restart during the fault; it now demands that only if all members fail, and otherwise after the fault.

@@ -16,16 +16,22 @@ import (
 // recoverFromFailedSync requires that members, whose syncs fail, restart by themselves
 // and keep their data once the fault is cleared.
 func recoverFromFailedSync(t *testing.T, cluster *harness.Cluster, members ...*harness.Member) {
+	const openMessage = "opened the data directory"
+	openCounts := map[*harness.Member]int{}
 	for _, member := range members {
-		harness.WaitUntil(t, member.Name+" has restarted and names the error", func() bool {
+		harness.WaitUntil(t, member.Name+" names the error", func() bool {
 			status := cluster.ReadStatus(member)
-			return status.Phase == "loading" && strings.Contains(strings.Join(status.Errors, ""), "input/output error")
+			// A member postpones its restart only while another one leads.
+			isWaiting := status.Phase == "loading" || len(members) < len(cluster.Members)
+			return isWaiting && strings.Contains(strings.Join(status.Errors, ""), "input/output error")
 		})
+		openCounts[member] = cluster.CountInLog(member, openMessage)
 	}
 	for _, member := range members {
 		cluster.SetFault(member, harness.Fault{})
 	}
 	for _, member := range members {
+		harness.WaitUntil(t, member.Name+" has restarted", func() bool { return cluster.CountInLog(member, openMessage) > openCounts[member] })
 		cluster.WaitForMembers(member)
 		if cluster.CountInLog(member, "quarantine") > 0 || cluster.CountInLog(member, "imported the current state") > 0 {
 			t.Errorf("%s replaced its data after a failed sync", member.Name)

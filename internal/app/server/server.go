@@ -222,6 +222,9 @@ func (r *runner) runMember(ctx context.Context) error {
 		handoffCtx, cancel := context.WithTimeout(context.Background(), failureDrainTimeout)
 		running.Resign(handoffCtx)
 		cancel()
+		if member.IsRecoverable(running.Err()) {
+			running.PostponeRestart(ctx)
+		}
 	case <-ctx.Done():
 		r.apiOptions.Logger.Info("stopping: handing off leadership and draining clients")
 		running.Resign(context.Background())

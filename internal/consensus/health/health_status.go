@@ -115,6 +115,11 @@ func (v HealthStatus) AddSlowness(slowness Slowness) HealthStatus {
 	return v.addCondition(slowness.Code, 0, compareDurations(slowness.Time, slowness.Threshold))
 }
 
+// AddHungDisk returns v with the condition of a sync whose pendingAge has reached threshold.
+func (v HealthStatus) AddHungDisk(pendingAge, threshold time.Duration) HealthStatus {
+	return v.addCondition(CodeDiskHung, pendingAge-threshold, compareDurations(pendingAge, threshold))
+}
+
 // addCondition makes code the one that is shown if v is healthy.
 func (v HealthStatus) addCondition(code Code, duration time.Duration, last measurement) HealthStatus {
 	if code == CodeHealthy {

@@ -80,7 +80,7 @@ func (d *diskState) setRetriedError(err error) {
 func (d *diskState) describeErrors() []string {
 	switch retried := d.retriedError.Load(); {
 	case d.ctx.Err() != nil:
-		return []string{"a write or sync failed; the member is restarting"}
+		return []string{fmt.Sprintf("a write or sync failed, so the member stores nothing until it has restarted by itself: %v; repair the device", context.Cause(d.ctx))}
 	case retried == nil:
 		return nil
 	case vfs.IsDeviceFailure(*retried):

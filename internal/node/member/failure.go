@@ -35,7 +35,7 @@ func IsRecoverable(err error) bool {
 }
 
 // DiskFailed is closed after a failed write or sync, which Err then returns. The member
-// acknowledges nothing more, but serves from memory while the caller drains its clients.
+// acknowledges nothing more, but serves from memory while the caller postpones the restart and drains its clients.
 func (m *Member) DiskFailed() <-chan struct{} { return m.disk.ctx.Done() }
 
 // fail handles the error with which a goroutine of the member has ended.

@@ -20,13 +20,29 @@ func isSyncBlocked(disk health.Disk) bool {
 	return disk.PendingAge >= blockedSyncAge || disk.PendingAge >= repeatedSyncAge && disk.PeakSync >= blockedSyncAge
 }
 
-// CheckDisk returns an error while this member's disk is full or fails. A slow disk is masked, and passes.
+// CheckDisk returns an error while this member's disk is full, fails or hangs. A slow disk is masked, and passes.
 func (m *Member) CheckDisk() error {
 	retried := m.disk.retriedError.Load()
 	if m.disk.ctx.Err() != nil || retried != nil && (vfs.IsNoSpace(*retried) || vfs.IsDeviceFailure(*retried)) {
 		return errors.New("this member's disk is full or fails; run steadykv status")
 	}
+	if n := m.node.Load(); n != nil {
+		if activity := n.storage.GetActivity(); isSyncBlocked(health.Disk{PendingAge: activity.InFlightAge, PeakSync: activity.LastBatchDuration}) {
+			return fmt.Errorf("this member's disk hangs: a sync has been pending for %v", activity.InFlightAge.Round(time.Second))
+		}
+	}
 	return nil
+}
+
+// addHungDisks corrects the health statuses of members for an operator. Those on which the cluster acts ignore a shared fault.
+func addHungDisks(members []health.MemberStatus) []health.MemberStatus {
+	members = slices.Clone(members)
+	for i, member := range members {
+		if member.IsReachable && isSyncBlocked(member.Disk) {
+			members[i].HealthStatus = member.HealthStatus.AddHungDisk(member.Disk.PendingAge, min(member.Disk.PendingAge, blockedSyncAge))
+		}
+	}
+	return members
 }
 
 // CheckCommits returns an error while blocked disks leave no majority that can store a write.

@@ -61,8 +61,11 @@ func (h *host) injectFailedSync() bool {
 	return true
 }
 
+// maxPostponedRestart bounds the time for which the syncs of a failed disk keep failing.
+const maxPostponedRestart = 5 * time.Second
+
 // handleDiskFailure ends the writer and maintenance after a failed write or sync. The
-// process hands off and serves from memory while its clients are drained, and then exits.
+// process hands off and serves from memory until a sync works again and its clients are drained, and then exits.
 func (p *process) handleDiskFailure(cause error) {
 	if p.hasCrashed {
 		return
@@ -74,7 +77,7 @@ func (p *process) handleDiskFailure(cause error) {
 	p.maintenance.step = func() bool { return false }
 	p.writer.step = p.maintenance.step
 	p.resign()
-	p.schedule(p.drawDuration(4*housekeepingInterval), func() {
+	p.schedule(p.drawDuration(choose(p.simulation, 4*housekeepingInterval, maxPostponedRestart)), func() {
 		p.runLater(func() {
 			p.count("exit after a disk error")
 			p.replica.Stop(rpctypes.ErrGRPCStopped)
