@@ -13,7 +13,9 @@ func TestMemberRepairsItselfWhicheverFileIsUnreadable(t *testing.T) {
 		"format": {formatName}, "identity": {identityName}, "checkpoint after a quarantine": {checkpointName, checkpointName},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, 311, "does not repair itself")
+			if name != "format" {
+				knownbug.ExpectFailure(t, 311, "does not repair itself")
+			}
 			f := newRunningFixture(t)
 			f.writeHistory(60, 3)
 			f.config.IsReplaceable = func([]byte) bool { return true }

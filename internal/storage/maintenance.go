@@ -77,6 +77,8 @@ type maintainer struct {
 	space        spaceState
 	// hasLackedSpace defers checkpoints after a full disk or another error, until the work that needs no space is done.
 	hasLackedSpace bool
+	// hasLoadFailed defers the loading of values until no other work remains, because its error may last.
+	hasLoadFailed bool
 	// lastError is that of a step, until a checkpoint succeeds or no work remains. It is read without the mutex.
 	lastError atomic.Pointer[error]
 	// lastBlocks passes its buffers to the next checkpoint.
@@ -134,6 +136,7 @@ func (s *Storage) Maintain() (didWork bool, err error) {
 			s.maintenance.settledBytes.Store(s.maintenance.space.usedBytes)
 			s.maintenance.beginAppendStep()
 			s.maintenance.lastError.Store(nil)
+			s.maintenance.hasLoadFailed = false
 		}
 		return didWork, nil
 	}
@@ -213,7 +216,7 @@ func (m *maintainer) stepJobs(now time.Duration) (bool, error) {
 		}
 		// Urgent cleaning alternates with loading, which frequent restarts never let finish.
 		mustClean := m.relocator != nil && m.isCleaningUrgent
-		if didWork, err := store.LoadValuesStep(); didWork && !mustClean || err != nil {
+		if didWork, err := m.stepLoading(); didWork && !mustClean || err != nil {
 			return true, err
 		}
 	}
@@ -228,6 +231,14 @@ func (m *maintainer) stepJobs(now time.Duration) (bool, error) {
 		return true, m.beginCheckpoint(causeLogSize)
 	}
 	return m.stepVerification()
+}
+
+func (m *maintainer) stepLoading() (didWork bool, err error) {
+	if !m.hasLoadFailed {
+		didWork, err = m.machine.Store().LoadValuesStep()
+		m.hasLoadFailed = err != nil
+	}
+	return didWork, err
 }
 
 // HasPendingJump reports whether the checkpoint is that of a restore, which no earlier release opens. The next follows the first entry.

@@ -41,7 +41,8 @@ func (s *Storage) lockDirectory() (err error) {
 }
 
 func (s *Storage) open() error {
-	if err := (dataDirectory{s.directory}).checkMismatchedFormat(); err != nil {
+	// An unreadable format file fails the recovery too, which can quarantine it.
+	if err := (dataDirectory{s.directory}).checkMismatchedFormat(); err != nil && (!vfs.IsDeviceFailure(err) || s.config.IsReplaceable == nil) {
 		return err
 	}
 	if err := s.lockDirectory(); err != nil {

@@ -10,8 +10,11 @@ Found by model testers (leads; storage).
 
 After a reboot there is no marker, so an unreadable file may be the log's last segment; and a bad sector in the checkpoint or the tail was retried for ever too. After ten failed starts the member now asks its peers, and quarantines its data if a majority of the voters serves without it. An outage of shared storage therefore changes no file.
 
+An unreadable `format` failed the check for a later release's directory, which precedes recovery. It now leads to the same quarantine.
+
 **Cost.** A member that quarantines its data needs a whole catch-up, and space for both copies.
 
-**Limit.** Without that majority, with peers of an earlier release, with an existing quarantine, or if `format` or `identity` is unreadable, the member keeps trying, and status names the replacement.
+**Limit.** Without that majority, with peers of an earlier release, with an existing quarantine, or if `identity` is unreadable, the member keeps trying, and status names the replacement.
+Without its identity it cannot tell whether the peers that serve are its own cluster, and a device that fails twice within one repair needs a replacement. `TestMemberRepairsItselfWhicheverFileIsUnreadable` expects those two failures.
 
 **Tests.** `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/storage/backup`.

@@ -15,3 +15,5 @@ The file is never synced, because a second writer's sync could consume an I/O er
 **Cost.** Each member lists the extensions of all members. A new watch on a relayed stream with an expired JWT ends that stream. The saved list takes up to 4 MiB, and its tokens are readable by the member's user.
 
 **Limit.** If all members crash at once, a token's TTL counts from its last saved use. Saving every use would make each read a write.
+A run with an unsaved use and one without it leave the same disks, so a restart that accepts the token in the first also accepts an expired one in the second.
+A grace period would therefore trade one more login for a token that outlives its TTL, and was rejected. `TestTokenGetsItsTTLFromItsLastUseBeforeAllMembersCrash` may fail.
