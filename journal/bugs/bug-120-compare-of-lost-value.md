@@ -50,7 +50,7 @@ Rejecting such a transaction for a new proposal would close that, but a compare 
 A random run that reaches this state ends there, after the simulator has confirmed that its faults destroyed every copy.
 
 `sim.TestHintDecidesCompareOfLostValue`, `storage.TestHintsDecideComparesOfLostValueWithoutLoggedResult` and `mvcc.TestHintDecidesOnlyItsOwnVersion` cover the hints.
-The earlier scenarios now omit them, and `sim.TestWritesContinueAfterACompareOfALostValueWithoutAHint` is an expected failure.
+The simulator's other scenarios omit them, except `TestValueCorruptionWithCompareHints`, and `sim.TestWritesContinueAfterACompareOfALostValueWithoutAHint` is an expected failure.
 
 **Replaced tests.** The new record changes the simulator's schedules. `TestOperatorLosesNoWriteOfMemberWithHungDisk` no longer reached the operator's command with its seed; it now runs that seed and seven more.
 In `TestLossyFollowerRedirectsCallsAfterOneStall`, a simulated watch client had read 1,977 of 2,049 revisions at the limit, while the member waited for room in its queue. Such a client now polls faster after the workload; the limit is unchanged.

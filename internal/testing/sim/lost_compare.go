@@ -11,7 +11,7 @@ import (
 const lostCompareCounter = "result of a compare lost"
 
 func (p *process) addCompareHints(command state.Command) state.Command {
-	if p.parameters.omitsCompareHints {
+	if !p.parameters.addsCompareHints {
 		return command
 	}
 	return p.machine.AddCompareHints(command)
