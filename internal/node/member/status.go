@@ -145,6 +145,7 @@ func (m *Member) describeState() Status {
 		return status
 	}
 	current := n.replica.GetStatus()
+	current.Members = addHungDisks(current.Members)
 	core := current.Raft
 	status.ID, status.ClusterID, status.Phase = n.identity.ID, n.identity.ClusterID, "running"
 	status.Mode, status.ModeReason, status.Lag = current.Mode.String(), current.ModeReason, current.Lag
