@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"steadykv.example/steadykv/internal/base/config"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/kv/auth"
@@ -108,6 +109,13 @@ func listWarnings(settings *config.Config) (warnings []string) {
 	}
 	if settings.FormationError != nil {
 		warnings = append(warnings, fmt.Sprint("an empty data directory would not start: ", settings.FormationError))
+	}
+	if settings.JoinsExistingCluster && len(settings.InitialCluster) == 1 {
+		warnings = append(warnings, "an empty data directory would not start: --initial-cluster-state=existing, but --initial-cluster names no other member")
+	}
+	isBelowVersion4 := settings.MaxClusterVersion != 0 && version.Cluster(settings.MaxClusterVersion) < version.Cluster4
+	if limit, err := raft.ParseCopyLimit(settings.InitialDiskCopies); err == nil && limit != raft.AnyCopies && isBelowVersion4 {
+		warnings = append(warnings, fmt.Sprintf("a new cluster would not form: --initial-disk-copies=%v needs a --max-cluster-version of at least %d", limit, version.Cluster4))
 	}
 	if settings.HeartbeatInterval != 0 || settings.ElectionTimeout != 0 {
 		warnings = append(warnings, "--heartbeat-interval and --election-timeout replace the automatic timeouts, and can delay a failover; remove them")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -37,15 +38,14 @@ func newSnapshotSaveCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		progress := rate.Sometimes{Interval: time.Second}
-		progress.Do(func() {}) // The first line follows after the interval.
-		var omission error
-		err = backup.CreateFile(command.Context(), arguments[0], func(file io.Writer) (err error) {
-			omission, err = backup.Download(command.Context(), client.ActiveConnection(), file, func(byteCount int64) {
-				progress.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "saving: %d MB\n", byteCount/1e6) })
-			})
-			return err
-		})
+		omission, err := downloadToFile(command, client, arguments[0])
+		// Each attempt goes to the next endpoint.
+		for range len(flags.endpoints) - 1 {
+			if status.Code(err) == codes.Unavailable {
+				fmt.Fprintf(command.ErrOrStderr(), "trying another member after: %v\n", err)
+				omission, err = downloadToFile(command, client, arguments[0])
+			}
+		}
 		if err == nil && omission != nil {
 			return moveIncompleteBackup(arguments[0], omission)
 		}
@@ -58,6 +58,19 @@ func newSnapshotSaveCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// downloadToFile is backup.Download into a new file at path.
+func downloadToFile(command *cobra.Command, client *clientv3.Client, path string) (omission, err error) {
+	progress := rate.Sometimes{Interval: time.Second}
+	progress.Do(func() {}) // The first line follows after the interval.
+	err = backup.CreateFile(command.Context(), path, func(file io.Writer) (err error) {
+		omission, err = backup.Download(command.Context(), client.ActiveConnection(), file, func(byteCount int64) {
+			progress.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "saving: %d MB\n", byteCount/1e6) })
+		})
+		return err
+	})
+	return omission, err
 }
 
 // moveIncompleteBackup renames the file at path, so that no script takes it for a complete backup, and always fails.

@@ -75,6 +75,13 @@ func TestCheckConfigReadsARunningEtcd(t *testing.T) {
 	}
 }
 
+// Bug 2223.
+func TestCheckConfigWarnsOfSettingsThatStopAnEmptyMember(t *testing.T) {
+	t.Parallel()
+	output := harness.RunCommand(t, exec.Command(harness.BuildSteadykv(t), "check-config", "--initial-cluster-state=existing", "--initial-disk-copies=0", "--max-cluster-version=3"))
+	requireText(t, output, "--initial-cluster names no other member", "--initial-disk-copies=0 needs")
+}
+
 func TestCheckConfigNamesWhatStopsStartup(t *testing.T) {
 	t.Parallel()
 	for expected, arguments := range map[string][]string{

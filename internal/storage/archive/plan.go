@@ -13,6 +13,9 @@ import (
 // maxPointAge is how long before Target.Time the restored state may be. A running Writer leaves no longer pause.
 const maxPointAge = 2 * idleInterval
 
+// errMissingFullBackup is wrapped by the error for a state that only the increments of a timeline without a full backup have.
+var errMissingFullBackup = errors.New("its full backup is missing or unfinished")
+
 // Target selects a state. The zero value is the latest one.
 type Target struct {
 	// Time selects the last backup that has no later write. At most one of Time and Revision is set.
@@ -172,7 +175,8 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	var candidates []object
+	// unrestorable has the candidates of the timelines without a full backup.
+	var candidates, unrestorable []object
 	var ranges []string
 	restorable := map[timeline][]object{}
 	for _, listed := range timelines {
@@ -182,6 +186,11 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 		objects, err := listed.listAllObjects(ctx, store)
 		if err != nil {
 			return nil, err
+		}
+		if len(objects) > 0 && target.Revision == 0 && !slices.ContainsFunc(objects, object.isFull) {
+			if found, isFound := target.findObject(objects); isFound {
+				unrestorable = append(unrestorable, found)
+			}
 		}
 		objects = listFromFirstFull(objects)
 		if len(objects) == 0 {
@@ -197,6 +206,9 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 		return nil, errors.New("found no timeline with a complete full backup; check the location and --timeline")
 	}
 	last, err := target.selectCandidate(candidates, restorable)
+	if err == nil {
+		err = checkUnrestorable(last, unrestorable)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w. The timelines are:%s", err, strings.Join(ranges, ""))
 	}
@@ -208,6 +220,17 @@ func MakePlan(ctx context.Context, store Store, target Target) (*Plan, error) {
 		return nil, fmt.Errorf("%w. The timelines are:%s", err, strings.Join(ranges, ""))
 	}
 	return plan, nil
+}
+
+// checkUnrestorable fails if an element of unrestorable is later than selected. Another writer's timeline beside that of selected does not count.
+func checkUnrestorable(selected object, unrestorable []object) error {
+	for _, found := range slices.Backward(unrestorable) {
+		if found.isLaterThan(selected) && (!found.isParallelTo(selected) || !selected.isParallelTo(found)) {
+			return fmt.Errorf("timeline %s has a later state, %v, but %w; to restore %v instead, add --timeline %s",
+				found.timeline.getName(), found.getPoint(), errMissingFullBackup, selected.getPoint(), selected.timeline.getName())
+		}
+	}
+	return nil
 }
 
 // linkToTarget sets objects. It fails if a lost increment precedes the state, or may have had a later one for target.

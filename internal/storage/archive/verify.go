@@ -22,6 +22,10 @@ func Verify(ctx context.Context, store Store, report ProgressReporter, reportFau
 	if intactCount == 0 {
 		return 0, errors.New("found no intact full backup; check the location")
 	}
+	// Each other failure of the plan is a fault of a timeline with a full backup.
+	if _, err := MakePlan(ctx, store, Target{}); errors.Is(err, errMissingFullBackup) {
+		reportFault(err)
+	}
 	return intactCount, nil
 }
 
