@@ -268,26 +268,30 @@ func TestCompareOfCorruptedValueIsApplied(t *testing.T) {
 	t.Run("in the replay, with a peer's copy", func(t *testing.T) { testReplayOfCompare(startValueCluster(t, 3), 2) })
 	t.Run("in the replay, without any copy", func(t *testing.T) { testReplayOfCompare(startValueCluster(t, 3), 3) })
 	t.Run("in the replay of a sole voter", func(t *testing.T) { testReplayOfCompare(startValueCluster(t, 1), 1) })
-	t.Run("by an import, after the peers compacted it", func(t *testing.T) {
-		c := startValueCluster(t, 3)
-		leader := c.WaitForLeader()
-		member, client := c.ListOthers(leader)[0], c.NewClient(leader)
-		member.Kill()
-		c.flipByte(member, c.current[0])
-		swapped, err := c.swapValue(client, c.current[0])
-		harness.RequireNoError(t, err)
-		swapped.revision = c.putValue(client, "other", "").revision
-		_, err = client.Compact(c.ctx, swapped.revision)
-		harness.RequireNoError(t, err)
-		for _, peer := range c.ListOthers(member) {
-			c.WaitForStatus(peer, "has trimmed its history", func(status harness.Status) bool { return status.InUseBytes < 100<<10 })
-		}
-		c.StartMembers(member)
-		c.requireValue(c.NewClient(member), swapped)
-		if c.CountInLog(member, "no peer supplies a damaged value") != 1 {
-			t.Error("the member did not import once")
-		}
-	})
+	t.Run("by an import, after the peers compacted it", func(t *testing.T) { testCompareOfCompactedValue(t, 1, "--max-cluster-version=4") })
+	t.Run("by its hint, after the peers compacted it", func(t *testing.T) { testCompareOfCompactedValue(t, 0) })
+}
+
+func testCompareOfCompactedValue(t *testing.T, expectedImportCount int, flags ...string) {
+	t.Parallel()
+	c := fillValueCluster(t, harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: append(listValueClusterFlags(), flags...)}))
+	leader := c.WaitForLeader()
+	member, client := c.ListOthers(leader)[0], c.NewClient(leader)
+	member.Kill()
+	c.flipByte(member, c.current[0])
+	swapped, err := c.swapValue(client, c.current[0])
+	harness.RequireNoError(t, err)
+	swapped.revision = c.putValue(client, "other", "").revision
+	_, err = client.Compact(c.ctx, swapped.revision)
+	harness.RequireNoError(t, err)
+	for _, peer := range c.ListOthers(member) {
+		c.WaitForStatus(peer, "has trimmed its history", func(status harness.Status) bool { return status.InUseBytes < 100<<10 })
+	}
+	c.StartMembers(member)
+	c.requireValue(c.NewClient(member), swapped)
+	if count := c.CountInLog(member, "no peer supplies a damaged value"); count != expectedImportCount {
+		t.Errorf("the member imported %d times, expected %d", count, expectedImportCount)
+	}
 }
 
 // testReplayOfCompare corrupts a value on the disks of corruptedCount members, which compare its copy in memory and restart.
