@@ -23,7 +23,7 @@ type authService struct {
 // applyChange proposes change for a caller with the root role.
 func (s authService) applyChange(ctx context.Context, change auth.Change) (*pb.ResponseHeader, error) {
 	return serveWrite(ctx, s.authorizer, (*caller).checkRoot, func(ctx context.Context, change *auth.Change) (*pb.ResponseHeader, error) {
-		result, err := s.backend.propose(ctx, state.NewAuthCommand(*change))
+		result, err := s.backend.proposeWithClientID(ctx, state.NewAuthCommand(*change))
 		return s.backend.newHeader(result.Revision), err
 	}, &change)
 }

@@ -91,7 +91,7 @@ func (s maintenanceService) Alarm(ctx context.Context, request *pb.AlarmRequest)
 		return &pb.AlarmResponse{Header: s.newCurrentHeader()}, nil
 	}
 	alarm := state.Alarm{MemberID: request.MemberID, Type: request.Alarm}
-	result, err := s.propose(ctx, state.NewAlarmCommand(alarm, request.Action == pb.AlarmRequest_ACTIVATE))
+	result, err := s.proposeWithClientID(ctx, state.NewAlarmCommand(alarm, request.Action == pb.AlarmRequest_ACTIVATE))
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,25 @@ func getIdentifiedWrite(ctx context.Context) *identifiedWrite {
 	if memory, hasMemory := ctx.Value(callMemoryKey{}).(*callMemory); hasMemory && memory.call.hasRequestID {
 		return &memory.write
 	}
-	return nil
+	write, _ := ctx.Value(clientWriteKey{}).(*identifiedWrite)
+	return write
+}
+
+// clientWriteKey is the context key of the *identifiedWrite of proposeWithClientID.
+type clientWriteKey struct{}
+
+// proposeWithClientID is propose for the only command of a method that requestid.ServiceName lacks.
+// Such a call is sent once, and its requestid.ClientIDKey serves only to retire it.
+func (s *backend) proposeWithClientID(ctx context.Context, command state.Command) (state.Result, error) {
+	id, err := requestid.ParseID(grpcserver.GetMetadata(ctx).Get(requestid.ClientIDKey))
+	if err != nil {
+		return state.Result{}, err
+	}
+	if id != (requestid.ID{}) && s.proposer.OrdersAbandonedWrites() {
+		// The digest only has to differ from a retirement's. One of the request would expose its password.
+		ctx = context.WithValue(ctx, clientWriteKey{}, &identifiedWrite{id: id, requestDigest: 1})
+	}
+	return s.propose(ctx, command)
 }
 
 func (w *identifiedWrite) appendIdentity(destination []byte, user string) []byte {

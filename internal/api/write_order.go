@@ -28,11 +28,12 @@ func (c *call) inheritDeadline() {
 	}
 }
 
-// forwardWriteOrder adds the deadline of ctx and the call's fence to a unary call to peerID.
+// forwardWriteOrder adds the deadline of ctx and the call's fence and client ID to a unary call to peerID.
 func (c *call) forwardWriteOrder(ctx context.Context, peerID uint64) context.Context {
 	deadline, _ := ctx.Deadline()
 	return metadata.AppendToOutgoingContext(ctx,
 		forwardedDeadlineKey, c.server.member.FormatForwardedDeadline(peerID, deadline),
+		requestid.ClientIDKey, grpcserver.GetMetadata(c.ctx).Get(requestid.ClientIDKey),
 		requestid.FenceKey, grpcserver.GetMetadata(c.ctx).Get(requestid.FenceKey))
 }
 

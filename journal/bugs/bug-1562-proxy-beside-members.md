@@ -38,12 +38,20 @@ After a write without a known outcome, the next one first retires that ID at any
 **Cost.** Such a client has a session of its own, so its first write takes one more commit. Each write has a header field of 56 characters. After a timeout or cancellation, the client's next writes wait for a read and a commit.
 That caused [bug 1880](bug-1880-timeout-loop-behind-proxies.md), since which only a write on another connection waits. A client with one URL, of members or of etcd is unchanged, except for one more rejected call every 5 s with etcd.
 
+**Second fix, for the rest of the package.**
+
+| Case | Change | Cost |
+|---|---|---|
+| One URL that leads to several proxies | Every client behind a proxy has a session, whatever its URLs. | One commit before its first write |
+| A balancer that spreads the calls of one connection | A proxy announces itself with an HTTP/2 setting, which no such balancer forwards. Without it, each write waits for the retirement of all abandoned ones. | There, [bug 1880](bug-1880-timeout-loop-behind-proxies.md)'s loop is possible with a timeout below two commits |
+| Changes of users and alarms | They have the client's ID too, and the member puts it before the command. Every release applies that prefix to any command, so the log's format is unchanged. Its digest is constant, because the request can have a password. | None measured |
+
 **What remains.**
 
 - Any other client. Its two writes have the bytes of two clients' writes, of which the first still waits and must be applied. The cancellation has reached at most a proxy that has failed. So the cluster could refuse the first
   only by refusing every write that another one has overtaken, and it would then commit one write in a round trip. This is the limit of [bug 747](bug-747-timed-out-write-is-appended-late.md).
-- The package's changes of users and alarms, which have no request IDs, and its writes at a proxy of 0.5.0, which ignores them.
-- The package behind one URL that leads to several proxies. It cannot tell that from one proxy. The same fix would work there, but every client of a single proxy would pay its cost.
+- The package's writes at a proxy of 0.5.0, and its changes of users and alarms at a member of 0.5.0. Those programs drop the ID, so the entry has the bytes of another client's write.
 
 **Tests.** `failover_test.TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember` fail without the fix.
-`TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` is expected to fail. The other tests of `proxy_order_test.go` cover frequent cancellations, a lost quorum, a recovery and a proxy of 0.5.0.
+So do the two tests with a balancer and `TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAPut` without the second fix.
+`TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyOfTheLatestReleaseDoesNotOvertake` are expected to fail. The other tests of `proxy_order_test.go` cover frequent cancellations, a lost quorum, a recovery and a proxy of 0.5.0.

@@ -1,4 +1,4 @@
-# Bug 1931: after a short loss of its link, a fleet's client missed a frozen member for up to 10 s (partly fixed)
+# Bug 1931: after a short loss of its link, a fleet's client missed a frozen member for up to 10 s (fixed)
 
 **Found by** a model tester, on real processes, as a regression of [the backoff from a shared delay](../shared-delay.md). No release has it.
 
@@ -13,9 +13,14 @@ A member that freezes within 0.4 s of the link's recovery still delays calls by 
 
 **Tests.** `hedging.TestFleetLeavesFrozenMembersAfterASharedDelay` and `upstream.TestSharedDelayDoesNotExtendTheIdleTimer` fail without the fix.
 
-**Open.** Members that freeze before the first check, which comes up to 1 s after the delay, are still left later than at 89e5b5f4. `hedging.TestFleetLeavesMembersThatFreezeJustAfterASharedDelay` is the expected failure. Its 250 modeled clients lose their link for 1.5 s, and the members freeze 0.3 s later:
+**What it left.** Members that froze before the first check, which comes up to 1 s after the delay, were still left later than at 89e5b5f4. `hedging.TestFleetLeavesMembersThatFreezeJustAfterASharedDelay` shows it. Its 250 modeled clients lose their link for 1.5 s, and the members freeze 0.3 s later:
 
 | Frozen members | Slowest range read | 89e5b5f4 |
 |---|---|---|
 | 1 | 1.7 s | 27 ms |
 | 2 | 5 reads time out after 5 s | 1.2 s |
+
+**Second fix.** That test now passes, with its limits of 1 s and 2 s. It was not run on real processes.
+
+- The first late call after a shared delay pings at once, and that round is the first check. In `TestFleetAddsLittleToASaturatedNetwork` the pings stay at about 8,300.
+- The timeouts had another cause. The client dialed a third member, closed it as excess because the two silent ones were not suspect yet, and dialed again at once, for 4 s. A new connection now counts as a comparison before any is closed.

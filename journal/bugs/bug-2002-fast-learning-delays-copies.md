@@ -1,4 +1,4 @@
-# Bug 2002: a new client's writes take about 14 ms longer when its follower becomes slow (open)
+# Bug 2002: a new client's writes take about 14 ms longer when its follower becomes slow (fixed)
 
 **Found by** a model tester, on real processes, as a regression of [the rules for a shared delay](../shared-delay.md). No release has it, and no call failed.
 
@@ -14,6 +14,7 @@
 
 CPU steal was up to 8%. The tester's own runs showed no difference for an isolated follower.
 
-**Not fixed.** Without the large steps a quiet client of a slower cluster takes healthy writes for late ones for minutes. A large step that needs two slow samples might serve both cases, and was not tried.
+**Fix.** A large step needs at least two late samples, and more than half of all so far. Without any large step, a quiet client of a slower cluster would take healthy writes for late ones for minutes.
+The fleet's latency was not measured again.
 
-**Test.** `hedging.TestOneSlowEarlyCallRaisesTheCopyDelayLittle` is the expected failure.
+**Test.** `hedging.TestOneSlowEarlyCallRaisesTheCopyDelayLittle` was an expected failure. `TestQuietClientLearnsTheLatencyOfItsClusterFromFewCalls` still passes.

@@ -23,7 +23,6 @@ import (
 // With clientv3, the streams need 7 s on the link, which all connections of the client share.
 func TestRangeStreamsFinishOnASaturatedClientLink(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1271, "a stream has not finished")
 	const streamCount, keyCount, valueBytes, timeout = 4, 100, 40 << 10, 20 * time.Second
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, UseNamespaces: true})
@@ -61,7 +60,6 @@ func TestRangeStreamsFinishOnASaturatedClientLink(t *testing.T) {
 
 func TestWatchLeavesAnEtcdMemberThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1275, "the watch has no event")
 	const timeout = 10 * time.Second
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, UseEtcd: true, UseNamespaces: true})

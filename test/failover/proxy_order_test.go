@@ -2,10 +2,15 @@ package failover_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"log"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"slices"
 	"sync"
 	"testing"
@@ -68,8 +73,17 @@ func (l *delayingLink) forwardConnection(ctx context.Context, source net.Conn, a
 	}
 }
 
-// checkOrderAfterProxyFailure cancels a put while the link behind its proxy holds it, kills that proxy, and writes at the other endpoint.
-func checkOrderAfterProxyFailure(t *testing.T, usesSecondProxy bool, connect func(clientv3.Config) (*clientv3.Client, error)) {
+// proxyFailure is a case of checkOrderAfterProxyFailure.
+type proxyFailure struct {
+	// usesMember replaces the second proxy with the member. addsRole makes the canceled write a change of users.
+	usesMember, addsRole bool
+	// firstBinary, unless it is empty, runs the first proxy.
+	firstBinary string
+	connect     func(clientv3.Config) (*clientv3.Client, error)
+}
+
+// checkOrderAfterProxyFailure cancels a write while the link behind its proxy holds it, kills that proxy, and writes at the other endpoint.
+func checkOrderAfterProxyFailure(t *testing.T, test proxyFailure) {
 	// The advertised URL leads to the link too, so the first proxy has no way around it.
 	cluster := harness.NewCluster(t, harness.Options{})
 	member, ctx := cluster.Members[0], harness.NewContext(t)
@@ -79,18 +93,19 @@ func checkOrderAfterProxyFailure(t *testing.T, usesSecondProxy bool, connect fun
 	member.Arguments = append(member.Arguments, "--advertise-client-urls="+link.url)
 	cluster.StartMembers(member)
 	first, second := require.Value(cluster.Cluster.NewProxy([]string{link.url})), member
+	first.Binary = cmp.Or(test.firstBinary, first.Binary)
 	cluster.StartMembers(first)
-	if usesSecondProxy {
+	if !test.usesMember {
 		second = cluster.StartProxy()
 	}
 	router := &dialRouter{routes: map[string]string{getAddress(second.ClientURL): ""}}
-	client := require.Value(connect(clientv3.Config{
+	client := require.Value(test.connect(clientv3.Config{
 		Endpoints: []string{first.ClientURL, second.ClientURL}, DialOptions: []grpc.DialOption{grpc.WithContextDialer(router.dial)}, Logger: zap.NewNop(),
 	}))
 	defer client.Close()
 	require.Value(client.Put(ctx, "key", "first"))
-	if _, err := client.Put(canceledCtx, "key", delayedValue); err == nil {
-		t.Fatal("a put has succeeded without reaching the member")
+	if test.addsRole && discardValue(client.RoleAdd(canceledCtx, delayedValue)) == nil || !test.addsRole && discardValue(client.Put(canceledCtx, "key", delayedValue)) == nil {
+		t.Fatal("a write has succeeded without reaching the member")
 	}
 	first.Kill()
 	router.setRoutes(nil)
@@ -103,6 +118,9 @@ func checkOrderAfterProxyFailure(t *testing.T, usesSecondProxy bool, connect fun
 	if value := string(require.Value(client.Get(ctx, "key")).Kvs[0].Value); value != "later" {
 		t.Errorf("the key has %q: the canceled put was applied after a later one", value)
 	}
+	if roles := require.Value(client.RoleList(ctx)).Roles; len(roles) > 0 {
+		t.Errorf("the roles are %q: the canceled change was applied after a later put", roles)
+	}
 }
 
 func connectWithPackage(config clientv3.Config) (*clientv3.Client, error) {
@@ -111,18 +129,73 @@ func connectWithPackage(config clientv3.Config) (*clientv3.Client, error) {
 
 func TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy(t *testing.T) {
 	t.Parallel()
-	checkOrderAfterProxyFailure(t, true, connectWithPackage)
+	checkOrderAfterProxyFailure(t, proxyFailure{connect: connectWithPackage})
 }
 
 func TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember(t *testing.T) {
 	t.Parallel()
-	checkOrderAfterProxyFailure(t, false, connectWithPackage)
+	checkOrderAfterProxyFailure(t, proxyFailure{usesMember: true, connect: connectWithPackage})
+}
+
+func TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAPut(t *testing.T) {
+	t.Parallel()
+	checkOrderAfterProxyFailure(t, proxyFailure{addsRole: true, connect: connectWithPackage})
+}
+
+// dialFirstAvailable connects to the first of urls that accepts.
+func dialFirstAvailable(ctx context.Context, urls []string) (connection net.Conn, err error) {
+	for _, url := range urls {
+		if connection, err = new(net.Dialer).DialContext(ctx, "tcp", getAddress(url)); err == nil {
+			break
+		}
+	}
+	return connection, err
+}
+
+func TestPutCanceledBehindABalancerOfConnectionsDoesNotOvertake(t *testing.T) {
+	t.Parallel()
+	checkOrderAfterProxyFailure(t, proxyFailure{connect: func(config clientv3.Config) (*clientv3.Client, error) {
+		urls := config.Endpoints
+		config.Endpoints = urls[:1]
+		config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return dialFirstAvailable(ctx, urls) })}
+		return connectWithPackage(config)
+	}})
+}
+
+// The client's connection outlasts the first proxy.
+func TestPutCanceledBehindABalancerOfCallsDoesNotOvertake(t *testing.T) {
+	t.Parallel()
+	checkOrderAfterProxyFailure(t, proxyFailure{connect: func(config clientv3.Config) (*clientv3.Client, error) {
+		urls, protocols := config.Endpoints, new(http.Protocols)
+		protocols.SetUnencryptedHTTP2(true)
+		balancer := httptest.NewUnstartedServer(&httputil.ReverseProxy{
+			Rewrite: func(request *httputil.ProxyRequest) {
+				request.Out.URL.Scheme, request.Out.URL.Host = "http", getAddress(urls[0])
+			},
+			Transport: &http.Transport{
+				Protocols: protocols, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dialFirstAvailable(ctx, urls) },
+			},
+			ErrorLog: log.New(io.Discard, "", 0),
+		})
+		balancer.Config.Protocols = protocols
+		balancer.Start()
+		t.Cleanup(balancer.Close)
+		config.Endpoints, config.DialOptions = []string{balancer.URL}, nil
+		return connectWithPackage(config)
+	}})
+}
+
+// That proxy passes on nothing by which the cluster could recognize the write.
+func TestPutCanceledAtAFailedProxyOfTheLatestReleaseDoesNotOvertake(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1562, "the canceled put was applied after a later one")
+	checkOrderAfterProxyFailure(t, proxyFailure{firstBinary: harness.LatestRelease.Build(t), connect: connectWithPackage})
 }
 
 func TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, 1562, "the canceled put was applied after a later one")
-	checkOrderAfterProxyFailure(t, true, clientv3.New)
+	checkOrderAfterProxyFailure(t, proxyFailure{connect: clientv3.New})
 }
 
 // putAfterCancellation ends a put at a stage that depends on round. The put that follows must succeed, and stay.

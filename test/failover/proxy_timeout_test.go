@@ -72,14 +72,14 @@ func TestPutsBehindTwoProxiesSucceedAfterATimeout(t *testing.T) {
 // Bug 1881.
 func TestCanceledPutDoesNotOvertakeJustAfterSetEndpointsHasAddedAProxy(t *testing.T) {
 	t.Parallel()
-	checkOrderAfterProxyFailure(t, true, func(config clientv3.Config) (*clientv3.Client, error) {
+	checkOrderAfterProxyFailure(t, proxyFailure{connect: func(config clientv3.Config) (*clientv3.Client, error) {
 		endpoints := config.Endpoints
 		config.Endpoints = endpoints[:1]
 		client := require.Value(connectWithPackage(config))
 		require.Value(client.Put(harness.NewContext(t), "key", ""))
 		client.SetEndpoints(endpoints...)
 		return client, nil
-	})
+	}})
 }
 
 // Bug 1881. Without a session, the writes at the upgraded proxy could not be retired.

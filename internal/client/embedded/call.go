@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -32,10 +33,11 @@ type call struct {
 	fallbackToken                 string
 	requiresLeader                bool
 	maxSendBytes, maxReceiveBytes int
+	fields                        []hpack.HeaderField
 }
 
-func (t *transport) newCall(ctx context.Context, method string, options []grpc.CallOption) (call, error) {
-	c := call{transport: t, method: method, maxSendBytes: math.MaxInt32, maxReceiveBytes: math.MaxInt32}
+func (t *transport) newCall(ctx context.Context, method string, options []grpc.CallOption) (c call, err error) {
+	c = call{transport: t, method: method, maxSendBytes: math.MaxInt32, maxReceiveBytes: math.MaxInt32}
 	fields, _ := metadata.FromOutgoingContext(ctx)
 	for _, option := range options {
 		switch option := option.(type) {
@@ -58,7 +60,8 @@ func (t *transport) newCall(ctx context.Context, method string, options []grpc.C
 		c.fallbackToken = tokens[0]
 	}
 	c.requiresLeader = slices.Contains(fields[rpctypes.MetadataRequireLeaderKey], rpctypes.MetadataHasLeader)
-	return c, nil
+	c.fields, err = upstream.ConvertMetadata(fields)
+	return c, err
 }
 
 // GetMetadata returns the client's latest token, so a stream moves with that.
@@ -66,7 +69,7 @@ func (c *call) GetMetadata() upstream.Metadata {
 	login := &c.transport.login
 	return upstream.Metadata{
 		Token: cmp.Or(login.getToken(), c.fallbackToken), RequiresLeader: c.requiresLeader, CanLogIn: login.username != "",
-		AcceptsProof: upstream.CanAcceptProof(c.method),
+		AcceptsProof: upstream.CanAcceptProof(c.method), Fields: c.fields,
 	}
 }
 

@@ -25,8 +25,8 @@ type delayEstimator struct {
 	quantile time.Duration
 	// recent has the last two samples, by which a proxy that makes few calls notices an overload and its end.
 	recent [2]time.Duration
-	// sampleCount counts the samples outside an overload, up to raiseDivisor.
-	sampleCount int
+	// sampleCount counts the samples outside an overload, up to raiseDivisor. lateCount of those have exceeded quantile.
+	sampleCount, lateCount int
 	// isSampling is set while the call of the next sample runs. One at a time makes a stall count once, however many calls it holds.
 	isSampling bool
 }
@@ -46,9 +46,13 @@ func (e *delayEstimator) recordLatency(latency time.Duration) {
 	if e.recent = [2]time.Duration{latency, e.recent[0]}; e.isOverloaded() {
 		return
 	}
-	switch e.sampleCount = min(e.sampleCount+1, raiseDivisor); {
-	case latency > e.quantile && e.sampleCount < raiseDivisor:
-		// The initial quantile is a guess, which small steps would correct only after minutes of a quiet client's calls.
+	e.sampleCount = min(e.sampleCount+1, raiseDivisor)
+	if latency > e.quantile && e.sampleCount < raiseDivisor {
+		e.lateCount++
+	}
+	switch {
+	case latency > e.quantile && e.sampleCount < raiseDivisor && e.lateCount > max(1, e.sampleCount/2):
+		// The initial quantile is a guess, which small steps would correct only after minutes of a quiet client's calls. An outlier does not refute it.
 		e.quantile = min(2*latency-e.quantile, 2*e.quantile, maxDelay)
 	case latency > e.quantile:
 		e.quantile = min(e.quantile+e.quantile/raiseDivisor, maxDelay)

@@ -162,6 +162,9 @@ func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 		if c.subject == nil {
 			step.Pings = p.StartPings(min(max(delay, age*3/4), minStallTimeout), now)
 		}
+		if age >= max(longInactivity, strandedFactor*delay) && c.requestProbes(now) {
+			p.wakeAt(now)
+		}
 	}
 	p.checkStrandedCall(c, delay, now)
 	step.WakeTime = c.sendTime.Add(delay)
@@ -169,6 +172,16 @@ func (p *Policy) Advance(c *Call, now time.Time) (step Step) {
 		step.WakeTime = now.Add(min(max(age/8, minPollInterval), maxPollInterval))
 	}
 	return step
+}
+
+// requestProbes calls RequestProbe for the unanswered copies of a call that delay alone does not copy, and reports whether a probe follows.
+func (c *Call) requestProbes(now time.Time) (isRequested bool) {
+	for _, sent := range c.copies {
+		if sent.member != nil && (c.kind == KindOnce || c.kind == KindScan) && sent.member.RequestProbe(now) {
+			isRequested = true
+		}
+	}
+	return isRequested
 }
 
 func (p *Policy) getEstimator(kind Kind) *delayEstimator {
@@ -377,6 +390,10 @@ func (p *Policy) FinishCall(c *Call, now time.Time) {
 		// Moving away from an overloaded member would add handshakes and watches to the load.
 		p.finishProbe(c.subject, hasQuorum || c.shedCount > 0, now)
 		return
+	}
+	// The caller's timeout may be too short for the probe of Advance.
+	if !c.hasResponse && now.Sub(c.startTime) >= p.getEstimator(c.kind).getDelay() && c.requestProbes(now) {
+		p.wakeAt(now)
 	}
 	if estimator := p.getEstimator(c.kind); c.isSample {
 		estimator.isSampling = false

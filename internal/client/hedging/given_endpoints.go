@@ -41,8 +41,3 @@ func (p *Policy) SetEndpoints(urls []string, now time.Time) (retired []*Member) 
 	p.wakeAt(now)
 	return retired
 }
-
-// HasSeveralGivenURLs reports whether New or SetEndpoints got more than one distinct URL.
-func (p *Policy) HasSeveralGivenURLs() bool {
-	return slices.ContainsFunc(p.endpoints, func(e *Endpoint) bool { return e.isGiven && e.URL != p.endpoints[0].URL })
-}

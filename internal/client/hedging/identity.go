@@ -157,6 +157,8 @@ func (p *Policy) admitArrivals(now time.Time, plan *Plan) {
 		}
 	}
 	p.arrivals = nil
+	// Otherwise retireExcess could prefer silent members to the new one, and the next dial would follow at once.
+	p.checkPings(now)
 }
 
 // adoptRequestIDs ends the use of proxies once a member has arrived, unless one of them is still usable.
@@ -186,7 +188,7 @@ func (p *Policy) admitMember(m *Member, now time.Time) bool {
 		e.clusterID = 0 // It must not keep selectCluster from following a restore.
 		p.RemoveMember(m, errUnrelatedProcess, now)
 		return false
-	case p.members.isMemberConnected(m.identity.MemberID):
+	case p.members.hasDuplicate(e, m.identity.MemberID):
 		p.RemoveMember(m, errDuplicate, now)
 		return false
 	case e.hasFailed() && p.countUsableMembers() >= targetMembers, p.findZoneFault(e) != nil:

@@ -27,8 +27,12 @@ func (l endpointList) countGivenEndpoints() int {
 // memberList is a set of connections.
 type memberList []*Member
 
-func (l memberList) isMemberConnected(id uint64) bool {
-	return slices.ContainsFunc(l, func(m *Member) bool { return m.identity.MemberID == id })
+// hasDuplicate reports whether a connection to e that reports memberID would add nothing. It may have another path than an unresponsive one.
+// A proxy reports the ID of whichever member it uses, so only an equal URL suggests the same proxy, and a balancer may lead to another.
+func (l memberList) hasDuplicate(e *Endpoint, memberID uint64) bool {
+	return slices.ContainsFunc(l, func(m *Member) bool {
+		return m.identity.MemberID == memberID && !m.isUnresponsive && (!m.identity.LacksRequestIDs || m.Endpoint.URL == e.URL && !m.hasFailed())
+	})
 }
 
 // mayShareFault reports whether one fault explains delays at a and b. A zone does so only beside a member of another one.

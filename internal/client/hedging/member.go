@@ -38,7 +38,8 @@ type Member struct {
 	penalty int
 	// penaltyTime is when penalty was last raised, and probeTime when the next probe is due.
 	penaltyTime, probeTime time.Time
-	isProbed               bool
+	// needsProbe is set from RequestProbe until that probe starts.
+	isProbed, needsProbe bool
 	// hasOnlyRedirected is set while all of penalty is due to redirects. isProbePaced is set if that has delayed probeTime.
 	hasOnlyRedirected, isProbePaced bool
 
@@ -56,8 +57,19 @@ type Member struct {
 func (m *Member) IsSuspect() bool { return m.penalty > 0 }
 
 // HasIdentity reports whether another connection, which has reported identity, leads to m's member.
+// A proxy's MemberID changes with the member that it uses.
 func (m *Member) HasIdentity(identity Identity) bool {
-	return identity.ClusterID == m.identity.ClusterID && identity.MemberID == m.identity.MemberID
+	return identity.ClusterID == m.identity.ClusterID && (identity.MemberID == m.identity.MemberID || identity.LacksRequestIDs && m.identity.LacksRequestIDs)
+}
+
+// RequestProbe makes the next Maintain probe a proxy or etcd, at most once in minStallTimeout, and reports whether it will.
+// Unlike a member, those answer pings and keep streams while they reach no quorum.
+func (m *Member) RequestProbe(now time.Time) bool {
+	if !m.identity.LacksRequestIDs || m.needsProbe || m.isProbed || m.IsSuspect() || now.Sub(m.probeTime) < minStallTimeout {
+		return false
+	}
+	m.needsProbe = true
+	return true
 }
 
 func (m *Member) hasFailed() bool { return m.penalty >= failedPenalty }
@@ -160,7 +172,7 @@ func (p *Policy) finishProbe(m *Member, hasPassed bool, now time.Time) {
 	case m.isPacedAfterRedirect(p.quietInterval):
 		p.setPenalty(m, max(m.penalty-suspectPenalty, 0), now)
 	default:
-		p.setPenalty(m, m.penalty-1, now)
+		p.setPenalty(m, max(m.penalty-1, 0), now)
 	}
 	p.scheduleProbe(m, now)
 }
@@ -174,13 +186,21 @@ func (p *Policy) GetStallTimeout() time.Duration {
 // StartPings returns the members that must be sent a request that needs neither a
 // disk nor a peer, unless a round began within minInterval and the backoff, which 0 skips. RecordPing follows each response.
 func (p *Policy) StartPings(minInterval time.Duration, now time.Time) (members []*Member) {
-	if minInterval > 0 && now.Sub(p.pingTime) < minInterval+p.GetProbeBackoff() {
+	backoff, isFirstCheck := p.GetProbeBackoff(), p.sharedDelay.awaitsFirstCheck(len(p.members))
+	if isFirstCheck {
+		// The delay may have ended, and a member may have failed since.
+		backoff = 0
+	}
+	if minInterval > 0 && now.Sub(p.pingTime) < minInterval+backoff {
 		return nil
 	}
 	for _, m := range p.members {
 		if !m.isPingPending {
 			m.isPingPending, m.pingTime, members = true, now, append(members, m)
 		}
+	}
+	if d := &p.sharedDelay; isFirstCheck && len(members) > 0 {
+		d.checkTime, d.checkCount = now, d.checkCount+len(members)
 	}
 	p.pingTime = now
 	p.wakeAt(now.Add(longInactivity))
@@ -235,8 +255,8 @@ func (p *Policy) planProbes(now time.Time, plan *Plan) {
 	for _, m := range p.members {
 		// A member with a fluctuating fault would pass a probe before each replacement.
 		isBeingReplaced := m.hasFailed() && (!p.dialing.dueTime.IsZero() || len(plan.Dials) > 0) && p.hasAlternative(m)
-		if m.penalty > 0 && !m.isProbed && !isBeingReplaced && p.isDue(m.probeTime, now) {
-			m.isProbed, plan.Probes = true, append(plan.Probes, m)
+		if (m.penalty > 0 || m.needsProbe) && !m.isProbed && !isBeingReplaced && p.isDue(m.probeTime, now) {
+			m.isProbed, m.needsProbe, plan.Probes = true, false, append(plan.Probes, m)
 		}
 	}
 }

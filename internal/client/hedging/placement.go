@@ -222,7 +222,7 @@ func (p *Policy) selectEndpoint(bounds backoff, rival *Endpoint, now time.Time) 
 			compareRoles(a, b), p.getTurnTime(a).Compare(p.getTurnTime(b)), compareConnectionRanks(a, b))
 	}
 	for _, e := range p.endpoints {
-		isUsed := e.isInUse() || e.isAdvertised && p.members.isMemberConnected(e.memberID)
+		isUsed := e.isInUse() || e.isAdvertised && p.members.hasDuplicate(e, e.memberID)
 		if !isUsed && (rival == nil || compareConnectionRanks(e, rival) < 0) && p.isDue(p.getDialTime(e, bounds), now) && (best == nil || compare(e, best) < 0) {
 			best = e
 		}

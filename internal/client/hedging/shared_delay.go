@@ -69,6 +69,11 @@ func (p *Policy) getDialBackoff() time.Duration {
 // isCongested suspends the dials and stream moves that only return to a preferred member.
 func (d *sharedDelay) isCongested() bool { return d.estimate >= longInactivity || d.isCoolingDown }
 
+// awaitsFirstCheck reports whether checkSharedDelay has an estimate to check, and has yet to ping each of memberCount members for it.
+func (d *sharedDelay) awaitsFirstCheck(memberCount int) bool {
+	return d.estimate > 2*minSharedDelay && d.checkCount < memberCount
+}
+
 // isUnconfirmed reports whether the delay may have ended, and the members have failed since. Only a dial can show that.
 func (d *sharedDelay) isUnconfirmed() bool {
 	return d.estimate > 0 && d.slowConnectCount < confirmingConnectCount

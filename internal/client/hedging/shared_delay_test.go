@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // fleetQuietInterval is that of a member with 5,600 streams.
@@ -193,7 +191,6 @@ func TestEndedSharedDelaysDoNotPostponeTheNextCheck(t *testing.T) {
 func TestFleetLeavesMembersThatFreezeJustAfterASharedDelay(t *testing.T) {
 	for name, frozenCount := range map[string]int{"one member": 1, "two members": 2} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.ExpectFailure(t, 1931, "a range read took")
 			// The clients make no writes, whose latency estimate would learn the delay.
 			w := newModel(sidecarCount/4, 1000*time.Hour, allURLs...).setFleetSize()
 			for _, p := range w.proxies {
@@ -224,7 +221,6 @@ func TestFleetLeavesMembersThatFreezeJustAfterASharedDelay(t *testing.T) {
 }
 
 func TestOneSlowEarlyCallRaisesTheCopyDelayLittle(t *testing.T) {
-	knownbug.ExpectFailure(t, 2002, "after one slow call")
 	estimator := delayEstimator{quantile: initialWriteDelay}
 	for _, latency := range []time.Duration{7, 7, 30, 7, 7, 7} {
 		estimator.recordLatency(latency * time.Millisecond)

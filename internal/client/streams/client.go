@@ -2,7 +2,6 @@
 package streams
 
 import (
-	"cmp"
 	"context"
 
 	"google.golang.org/grpc"
@@ -58,16 +57,18 @@ func (s *memberStream) Receive() ([]byte, error) {
 
 // followRoutes calls serve with one route after another, while it fails because of the route's member and canMove.
 func (c Call) followRoutes(ctx context.Context, serve func(*upstream.Route) (canMove bool, err error)) error {
-	for clusterID := uint64(0); ; {
+	for previous := (*upstream.Route)(nil); ; {
 		route, err := c.Cluster.OpenRoute(ctx, c.Client.GetMetadata())
 		if err != nil {
 			return err
 		}
-		clusterID = cmp.Or(clusterID, route.GetClusterID())
-		if clusterID != route.GetClusterID() {
+		if previous != nil && previous.GetClusterID() != route.GetClusterID() {
 			route.Close()
 			return errClusterReplaced
+		} else if previous != nil {
+			route.InheritHold(previous)
 		}
+		previous = route
 		canMove, err := serve(route)
 		shouldMove := canMove && err != nil && ctx.Err() == nil && c.Client.GetCause() == nil && route.ShouldMove(err)
 		route.Close()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -42,7 +43,7 @@ type Config struct {
 	WaitsForMember bool
 	// PresumesRestore takes any other cluster that cannot report its origin, such as etcd, for a restored one, whatever its revision.
 	PresumesRestore bool
-	// OrdersProxies keeps a write that was abandoned at one proxy from following a write at another given endpoint.
+	// OrdersProxies keeps a write that was abandoned at one proxy from following a write at another proxy or a member.
 	OrdersProxies bool
 	// Dial replaces net.Dialer, unless it is nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
@@ -72,6 +73,8 @@ type Metadata struct {
 	AcceptsProof bool
 	// CanLogIn is set if the caller is known to replace an expired token, and to resume its streams. It is not sent.
 	CanLogIn bool
+	// Fields is a result of ConvertMetadata.
+	Fields []hpack.HeaderField
 }
 
 // CanAcceptProof reports whether clientv3's calls of method have Metadata.AcceptsProof.
@@ -86,7 +89,7 @@ type Request struct {
 	Metadata Metadata
 	// Body is the encoded request. It is not used after Call has returned.
 	Body []byte
-	// ClientID, unless it is the zero value, is that of requestid.ClientIDKey. It is the ID of a write that can have one.
+	// ClientID, unless it is the zero value, is that of requestid.ClientIDKey. It is the ID of a write, or of a change of users or alarms.
 	ClientID requestid.ID
 	// IsLight is hedging.Call.IsLight.
 	IsLight bool

@@ -84,7 +84,7 @@ func newHeader(ctx context.Context, method string, caller Metadata, proxyValue s
 	if !hasDeadline {
 		deadline = time.Time{} // The context of clientv3's watch stream returns the Unix epoch.
 	}
-	return grpcclient.Header{Method: method, Deadline: deadline, Metadata: [...]hpack.HeaderField{
+	return grpcclient.Header{Method: method, Deadline: deadline, CallerFields: caller.Fields, Metadata: [...]hpack.HeaderField{
 		{Name: rpctypes.TokenFieldNameGRPC, Value: caller.Token}, {Name: rpctypes.MetadataRequireLeaderKey, Value: leaderValue},
 		{Name: requestid.ProxyKey, Value: proxyValue}, {Name: requestid.LateAfterKey, Value: lateValue}, {Name: requestid.AcceptsProofKey, Value: proofValue},
 		fenceFieldIndex: {Name: requestid.FenceKey},
@@ -104,8 +104,8 @@ type operation struct {
 	fenceSession requestid.Session
 	// isOrdered makes each copy follow the writes that were abandoned at other proxies.
 	isOrdered bool
-	// lastTarget, unless it is nil, receives the member of each copy that is sent.
-	lastTarget **hedging.Member
+	// lastTarget, unless it is nil, receives the link of each copy that is sent.
+	lastTarget **link
 	// subject is the member being probed, or nil.
 	subject *hedging.Member
 }
@@ -262,7 +262,7 @@ func (x *execution) sendCopy(ctx context.Context, target *link, proxyValue strin
 		header.Metadata[clientIDFieldIndex].Value = x.ClientID.Format()
 	}
 	if x.lastTarget != nil {
-		*x.lastTarget = step.Target
+		*x.lastTarget = target
 	}
 	x.copies[step.CopyIndex].member = step.Target
 	x.copies[step.CopyIndex].stream = target.StartCall(header, preamble, x.Body, x.changed)
@@ -331,6 +331,11 @@ func (x *execution) endCopy(index int, err error) hedging.Outcome {
 		if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			c.leaderSearch.recordError(now, c.policy.GetStallTimeout())
 			c.policy.SuspectMember(sent.member, now)
+		}
+		if x.isOrdered && x.err == nil {
+			if l := c.findLink(sent.member); l != nil {
+				l.hasCommitted = true
+			}
 		}
 		c.policy.RecordOutcome(&x.state, index, outcome, now)
 	})

@@ -35,6 +35,8 @@ func (c *Cluster) followEndpoints() {
 		return
 	}
 	for _, m := range c.policy.SetEndpoints(urls, time.Now()) {
-		c.findLink(m).retire()
+		l := c.findLink(m)
+		l.endRoutes(ErrMoved)
+		l.retire()
 	}
 }

@@ -47,7 +47,11 @@ type link struct {
 	// hasFinalRoutes is false only if all routes without a JWT accept a redirect.
 	hasFinalRoutes bool
 	pingTime       time.Time
-	idleProbe      hedging.IdleProbe
+	// isCheckingQuorum is set while a timer of checkQuorum runs. hasCommitted is set if a write has succeeded since its start.
+	isCheckingQuorum, hasCommitted bool
+	// recheckTime is when maintain runs for a route that moveRoutesWhere has deferred.
+	recheckTime time.Time
+	idleProbe   hedging.IdleProbe
 	// idleTimer runs while idleTimeout is not 0.
 	idleTimer   *time.Timer
 	idleTimeout atomic.Int64
@@ -157,14 +161,14 @@ func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) 
 				c.recordError(m.Endpoint, cause)
 				l.retire()
 			}
+			l.endRoutes(ErrMoved)
 		})
 	})
 }
 
-// retire requires the mutex. The connection stays open for its calls, as long as the member answers.
+// retire requires the mutex, and leaves the routes to its caller. The connection stays open for its calls, as long as the member answers.
 func (l *link) retire() {
 	l.isRetired = true
-	l.endRoutes(ErrMoved)
 	l.CloseWhenIdle()
 	l.superviseRetirement(0)
 	if l.member.Err != nil && l.cluster.policy.IsReady() {
@@ -179,6 +183,7 @@ func (l *link) superviseRetirement(previousReadCount uint64) {
 		l.Close(errDead)
 	}
 	if l.IsClosed() {
+		l.endRoutes(ErrMoved)
 		c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
 		return
 	}
@@ -215,11 +220,12 @@ func (l *link) ping() {
 	})
 }
 
-// pingConnection closes connection if a ping is unanswered after deadTimeout. It is a call, because servers limit HTTP/2's own pings.
+// pingConnection closes connection if a ping is unanswered after deadTimeout without any data. It is a call, because servers limit HTTP/2's own pings.
 func (c *Cluster) pingConnection(connection *grpcclient.Connection) (hasResponse, isRedirected bool) {
 	c.pingCount.Add(1)
-	ctx, cancel := context.WithTimeout(context.Background(), deadTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	cancelAfterSilence(ctx, cancel, connection)
 	response, err := fetchResponse(ctx, connection, requestid.PingMethod, nil)
 	response.Release()
 	if _, hasStatus := status.FromError(err); !hasStatus && (ctx.Err() != nil || connection.IsClosed()) {
@@ -227,6 +233,19 @@ func (c *Cluster) pingConnection(connection *grpcclient.Connection) (hasResponse
 		return false, false
 	}
 	return true, errors.Is(err, apierror.ErrRedirect)
+}
+
+// cancelAfterSilence calls cancel after a period of deadTimeout in which nothing has arrived on connection, unless ctx has ended.
+func cancelAfterSilence(ctx context.Context, cancel context.CancelFunc, connection *grpcclient.Connection) {
+	readCount := connection.CountReads()
+	timer := time.AfterFunc(deadTimeout, func() {
+		if connection.CountReads() == readCount {
+			cancel()
+		} else {
+			cancelAfterSilence(ctx, cancel, connection)
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
 }
 
 // expectResponse says that a stream awaits data, so that a proxy without calls notices an unresponsive member too.

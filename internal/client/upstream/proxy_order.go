@@ -17,7 +17,7 @@ import (
 )
 
 // This file has the client's side of requestid.ClientIDKey. A proxy's fence orders the writes of one connection,
-// so a write waits only for the retirement of those that were abandoned on another one.
+// so a write waits only for the retirement of those that were abandoned on another one, or at a balancer of calls.
 
 // maxRetirementBatch bounds the calls of one retirement.
 const maxRetirementBatch = 256
@@ -25,7 +25,7 @@ const maxRetirementBatch = 256
 // abandonedWrites has the writes without a known outcome at a proxy. The cluster's mutex guards it.
 type abandonedWrites struct {
 	// sequences has, for each connection, the highest of each slot, whose retirement covers the lower ones. So the slots bound
-	// its size. The keys of the inner maps have no Sequence, and none of those maps is empty.
+	// its size. The keys of the inner maps have no Sequence, and none of those maps is empty. The connection nil stands for the balancers of calls.
 	sequences map[*hedging.Member]map[requestid.ID]uint64
 	// A caller that requires a leader must not wait for an attempt that outlasts a lost quorum.
 	attempt, attemptWithLeader *retirement
@@ -81,9 +81,9 @@ func (a *abandonedWrites) listBatch() (batch []requestid.ID) {
 	return batch
 }
 
-// mayChangeProxy reports whether the writes need IDs also behind a proxy. It requires the mutex.
+// mayChangeProxy reports whether the writes need IDs also behind a proxy. Even one URL can lead to several. It requires the mutex.
 func (c *Cluster) mayChangeProxy() bool {
-	return c.config.OrdersProxies && !c.policy.HasRequestIDs() && c.policy.HasSeveralGivenURLs()
+	return c.config.OrdersProxies && !c.policy.HasRequestIDs()
 }
 
 // isTransient holds for each error that leaves a write's outcome unknown.
@@ -93,18 +93,18 @@ func isTransient(err error) bool {
 
 // writeThroughProxy sends op once, as an etcd call. isRejected is set if it has had no effect.
 func (c *Cluster) writeThroughProxy(ctx context.Context, op operation, id requestid.ID) (_ *pool.Buffer, isRejected bool, _ error) {
-	hasID := op.kind == hedging.KindWrite
-	if op.kind = hedging.KindOnce; hasID {
-		op.ClientID = id
-	}
-	var proxy *hedging.Member
-	op.lastTarget = &proxy
+	var target *link
+	op.kind, op.ClientID, op.lastTarget = hedging.KindOnce, id, &target
 	response, decision, err := c.execute(ctx, op)
+	var proxy *hedging.Member
+	if target != nil && target.OrdersCancellations() {
+		proxy = target.member
+	}
 	isRejected = decision == hedging.DecisionRejected || errors.Is(err, requestid.ErrUnknownSession) || errors.Is(err, rpctypes.ErrGRPCNoLeader)
 	if !isRejected && isTransient(err) {
 		// The call may have gone to a member that has replaced the proxies meanwhile.
 		op.fenced.Abandon()
-		if hasID && proxy != nil {
+		if target != nil {
 			c.update(func(time.Time) { c.sessions.abandoned.addWrite(proxy, id) })
 		}
 	} else if err == nil {

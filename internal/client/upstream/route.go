@@ -26,6 +26,7 @@ type Route struct {
 	proxyValue             string
 	ctx                    context.Context
 	cancel                 context.CancelCauseFunc
+	hold                   transferHold
 }
 
 // OpenRoute waits until a member is connected or ctx ends. The caller closes the Route.
@@ -61,6 +62,7 @@ func (c *Cluster) tryOpenRoute(ctx context.Context, caller Metadata, startTime t
 	}
 	r.link.routes[r], r.link.hasMovableRoutes = struct{}{}, r.link.hasMovableRoutes || caller.isMovable()
 	r.link.hasFinalRoutes = r.link.hasFinalRoutes || !r.acceptsRedirect
+	r.link.startQuorumCheck()
 	c.offerToken(caller.Token)
 	return r, nil
 }

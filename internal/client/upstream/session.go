@@ -143,7 +143,7 @@ func (c *Cluster) acquireID(ctx context.Context, caller Metadata) (_ requestid.I
 		var err error
 		switch opened := s.opened; {
 		case isFree:
-			return id, s.slots.GetFenceSession(), c.config.OrdersProxies && !c.policy.HasRequestIDs(), nil
+			return id, s.slots.GetFenceSession(), c.mayChangeProxy(), nil
 		case !s.unsupportedTime.IsZero() && (opened != nil || time.Since(s.unsupportedTime) < supportCheckInterval):
 			return id, fenceSession, false, errors.ErrUnsupported
 		case s.isFenceDenied() && s.openedCount > 0 && s.unsupportedTime.IsZero():

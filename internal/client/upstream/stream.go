@@ -42,7 +42,10 @@ func (r *Route) NewStream(ctx context.Context, description *grpc.StreamDesc, met
 	}
 	s := &clientStream{link: r.link, ctx: ctx, received: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
 	header := newHeader(ctx, method, r.metadata, r.proxyValue, 0)
-	if err := r.link.placeStream(ctx, func(connection *grpcclient.Connection) { s.stream = connection.StartStream(header, s.received, s.sent) }); err != nil {
+	if err := r.link.placeStream(ctx, func(connection *grpcclient.Connection) {
+		s.stream = connection.StartStream(header, s.received, s.sent)
+		r.link.cluster.update(func(time.Time) { r.hold.stream, r.hold.connection = s.stream, connection })
+	}); err != nil {
 		return nil, err
 	}
 	s.awaitsData, s.isKeepAlive = !description.ClientStreams, method == pb.Lease_LeaseKeepAlive_FullMethodName

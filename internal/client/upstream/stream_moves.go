@@ -35,24 +35,34 @@ func (l *link) moveRoutes(now time.Time) {
 		moveDuration += time.Duration(c.config.CountWatches()) * watchMoveDuration
 	}
 	if c.policy.MustMoveStreams(l.member) {
-		l.endRoutes(ErrMoved)
+		l.moveRoutesWhere(func(*Route) bool { return true }, now)
 	} else if l.hasMovableRoutes && (c.policy.CheckStreamInactivity(l.member, moveDuration, now) || c.policy.ShouldMoveStreams(l.member)) {
-		l.hasMovableRoutes = false
-		l.moveRoutesWhere(func(r *Route) bool { return r.metadata.isMovable() })
+		l.hasMovableRoutes = l.moveRoutesWhere(func(r *Route) bool { return r.metadata.isMovable() }, now)
 	} else if l.hasFinalRoutes && !c.policy.SelectMember().IsSuspect() {
 		// The member keeps these streams while it has no quorum, now or later.
-		l.hasFinalRoutes = false
-		l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect && r.metadata.survivesMove(now.Add(moveDuration)) })
+		l.hasFinalRoutes = l.moveRoutesWhere(func(r *Route) bool { return !r.acceptsRedirect && r.metadata.survivesMove(now.Add(moveDuration)) }, now)
 	}
 }
 
-func (l *link) moveRoutesWhere(isSelected func(*Route) bool) {
+// moveRoutesWhere reports whether a selected route stays because of its transferHold.
+func (l *link) moveRoutesWhere(isSelected func(*Route) bool, now time.Time) (hasDeferred bool) {
+	// A saturated link loses retransmissions too.
+	maxSilence := 2 * l.cluster.policy.GetStallTimeout()
 	for r := range l.routes {
-		if isSelected(r) {
+		switch {
+		case !isSelected(r):
+		case r.hold.defersMove(maxSilence, now):
+			hasDeferred = true
+		default:
 			r.cancel(ErrMoved)
 			delete(l.routes, r)
 		}
 	}
+	if hasDeferred && !now.Before(l.recheckTime) {
+		l.recheckTime = now.Add(holdCheckInterval)
+		time.AfterFunc(holdCheckInterval, l.cluster.maintain)
+	}
+	return hasDeferred
 }
 
 // SetIdleTimeout starts the hedging.IdleProbe of r's member, whose quiet interval is timeout. It runs as long as the member has a route.

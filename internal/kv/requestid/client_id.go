@@ -11,7 +11,8 @@ import (
 const (
 	// ClientOpenMethod is OpenMethod at a proxy, from release 0.6.0. It has its own name, because a server of OpenMethod counts as a member.
 	ClientOpenMethod = "/" + ServiceName + "/OpenForClient"
-	// ClientIDKey is the header field with the result of ID.Format, which a proxy uses instead of an ID of its own. Other servers ignore it.
+	// ClientIDKey is the header field with the result of ID.Format, which a proxy uses instead of an ID of its own. For a change of users
+	// or alarms, it passes the field on to a member, which then applies that change only if the ID is not retired.
 	ClientIDKey = "steadykv-request-id"
 )
 

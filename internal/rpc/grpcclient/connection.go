@@ -64,6 +64,8 @@ type Connection struct {
 	usable       context.Context
 	markUnusable context.CancelCauseFunc
 	readCount    atomic.Uint64
+	// ordersCancellations is set by grpcwire.SettingOrdersCancellations.
+	ordersCancellations atomic.Bool
 
 	// Only the reading goroutine uses these.
 	input  grpcwire.Input
@@ -140,6 +142,9 @@ func (c *Connection) Context() context.Context { return c.usable }
 
 // CountReads returns a number that grows whenever data arrives.
 func (c *Connection) CountReads() uint64 { return c.readCount.Load() }
+
+// OrdersCancellations reports whether the server has sent grpcwire.SettingOrdersCancellations, which precedes its first response.
+func (c *Connection) OrdersCancellations() bool { return c.ordersCancellations.Load() }
 
 // CountStreams returns the streams that are open or wait to be opened, and the server's limit.
 func (c *Connection) CountStreams() (count, limit int) {

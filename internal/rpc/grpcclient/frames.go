@@ -89,6 +89,8 @@ func (c *Connection) handleFrame(f grpcwire.Frame) error {
 func (c *Connection) applySetting(setting http2.Setting) {
 	c.output.ApplySetting(setting)
 	switch setting.ID {
+	case grpcwire.SettingOrdersCancellations:
+		c.ordersCancellations.Store(setting.Val == 1)
 	case http2.SettingMaxConcurrentStreams:
 		c.maxStreams = int(min(setting.Val, math.MaxInt32))
 	case http2.SettingInitialWindowSize:

@@ -130,6 +130,16 @@ func (s *Stream) Receive() (event Event) {
 	return event
 }
 
+// CountPartialBytes returns how much of an incomplete message has arrived.
+func (s *Stream) CountPartialBytes() int {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.input.partial == nil {
+		return 0
+	}
+	return len(s.input.partial.Data)
+}
+
 // AcceptMessage allocates the message of byteCount bytes that Receive has announced, and lets the server send it.
 func (s *Stream) AcceptMessage(byteCount int) {
 	in, buffer := &s.input, pool.Get(byteCount)

@@ -29,6 +29,8 @@ type Header struct {
 	Method string
 	// Metadata is the custom fields, of which those without a value are omitted.
 	Metadata [9]hpack.HeaderField
+	// CallerFields follow Metadata, also those without a value.
+	CallerFields []hpack.HeaderField
 	// Deadline is told to the server unless it is zero. It does not end the stream.
 	Deadline time.Time
 }
@@ -162,7 +164,7 @@ func (s *Stream) addHeaders() {
 	}
 	s.id = c.nextStreamID
 	c.streams[s.id] = s
-	c.output.AddHeaders(s.id, 0, fields)
+	c.output.AddHeaders(s.id, 0, append(fields, s.header.CallerFields...))
 	s.enqueue()
 	c.nextStreamID += 2
 	if c.nextStreamID >= math.MaxInt32 {

@@ -77,6 +77,9 @@ func newConnection(ctx context.Context, server *Server, transport Transport) *Co
 		// Some clients read the value as a signed integer.
 		settings = append(settings, http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: min(limit, math.MaxInt32)})
 	}
+	if server.config.OrdersCancellations {
+		settings = append(settings, http2.Setting{ID: grpcwire.SettingOrdersCancellations, Val: 1})
+	}
 	c.output.AddSettings(settings)
 	c.output.AddWindowUpdate(0, connectionWindowBytes-grpcwire.InitialWindowBytes)
 	return c

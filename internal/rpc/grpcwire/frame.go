@@ -68,6 +68,10 @@ func CutFrame(data []byte) (f Frame, length int, err error) {
 	return f, length, err
 }
 
+// SettingOrdersCancellations, from HTTP/2's experimental range, announces grpcserver.Config.OrdersCancellations.
+// No balancer of calls forwards a setting, so it also shows that one process gets all calls of the connection.
+const SettingOrdersCancellations http2.SettingID = 0xf5c0
+
 // EndsStream applies to DATA and HEADERS.
 func (f Frame) EndsStream() bool { return f.Flags.Has(http2.FlagDataEndStream) }
 

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -32,7 +31,6 @@ func (s metadataServer) MemberList(context.Context, *pb.MemberListRequest) (*pb.
 
 func TestOutgoingMetadataReachesTheServer(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 1313, "the server received no traceparent")
 	listener, server := require.Value(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
 	service := metadataServer{header: &pb.ResponseHeader{ClusterId: 1, MemberId: 1, Revision: 1, RaftTerm: 1}}
 	pb.RegisterKVServer(server, service)
