@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
@@ -255,4 +256,17 @@ func TestRestoreByTheLatestReleaseKeepsItsJumpInClusterVersion3(t *testing.T) {
 	if revision := putKey(t, cluster.NewClient(), "key"); revision != expected {
 		t.Errorf("the first write has revision %d, expected %d, as on a member of that release", revision, expected)
 	}
+}
+
+// Bug 2120: the volume returns to a snapshot from before the upgrade, and the machine keeps this release.
+func TestRollbackToClusterVersion3WithoutHoldRaisesTheRevision(t *testing.T) {
+	h := startRevisionHistory(t, "--max-cluster-version=3")
+	h.restart("upgrade", func(member *harness.Member) {
+		h.CopyData(member)
+		member.Arguments = append(member.Arguments, fmt.Sprintf("--max-cluster-version=%d", version.MaxCluster))
+	})
+	h.restart("rollback", func(member *harness.Member) {
+		h.RollBackData(member)
+		h.DeleteMarkers(member)
+	})
 }

@@ -197,7 +197,7 @@ func (r *reconfigurer) appendFirstEntry(isRecovery bool) {
 	promoted := r.buildPromotion(func(p *peer) bool { return p.vote.isGranted && p.getCountedStatus(p.namedGeneration) < DiskStale })
 	promoted = r.migrateConfiguration(promoted)
 	if isRecovery || r.isAtRestoredState() || !r.hasVerifiedVotes() {
-		promoted = r.stall.recordRecovery(promoted, isRecovery)
+		promoted = r.stall.recordRecovery(r.raiseVersionForJump(promoted), isRecovery)
 	}
 	promoted = r.recordRevisionJump(promoted, isRecovery)
 	if promoted != nil {

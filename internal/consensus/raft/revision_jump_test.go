@@ -117,3 +117,21 @@ func TestPausedLeaderJumpsAfterRollbackOfLaterTerm(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2120.
+func TestUnverifiedElectionLeavesClusterVersion3AndJumpsIfAllMembersAllowIt(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, startedCount, heldCount int
+		expectsJump                         bool
+	}{{1, 1, 0, true}, {3, 3, 0, true}, {5, 5, 0, true}, {3, 3, 1, false}, {5, 4, 0, false}} {
+		c := newClusterForJumps(t, test.voterCount, Config{MaxVersion: version.Cluster3})
+		c.cutPower(c.nodes...)
+		c.start(c.nodes[:test.heldCount]...)
+		c.template.MaxVersion = version.MaxCluster
+		c.start(c.nodes[test.heldCount:test.startedCount]...)
+		jumps := c.listJumps()
+		if actual := c.getLeader().core.members.getLatest().GetVersion(); len(jumps) > 0 != test.expectsJump || actual > version.Cluster3 != test.expectsJump {
+			t.Errorf("%+v: the jumps are %v in cluster version %d", test, jumps, actual)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ func (t *senderTable) observe(message *Message, clock time.Duration) {
 //
 //   - No protocol sees a message from a member that is limited to a version below version.MinCluster.
 //   - The first message from a cluster above version.MaxCluster stops this member.
-//   - The cluster version rises only if findRiseBlocker finds no blocker for any member.
+//   - The cluster version rises only if findRiseBlocker finds no blocker for any member, or in raiseVersionForJump.
 type versionTracker struct {
 	*memberState
 
@@ -197,4 +198,24 @@ func (r *reconfigurer) raiseVersion() {
 	next.Version = target
 	r.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
 	r.appendConfiguration(next)
+}
+
+// raiseVersionForJump returns the configuration of the first entry of a leader without a verified majority: next, which may be nil, or
+// one that has left cluster version 3, if every member is running and allows that. A later rise would follow writes that reuse revisions.
+func (r *reconfigurer) raiseVersionForJump(next *Configuration) *Configuration {
+	current, target := cmp.Or(next, r.members.getLatest()), r.config.MaxVersion
+	for index := range current.Members {
+		process := r.versions.describeProcess(current.Members[index].ID)
+		if r.clock-process.contactTime > r.getTimeout(1) {
+			return next
+		}
+		target = min(target, process.maxVersion)
+	}
+	if current.GetVersion() != version.Cluster3 || target <= version.Cluster3 {
+		return next
+	}
+	next = current.clone()
+	next.Version = target
+	r.config.Logger.Info("raising the cluster version", "from", current.GetVersion(), "to", next.Version)
+	return next
 }
