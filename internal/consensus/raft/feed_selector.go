@@ -117,6 +117,7 @@ type sourceSelector struct {
 	// doublingCount counts the sources in a row that the learner has left without progress.
 	doublingCount int
 	isJoining     bool
+	backoff       feedBackoff
 
 	// voterTime, if after contactTime, is when a voter was first heard although the source's message was overdue.
 	voterTime time.Duration
@@ -218,6 +219,9 @@ func (s *sourceSelector) getTimeout(t *timing, count float64) time.Duration {
 	if s.isJoining && s.current.probeTime != 0 {
 		doublingCount = max(doublingCount, joinTimeoutDoublings)
 	}
+	if s.isBackingOff(t) && s.current.isRunning(t) {
+		doublingCount = maxTimeoutDoublings
+	}
 	if s.isCPUCongested && s.current.isProbing(t) && !s.current.probe.IsSlow {
 		// Probes are read ahead of the goroutines that wait for a processor, and entries are not.
 		doublingCount = max(doublingCount, starvedTimeoutDoublings)
@@ -317,6 +321,7 @@ func (s *sourceSelector) isBacklogGrowing(t *timing, commitIndex uint64) (isGrow
 
 // detectFaults checks the current source. commitIndex and queryAge are the learner's.
 func (s *sourceSelector) detectFaults(t *timing, commitIndex uint64, queryAge time.Duration) {
+	s.backoff.recordBacklog(commitIndex, s.witnessIndex)
 	if s.isSourceSilent(t) {
 		// A source that probes on schedule may be sending a large entry, which the next one would have to send too.
 		if s.current.isProbing(t) {
@@ -346,12 +351,15 @@ func (s *sourceSelector) selectSource(t *timing) uint64 {
 	if s.trial != nil && t.clock-s.trialTime > t.config.getMargin(trialTimeouts)+2*s.trial.probe.RoundTrip {
 		s.failTrial(t)
 	}
+	if s.isBackingOff(t) && s.current != nil {
+		s.selectDuringBackoff(t)
+	}
 	best := slices.MinFunc(s.candidates, func(a, b *sourceCandidate) int {
 		return cmp.Or(cmp.Compare(s.classify(t, a), s.classify(t, b)), cmp.Compare(max(a.failedUntil, t.clock), max(b.failedUntil, t.clock)))
 	})
 	if s.current == nil {
 		s.setCurrent(t, best)
-	} else if s.trial == nil && best != s.current && s.isWorthSwitching(t, best) {
+	} else if s.trial == nil && !s.isBackingOff(t) && best != s.current && s.isWorthSwitching(t, best) {
 		s.trial, s.trialIndex, s.trialTime = best, s.targetIndex, t.clock
 		if s.classify(t, s.current) == sourceReady {
 			s.reason = "plan"
@@ -368,6 +376,7 @@ func (s *sourceSelector) setCurrent(t *timing, candidate *sourceCandidate) {
 	}
 	s.current, s.trial, s.sourceIndex, s.symptomDeadline = candidate, nil, 0, 0
 	s.contactTime, s.targetTime, s.resumeTime = t.clock, t.clock, t.clock
+	s.backoff.recordMove(t.clock)
 }
 
 func (s *sourceSelector) failTrial(t *timing) {
