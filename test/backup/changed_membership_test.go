@@ -161,6 +161,14 @@ func TestRestoredMajorityStopsBesideClusterThatResumesBeforeTheLastMemberStarts(
 			interruptCluster(t, earlier, outage, func() { restored.StartMembers(restored.Members[1:]...) })
 			waitForExit(t, restored, mistakeText, restored.Members[1:]...)
 			requireServing(t, earlier, earlier.Members...)
+
+			earlier.Kill()
+			for _, member := range restored.Members[1:] {
+				deleteConflictFile(t, member)
+			}
+			restored.StartMembers(restored.Members...)
+			requireRejectedStart(t, earlier, replacedText, earlier.Members...)
+			requireServing(t, restored, restored.Members...)
 		})
 	}
 }
