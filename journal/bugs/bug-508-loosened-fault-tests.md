@@ -73,6 +73,6 @@ A model reviewer found that seed 95009453 fails in phase 2, also at 158964e. A f
 Status named neither, which was [bug 785](bug-785-shared-longest-log.md).
 
 **A removed member can block too.** It keeps running while no notice of its removal reaches it, and a stale voter with an older configuration still polls it.
-If that voter gets the command, it passes on that member's longer log as the required one. Status names no member then. Simulator seed 26646 shows this at `775c48d7`.
-The wait is right: that log's last entry may have been committed on two disks that are now stale or unverified. Naming the member needs its ID in the forwarded command, which is not built.
-`raft.TestRecoveryBesideRemovedMemberWithLongestLogElectsOrNamesIt` is the expected failure, and its control shows that stopping the member ends the block.
+If that voter gets the command, it passes on that member's longer log as the required one. Status named no member then. Simulator seed 26646 shows this at `775c48d7`.
+The wait is right: that log's last entry may have been committed on two disks that are now stale or unverified. The forwarded command now has that member's ID, in a field that 0.5.0 ignores, and a voter that has the removal names it in its status.
+`raft.TestRecoveryBesideRemovedMemberWithLongestLogElectsOrNamesIt` is the test, and its control shows that stopping the member ends the block.

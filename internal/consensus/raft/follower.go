@@ -27,6 +27,8 @@ type followerRole struct {
 	importRecoveries []RecoveryEntry
 	// fenceTime is when a leader last requested a fence.
 	fenceTime time.Duration
+	// removalDeadline, unless 0, is when a notice of this member's removal takes effect without the entry.
+	removalDeadline time.Duration
 }
 
 // followerState is a follower's relation to the leader of the current term.

@@ -44,7 +44,7 @@ const (
 	// MessageRemoved says that the receiver's removal is committed.
 	MessageRemoved
 	// MessageAcceptDisk passes on the operator's command, for the action in Extension.Recovery. Round is its age
-	// in nanoseconds, and (Index, LogTerm) ends the shortest log that the accepted disk may elect.
+	// in nanoseconds, and (Index, LogTerm) ends the shortest log that the accepted disk may elect. Epoch is the ID of its member, or 0.
 	MessageAcceptDisk
 	// MessageMismatchedDisk tells the disk whose newest generation is Extension.MismatchedGeneration
 	// to become stale and to continue Extension.NamedGeneration.

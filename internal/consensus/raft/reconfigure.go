@@ -11,6 +11,8 @@ const (
 	maxPendingConfigurations = 16
 	// resizeTimeouts is how many election timeouts an unused IsResizing stays set.
 	resizeTimeouts = 10
+	// removalTimeouts is for how many margin units a removed member awaits its last entries. Its peers close their sessions after 1 s.
+	removalTimeouts = 3
 )
 
 // reconfigurer appends a leader's configuration entries: changes of members, promotions, and rises of the cluster version. The invariants are:
@@ -36,7 +38,8 @@ func (c *Core) handleConfigurationCommit() {
 	if c.role == RoleLeader {
 		for _, peer := range c.peers {
 			if committed.IsRemoved(peer.id) {
-				// The commit index comes first, so that the member can apply its own removal.
+				// The entries and the commit index come first, so that the member can apply its own removal.
+				c.leader.replication.sendLastEntries(peer)
 				c.outbox.send(c.leader.replication.newLeaderMessage(MessageHeartbeat, peer))
 				c.outbox.notifyIfRemoved(peer.id)
 			}
@@ -55,7 +58,15 @@ func (c *Core) IsRemovalCommitted(id uint64) bool { return c.isRemovalCommitted(
 // IsRemovalAppended reports whether the latest configuration, which may be uncommitted, has removed id.
 func (c *Core) IsRemovalAppended(id uint64) bool { return c.members.getLatest().IsRemoved(id) }
 
+// handleRemoved takes the commit of this member's removal, or a notice of it. A notice can overtake the entries that tell the outcomes of
+// this member's writes, so a member with a leader ignores the notices for removalTimeouts. Each of its later polls causes another.
 func (c *Core) handleRemoved() {
+	if c.follower.removalDeadline == 0 && c.leaderID != 0 && c.role != RoleLeader && !c.isImporting {
+		c.follower.removalDeadline = c.clock + c.config.getMargin(removalTimeouts)
+	}
+	if c.clock < c.follower.removalDeadline && !c.members.getCommitted().IsRemoved(c.config.ID) {
+		return
+	}
 	c.config.Logger.Warn("this member was removed from the cluster")
 	c.election.becomeFollower()
 	c.isRemoved = true
@@ -207,4 +218,15 @@ func (r *reconfigurer) appendFirstEntry(isRecovery bool) {
 	} else {
 		r.appendEntry(EntryNoop, nil)
 	}
+}
+
+// sendLastEntries sends the commit index to peer, whose removal is committed, after the entries that fit into one window.
+func (r *replicator) sendLastEntries(peer *peer) {
+	if peer.isProbing || peer.sentIndex < r.log.baseIndex {
+		return
+	}
+	for limit := r.log.getOffset(peer.sentIndex) + r.config.MaxInflightBytes; peer.sentIndex < r.log.commitIndex && r.log.getOffset(peer.sentIndex) < limit; {
+		r.sendAppend(peer, r.log.getBatch(peer.sentIndex, r.log.commitIndex, r.config.MaxAppendBytes))
+	}
+	r.sendAppend(peer, nil)
 }

@@ -197,7 +197,7 @@ func (c *Core) AcceptDisksForLog(minLog LogEnd) { c.recovery.handleOperatorComma
 
 func (r *recoveryCoordinator) handleOperatorCommand(minLog LogEnd) {
 	if action := r.getRecoveryAction(); action.IsAcceptance() {
-		required := requiredLog{r.findRequiredLog(minLog), r.clock}
+		required := r.findRequiredLog(minLog)
 		r.acceptance = acceptance{}
 		r.acceptOwnDisk(action, required)
 		if r.leaderID == 0 || r.role == RoleLeader {
@@ -211,7 +211,7 @@ func (r *recoveryCoordinator) forwardAcceptance(id, incarnation uint64) {
 	if commandAge := r.clock - required.commandTime; action != RecoveryNone && commandAge < r.getTimeout(acceptTimeouts) {
 		r.outbox.send(Message{
 			Type: MessageAcceptDisk, To: id, ToIncarnation: incarnation, Round: uint64(commandAge),
-			Index: required.end.Index, LogTerm: required.end.Term, Extension: Extension{Recovery: action},
+			Index: required.end.Index, LogTerm: required.end.Term, Epoch: required.memberID, Extension: Extension{Recovery: action},
 		})
 	}
 }
@@ -219,7 +219,7 @@ func (r *recoveryCoordinator) forwardAcceptance(id, incarnation uint64) {
 func (r *recoveryCoordinator) handleAcceptDisk(message *Message) {
 	if r.leaderID == 0 || r.leaderID == message.From {
 		commandTime := r.clock - time.Duration(min(message.Round, uint64(r.clock)))
-		required := requiredLog{LogEnd{message.Index, message.LogTerm}, commandTime}
+		required := requiredLog{LogEnd{message.Index, message.LogTerm}, commandTime, message.Epoch}
 		r.acceptOwnDisk(message.Extension.Recovery, required)
 	}
 }

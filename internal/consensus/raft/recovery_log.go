@@ -85,23 +85,25 @@ func (r *recoveryCoordinator) findLongestLog(isIncluded func(logReport) bool) (l
 }
 
 // findRequiredLog returns the longest of minLog and the logs of the running voters that can lead.
-func (r *recoveryCoordinator) findRequiredLog(minLog LogEnd) LogEnd {
-	var known LogEnd
+func (r *recoveryCoordinator) findRequiredLog(minLog LogEnd) requiredLog {
+	known := requiredLog{commandTime: r.clock}
 	if longest := r.findLongestLog(func(report logReport) bool { return !report.flags.has(FlagImporting) }); longest != nil {
-		known = longest.logReport.writeEnd
+		known.end, known.memberID = longest.logReport.writeEnd, longest.id
 	} else if !r.isImporting {
-		known = r.stall.getWriteEnd()
+		known.end, known.memberID = r.stall.getWriteEnd(), r.config.ID
 	}
-	if known.Compare(minLog) > 0 {
+	if known.end.Compare(minLog) >= 0 {
 		return known
 	}
-	return minLog
+	return requiredLog{end: minLog, commandTime: r.clock}
 }
 
 // requiredLog is the longest log of a running voter at the time of an operator's command.
 type requiredLog struct {
 	end         LogEnd
 	commandTime time.Duration
+	// memberID is that voter's, or 0 if it is unknown.
+	memberID uint64
 }
 
 // merge keeps the longer log of two commands that are at most tolerance apart, and otherwise that of the later one.
@@ -118,12 +120,17 @@ func (r *recoveryCoordinator) hasRequiredLog(end LogEnd) bool {
 	return !r.trust.hasAcceptance() || end.Compare(r.requiredLog.end) >= 0
 }
 
-// findBlockingMember returns the ID of a running voter that has the longest log and cannot lead at present, or 0.
+// findBlockingMember returns the ID of a running voter, or former voter, that has the longest log and cannot lead at present, or 0.
 func (r *recoveryCoordinator) findBlockingMember() uint64 {
 	if !r.action.IsAcceptance() {
 		return 0
 	}
 	longest := r.findLongestLog(func(logReport) bool { return true })
+	// The member that has passed the command on may have missed a removal.
+	if required := r.requiredLog; r.members.getLatest().IsRemoved(required.memberID) && !r.hasRequiredLog(r.log.getEnd()) &&
+		(longest == nil || !r.hasRequiredLog(longest.logReport.writeEnd)) {
+		return required.memberID
+	}
 	if longest == nil {
 		return 0
 	}

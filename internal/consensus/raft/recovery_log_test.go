@@ -24,7 +24,7 @@ func TestMemberWithHungDiskDoesNotRequireLogOfStoppedVoter(t *testing.T) {
 	c.runFor(time.Second)
 	c.crash(leader)
 	c.runFor(2 * time.Second)
-	if required := hung.core.recovery.findRequiredLog(LogEnd{}); required != hung.core.log.getEnd() {
+	if required := hung.core.recovery.findRequiredLog(LogEnd{}); required.end != hung.core.log.getEnd() {
 		c.failf("the command would require the log end %v, which only the stopped member %d has", required, leader.id)
 	}
 }

@@ -55,7 +55,10 @@ func describeRecovery(status raft.Status) (descriptions []string) {
 	if status.Leader == 0 && status.DiskStatus == raft.DiskStale {
 		descriptions = append(descriptions, "this member's disk is stale (empty, corrupt or an older copy) and cannot help to elect a leader")
 	}
-	if status.BlockingMember != 0 {
+	if status.Configuration.IsRemoved(status.BlockingMember) {
+		descriptions = append(descriptions, fmt.Sprintf("the removed member %x ran with the longest log at the last accept-unverified-disks, and cannot lead; "+
+			"stop it and repeat the command, which loses the writes that only it has", status.BlockingMember))
+	} else if status.BlockingMember != 0 {
 		descriptions = append(descriptions, fmt.Sprintf("member %x has the longest log, but cannot lead at present; "+
 			"repair its disk or let its import finish, because a recovery without it loses the writes that only it has", status.BlockingMember))
 	}

@@ -8,7 +8,6 @@ import (
 	"steadykv.example/steadykv/internal/base/apierror"
 	"steadykv.example/steadykv/internal/consensus/raft"
 	"steadykv.example/steadykv/internal/node/replica"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // The workload checks that no redirected write is applied.
@@ -61,10 +60,14 @@ func TestRedirectedPutOfARemovedMemberIsNotApplied(t *testing.T) {
 }
 
 func TestWriteOfABusyRemovedFollowerHasAKnownOutcome(t *testing.T) {
-	knownbug.ExpectFailure(t, 1030, "server stopped")
-	runScripted(t, 3, func(s *simulation) {
+	checkOutcome := func(s *simulation) {
 		if isDone, err := s.removeBusyFollower()(); !isDone || err != nil && !errors.Is(err, apierror.ErrRedirect) {
 			s.fail("scenario", "isDone=%t err=%v, expected a success or ErrRedirect", isDone, err)
 		}
-	})
+	}
+	runScripted(t, 3, checkOutcome)
+	for seed := range uint64(8) {
+		// The outcome stays unknown in cluster version 3 (bug 1026).
+		runSeeded(t, seed+2, 3, func(p *parameters) { p.initialCopyLimit, p.holdProbability = new(raft.AnyCopies), 0 }, checkOutcome)
+	}
 }
