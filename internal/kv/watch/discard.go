@@ -3,7 +3,7 @@ package watch
 // FinishWithoutBacklog is Finish for a client that gets the queued events sooner from another member.
 // It discards them if they are larger than the responses with which that member would resume the watches.
 func (s *Stream) FinishWithoutBacklog() {
-	s.recordIdleWatches(0)
+	s.recordBeforeMove()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	backlog, byteCount := s.findDiscardableBacklog()

@@ -124,17 +124,25 @@ func (h *Hub) RecordIdleWatches() {
 // RecordAheadOfCompaction writes the idle records that a compaction at the current revision would make necessary,
 // until ctx ends. It precedes a stop, after which no member may have the watches when the next compaction comes.
 func (h *Hub) RecordAheadOfCompaction(ctx context.Context) {
-	// Without compactions, the records would never expire.
-	if h.config.Source.CompactRevision() <= 0 {
-		return
-	}
-	revision := h.revision.Load()
+	revision := h.getNextCompaction()
 	for _, s := range h.listStreams() {
-		if ctx.Err() == nil {
+		if revision > 0 && ctx.Err() == nil {
 			s.recordForCompaction(revision, 0)
 		}
 	}
 }
+
+// getNextCompaction returns the highest compact revision that this member's records can cover.
+// It returns 0 before the first compaction, because the records might never expire.
+func (h *Hub) getNextCompaction() int64 {
+	if compactRevision := h.config.Source.CompactRevision(); compactRevision > 0 {
+		return max(compactRevision, h.revision.Load())
+	}
+	return 0
+}
+
+// recordBeforeMove also covers a compaction that this member has not applied, or that comes before the client has resumed. The caller holds no lock.
+func (s *Stream) recordBeforeMove() { s.recordForCompaction(s.hub.getNextCompaction(), 0) }
 
 func (h *Hub) listStreams() []*Stream {
 	h.mutex.Lock()
@@ -175,6 +183,10 @@ func (s *Stream) recordIdleGroup(references []watcherReference, compactRevision,
 	}
 	s.hub.prefetchRanges(watchers)
 	for _, w := range watchers {
+		// A queued event may be discarded, and the record after it would replace the one that the client then needs.
+		if w.lastSequence >= s.queue.headSequence && w.lastRevision > s.hub.config.Source.CompactRevision() {
+			continue
+		}
 		// A watch that starts in the future is complete up to its start, but those revisions are no history yet.
 		if throughRevision := min(s.getQueuedRevision(w), s.getLiveRevision()); throughRevision >= minThroughRevision {
 			records = s.appendIdleRecord(records, w, w.lastRevision, throughRevision, compactRevision)
@@ -205,9 +217,9 @@ func (s *Stream) getQueuedRevision(w *watcher) int64 {
 }
 
 // recordIdleInterval records that w has no event after eventRevision, which is 0 before its
-// first one, up to throughRevision. It does nothing unless the client needs that. The caller holds mutex.
+// first one, up to throughRevision. It does nothing unless the client may need that. The caller holds mutex.
 func (s *Stream) recordIdleInterval(w *watcher, eventRevision, throughRevision int64) {
-	if records := s.appendIdleRecord(make([]resume.Record, 0, 1), w, eventRevision, throughRevision, s.hub.config.Source.CompactRevision()); len(records) > 0 {
+	if records := s.appendIdleRecord(make([]resume.Record, 0, 1), w, eventRevision, throughRevision, s.hub.getNextCompaction()); len(records) > 0 {
 		s.hub.idleRecords.AddGroup(records)
 	}
 }

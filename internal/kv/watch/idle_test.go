@@ -157,3 +157,39 @@ func TestResumedWatchIsNotRecordedAgain(t *testing.T) {
 		t.Errorf("the counts of records are %v, expected %v", counts, expected)
 	}
 }
+
+func TestMovedWatchResumesAfterACompactionThatFollowsTheMove(t *testing.T) {
+	for name, test := range map[string]struct {
+		finish     func(*Stream)
+		hasBacklog bool
+		expected   []string
+	}{
+		"idle":              {(*Stream).Finish, false, []string{"0@6 created"}},
+		"idle, drained":     {(*Stream).FinishWithoutBacklog, false, []string{"0@6 created"}},
+		"discarded backlog": {(*Stream).FinishWithoutBacklog, true, []string{"0@8 created", "0@7 PUT:a@7"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source, stream := newTestStream(Config{})
+			stream.MarkClientV3()
+			source.write(testValue, "b")
+			source.compact(2)
+			stream.Create(newRequest("a", 3))
+			for range 4 {
+				source.write(testValue, "b")
+			}
+			receiveAll(t, stream)
+			if test.hasBacklog {
+				stream.RequestProgress() // The first response is never discarded.
+				source.write(testValue, "a")
+				source.write(testValue, "b")
+				runSteps(t, stream.hub)
+			}
+			test.finish(stream)
+			stream.Close()
+			source.compact(5)
+			resumed := newClientV3StreamOf(stream.hub)
+			resumed.Create(newRequest("a", 3))
+			expectResponses(t, resumed, test.expected...)
+		})
+	}
+}

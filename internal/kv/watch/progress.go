@@ -185,7 +185,7 @@ func (s *Stream) NotifyIdle() {
 // Finish prepares clientv3 to resume the stream on another member. The stream queues nothing afterwards,
 // and Next returns what remains. A program receives each progress response, so most watches get an idle record instead.
 func (s *Stream) Finish() {
-	s.recordIdleWatches(0)
+	s.recordBeforeMove()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.finishExcept(nil)
