@@ -51,3 +51,9 @@ delay a renewal by no more than that. A leader that never steps twice within 15 
 ## Limits of the promise at 0cbe9992
 
 With the `LeaseCheckpoint` gate, the time under successive leaders adds up. Time in which the member that received its last renewal is silent, starved, lagging, drained or has faulty links does not count, up to one more TTL. Each leader change restarts every TTL, and pauses do not count, so an expiry can be late without bound. A pause of the leader of over 15 ms, or by `SIGSTOP` of over 0.5 ms, does not count, nor does a silence of the quorum of over 25 ms; shorter ones count as service. While every quorum has a member with a congested CPU, repeated ones count up to 90 and 150 ms. If nearly every answer of the quorum is that late, each counts as up to 4 ms. A holder cannot know that its lease is still valid: guard its writes with a revision.
+
+## Leases that were lost after a quorum loss
+
+A model tester saw 1-3 of 500 leases of 10 s end after three of five members were killed for 4 s, and the other two were then cut off. Two more runs lost 3 and 2, and recorded the times.
+Each client had its last answer 3.0-3.3 s before the kill, and clientv3 closed the keepalive channel 10.5 s after that answer, about 3 s after the restarts began. The leases expired 11.4 s after the restarts began, so the outage did not count.
+clientv3 tries one endpoint twice a second, and these few probably drew only the two members without a quorum.

@@ -118,6 +118,8 @@ func (c *call) serveLongLived() error {
 		c.waitForReplayedRequest()
 		// clientv3 has almost no backoff for watches and single renewals.
 		_ = wait.Sleep(c.ctx, minRetryInterval)
+	} else if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		c.waitForReplayedRequest()
 	}
 	return err
 }

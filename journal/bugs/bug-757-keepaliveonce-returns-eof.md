@@ -7,5 +7,6 @@
 - **Test.** `TestKeepAliveOnceOfABusyClientOutlastsACut` failed 5 of 6 runs without the fix, and none of 20 with it.
 - **Cost.** None measured.
 - **At a stop.** A stopping member or proxy now serves such a stream until it is 1 s old, as it does for other clients. `TestStoppingServerAwaitsTheRequestOfKeepAliveOnce` fails without that.
-- **Open.** By reading, a call that requires a leader and has no deadline looks like the stream of `KeepAlive`, and `no leader` can end a stream before its `Send`. If the connection is lost before `Send`, clientv3 returns `EOF`
+- **Without a leader.** A member that rejects a new stream with `no leader` now waits for the request too. `TestKeepAliveOnceOfABusyClientReportsAMissingLeader` got `EOF` instead of that error without this.
+- **Open.** By reading, a call that requires a leader and has no deadline looks like the stream of `KeepAlive`, and the one moment at which a member ends its open streams with `no leader` can precede a `Send`. If the connection is lost before `Send`, clientv3 returns `EOF`
   without contacting any server, so none can prevent it. `TestKeepAliveOnceOutlastsAStopBeforeItsRequest` is an expected failure.

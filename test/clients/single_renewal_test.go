@@ -2,10 +2,12 @@ package clients
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -81,5 +83,24 @@ func TestKeepAliveOnceOutlastsAStopBeforeItsRequest(t *testing.T) {
 	harness.RequireNoError(t, err)
 	if _, err := client.KeepAliveOnce(harness.NewContext(t), lease.ID); err != nil {
 		t.Errorf("KeepAliveOnce failed: %v", err)
+	}
+}
+
+func TestKeepAliveOnceOfABusyClientReportsAMissingLeader(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := harness.StartCluster(t, harness.NewFaultOptions(2)), clientv3.WithRequireLeader(harness.NewContext(t))
+	client, err := clientv3.New(clientv3.Config{Endpoints: cluster.Endpoints()[:1], Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(delayFirstRequest)}})
+	harness.RequireNoError(t, err)
+	defer client.Close()
+	lease, err := client.Grant(ctx, 600)
+	harness.RequireNoError(t, err)
+	watch := cluster.NewClient(cluster.Members[0]).Watch(ctx, "key")
+	cluster.Members[1].Kill()
+	for range watch { // The member ends the open streams that require a leader.
+	}
+	for range 3 {
+		if _, err := client.KeepAliveOnce(ctx, lease.ID); !errors.Is(err, rpctypes.ErrNoLeader) {
+			t.Fatalf("KeepAliveOnce returned %v, expected %v", err, rpctypes.ErrNoLeader)
+		}
 	}
 }
