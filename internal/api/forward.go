@@ -184,7 +184,7 @@ func (c *call) forwardEncoded(peerID uint64, peer *grpc.ClientConn) error {
 		ctx = metadata.AppendToOutgoingContext(ctx, requestid.ClientAddressKey, c.getClient(&getCallMemory(c.ctx).callAdmission).Peer.String())
 	}
 	if serving.IsClientV3(c.ctx) {
-		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, serving.GetClientVersion(c.ctx))
+		ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataClientAPIVersionKey, serving.GetForwardedClientVersion(c.ctx))
 	}
 	if c.isWatch() {
 		ctx = markForwardedWatch(context.WithoutCancel(ctx))

@@ -4,7 +4,7 @@
 - **Symptom.** In a cluster without writes, a stream that a member had moved got no response to `RequestProgress` until the next write.
 - **Cause.** clientv3 resumes at the revision after its progress or event. Like etcd, the member dropped each request while a watch started above the current revision.
 - **Fix.** Progress at the revision just before a start is harmless if the client resumes after it, as clientv3 does from 3.5.8. A member and the proxy now send it to clientv3 3.6 and later.
-  A member also sends it to earlier releases, if that revision does not change the watch's range. A member that forwards a call passes on the client's version instead of its own.
+  A member also sends it to earlier releases, if that revision does not change the watch's range. A member that forwards a call passes on which of the two its client is.
 - **Open.** clientv3 3.5.7 and 3.5.8 send the same version. If the latest revision matches the watch, the first would resume at that event, which is [bug 130](bug-130-watch-resumption.md) for every new watch from the next revision.
   That wrong answer is worse than the silence, so those releases still get etcd's behavior there. So do they through a restarted proxy, and on a member that lagged when they resumed.
 - **Tests.** `clients.TestRebalancedStreamGetsRequestedProgress` fails without the fix. `watch.TestProgressPrecedesAStartOnlyIfTheClientCannotResumeAtAnEarlierEvent` has the rule, and

@@ -98,16 +98,20 @@ func IsClientV3(ctx context.Context) bool {
 	return hasVersion
 }
 
-// GetClientVersion returns the API version of the clientv3 in ctx, such as "3.5", or "".
-func GetClientVersion(ctx context.Context) string {
-	return grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataClientAPIVersionKey)
+// GetForwardedClientVersion returns an API version with the same ResumesAfterProgress as
+// that of the caller in ctx, whose own may have characters that gRPC refuses to send.
+func GetForwardedClientVersion(ctx context.Context) string {
+	if ResumesAfterProgress(ctx) {
+		return "3.6"
+	}
+	return "3.5"
 }
 
 // ResumesAfterProgress reports whether the caller in ctx is clientv3 3.6 or later, which resumes a watch after
 // a progress revision. Releases up to 3.5.7 resume at it, and the API version has no patch number.
 func ResumesAfterProgress(ctx context.Context) bool {
 	var major, minor int
-	_, err := fmt.Sscanf(GetClientVersion(ctx), "%d.%d", &major, &minor)
+	_, err := fmt.Sscanf(grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataClientAPIVersionKey), "%d.%d", &major, &minor)
 	return err == nil && (major > 3 || major == 3 && minor >= 6)
 }
 
