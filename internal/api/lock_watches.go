@@ -4,10 +4,9 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
+	"steadykv.example/steadykv/internal/client/lockservice"
 	"steadykv.example/steadykv/internal/rpc/grpcserver"
 )
 
@@ -17,8 +16,6 @@ const (
 	// lockRouteTimeout is how long such a call waits on a member that can neither serve nor forward. It outlasts an election.
 	lockRouteTimeout = 3 * time.Second
 )
-
-var errLockWithoutRoute = status.Error(codes.Unavailable, "steadykv: this member reaches no quorum; repeat the call on another member")
 
 // delegateLockCall is delegateOpenCall for a call of the Lock or Election service.
 func (s *Server) delegateLockCall(ctx context.Context) context.Context {
@@ -33,7 +30,7 @@ func (v *supervisor) checkLockWatches(now time.Time) {
 		v.lockWaitStartTime = now
 	case now.Sub(v.lockWaitStartTime) > lockRouteTimeout:
 		v.lockWaitStartTime = now
-		s.streams.end(errLockWithoutRoute, func(c *call) bool {
+		s.streams.end(lockservice.ErrNoQuorum, func(c *call) bool {
 			return c.origin == originGateway && grpcserver.GetMetadata(c.ctx).Get(lockCallKey) != ""
 		})
 	}

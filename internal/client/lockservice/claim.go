@@ -32,6 +32,9 @@ const (
 	deletionAttemptTimeout = 10 * time.Second
 )
 
+// ErrNoQuorum ends the watch on which a call waits, if its member can neither serve nor forward.
+var ErrNoQuorum = status.Error(codes.Unavailable, "steadykv: this member reaches no quorum; repeat the call on another member")
+
 // keyState is the key of a contender at the revision of header.
 type keyState struct {
 	header   *pb.ResponseHeader
@@ -116,7 +119,12 @@ func (c contender) newClaimDeletion(claimRevision int64) *pb.TxnRequest {
 
 // deleteClaimedKey deletes the key of self if claimRevision is its mod revision. It
 // continues in the background while the cluster is unreachable or overloaded. It returns true only if it has seen that deletion.
-func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) bool {
+// cause is the error of the call, which must not wait for a deletion that cannot commit.
+func (c lockCall) deleteClaimedKey(self contender, claimRevision int64, cause error) bool {
+	waitTimeout := deletionWaitTimeout
+	if errors.Is(cause, ErrNoQuorum) {
+		waitTimeout = 0
+	}
 	request := self.newClaimDeletion(claimRevision)
 	isTransient := func(err error) bool {
 		return isOverloadError(err) || status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
@@ -139,7 +147,7 @@ func (c lockCall) deleteClaimedKey(self contender, claimRevision int64) bool {
 	}()
 	select {
 	case <-ctx.Done():
-	case <-time.After(deletionWaitTimeout):
+	case <-time.After(waitTimeout):
 		if c.deletionSlots.TryAcquire(1) {
 			context.AfterFunc(ctx, func() { c.deletionSlots.Release(1) })
 		} else {

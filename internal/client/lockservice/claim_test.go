@@ -2,6 +2,7 @@ package lockservice
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -271,4 +272,31 @@ func TestKeyOfFailedCallIsDeletedAfterTheFault(t *testing.T) {
 			c.requireLock(3)
 		})
 	}
+}
+
+// isolatedConnection ends each watch as a member without a quorum does.
+type isolatedConnection struct{ testConnection }
+
+func (isolatedConnection) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, ErrNoQuorum
+}
+
+func TestCallWithoutAQuorumDoesNotWaitForItsDeletion(t *testing.T) {
+	runWithCluster(t, func(c *testCluster) {
+		c.requireLock(1)
+		startTime := time.Now()
+		delayDeletion := func(request *pb.TxnRequest, apply func() error) error {
+			if isDeletion(request) {
+				time.Sleep(2 * deletionWaitTimeout)
+			}
+			return apply()
+		}
+		call := lockCall{ctx: c.t.Context(), conn: isolatedConnection{testConnection{c, delayDeletion}}, deletionSlots: semaphore.NewWeighted(1)}
+		if _, _, err := call.acquire([]byte(testLockName), 2, nil, false); !errors.Is(err, ErrNoQuorum) || time.Since(startTime) > 0 {
+			c.t.Errorf("Lock returned %v after %v, expected %v at once", err, time.Since(startTime), ErrNoQuorum)
+		}
+		if time.Sleep(3 * deletionWaitTimeout); c.getKey(formatKey(2)) != nil {
+			c.t.Error("the key of the failed call remains")
+		}
+	})
 }

@@ -227,7 +227,7 @@ func (c lockCall) acquire(name []byte, lease int64, value []byte, updatesValue b
 			header, err = c.waitWithLockToken()
 		}
 		if err != nil && !errors.Is(err, errSessionExpired) {
-			isDeleted := c.deleteClaimedKey(self, claimRevision)
+			isDeleted := c.deleteClaimedKey(self, claimRevision, err)
 			c.hasEffect = !isDeleted || !isCreated || !hasLease
 		}
 		return header, self, err
