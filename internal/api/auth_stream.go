@@ -138,15 +138,13 @@ func (s *watchAccess) getUserName() string {
 	return ""
 }
 
+// recheckWatch returns errNeedsLogin if clientv3 got the watch before auth was enabled, because it gets no token until then.
 func (s *watchAccess) recheckWatch(keys keyrange.Range) error {
-	return s.access.checkLocally(func(c *caller) error { return c.checkRead(keys.Key, keys.End) }, false)
-}
-
-// needsLogin is true for a stream that got its watches before auth was enabled, because a client gets no token until then.
-// The next stream of a client without credentials has no permitted watch, so it stays open for the rejections.
-func (s *watchAccess) needsLogin() bool {
-	return s.hasPermittedWatch && s.access.identity.Load() == nil && actsForClientV3(s.access.ctx) &&
-		s.access.checkLocally(func(*caller) error { return nil }, false) != nil
+	err := s.access.checkLocally(func(c *caller) error { return c.checkRead(keys.Key, keys.End) }, false)
+	if err != nil && s.access.identity.Load() == nil && actsForClientV3(s.access.ctx) {
+		return errNeedsLogin
+	}
+	return err
 }
 
 // hasAuthChanged reports whether the stream's user may have lost access since the previous call.

@@ -48,8 +48,6 @@ type watchAuthorizer interface {
 	recheckWatch(keys keyrange.Range) error
 	// hasAuthChanged reports whether permissions may differ from its last call.
 	hasAuthChanged() bool
-	// needsLogin reports whether the stream is clientv3's, and has no valid credentials although auth is enabled.
-	needsLogin() bool
 	// getUserName returns the user of the last checkWatch, or "" without auth.
 	getUserName() string
 }
@@ -268,16 +266,25 @@ func (w *watchSession) takeResponse() (watch.Message, error) {
 	}
 }
 
-// revokeWatches returns an error if the stream must end without another response. clientv3 then logs in and
-// resumes its watches, or reports their rejection. It would hide a cancellation from the program.
+// revokeWatches has the result of recheckWatches.
 func (w *watchSession) revokeWatches() error {
 	w.authMutex.Lock()
 	defer w.authMutex.Unlock()
-	if w.authorizer.needsLogin() {
-		return rpctypes.ErrGRPCInvalidAuthToken
-	}
-	w.stream.Revoke(w.authorizer.recheckWatch)
-	return nil
+	return w.recheckWatches(w.stream.Revoke)
+}
+
+// recheckWatches passes cancelDenied the check of an existing watch. After an error, the stream must end without another event of those
+// watches. clientv3 then logs in and resumes them, or reports their rejection. It would hide a cancellation from the program.
+func (w *watchSession) recheckWatches(cancelDenied func(check func(keyrange.Range) error)) (streamError error) {
+	cancelDenied(func(keys keyrange.Range) error {
+		err := w.authorizer.recheckWatch(keys)
+		if errors.Is(err, errNeedsLogin) {
+			streamError = rpctypes.ErrGRPCInvalidAuthToken
+			return nil
+		}
+		return err
+	})
+	return streamError
 }
 
 func (w *watchSession) HandleRequest(data []byte) error {

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"steadykv.example/steadykv/internal/base/keyrange"
 	"steadykv.example/steadykv/internal/base/wait"
 )
 
@@ -123,7 +124,10 @@ func (w *watchSession) releaseHeldWatches(c *call) {
 		if len(held) == 0 || c.waitForCurrentRevision() != nil || c.GetCause() != nil {
 			return
 		}
-		w.stream.CancelDenied(held, w.authorizer.recheckWatch)
+		if err := w.recheckWatches(func(check func(keyrange.Range) error) { w.stream.CancelDenied(held, check) }); err != nil {
+			c.Interrupt(err)
+			return
+		}
 		w.stream.Release(held)
 	}
 }

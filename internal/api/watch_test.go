@@ -50,8 +50,6 @@ type watchTestStream struct {
 	hasChanged atomic.Bool
 }
 
-func (*watchTestStream) needsLogin() bool { return false }
-
 func (s *watchTestStream) hasAuthChanged() bool { return s.hasChanged.Swap(false) }
 
 func (*watchTestStream) getUserName() string { return "" }
