@@ -9,10 +9,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api/serving"
 	"steadykv.example/steadykv/internal/client/watchrelay"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
 
@@ -125,6 +127,9 @@ func isUpstreamLoss(err error) bool {
 func (w *relayedWatch) runRelay() error {
 	s := w.call.server
 	ctx := markForwardedWatch(s.delegateOpenCall(w.call.ctx))
+	if actsForClientV3(w.call.ctx) {
+		ctx = metadata.AppendToOutgoingContext(ctx, requestid.AcceptsProofKey, "1")
+	}
 	if decision, _ := s.member.GetDecision(); canServeLocally(decision.Mode) {
 		return w.relayFrom(ctx, s.pipe.Client)
 	}

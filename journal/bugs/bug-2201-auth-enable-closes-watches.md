@@ -4,8 +4,8 @@
 - **Symptom.** A client got its password before auth was enabled, as a rollout without downtime requires. At the next event its watch channels closed without an error.
 - **Cause.** clientv3 gets no token while auth is disabled, and cannot add one to an open stream. The member canceled the watches of that stream, and clientv3 hides a cancellation.
 - **Fix.** The member ends such a stream of clientv3 instead, without its queued responses. The client logs in and resumes, or reports the rejection if it has no credentials.
-  The first version decided that once, before it checked the watches, and not for the held watches of a resuming stream. A model tester then saw two channels close in one of three runs that toggled auth beside power losses.
-  The check of each watch now makes the decision. That run's cause was not confirmed.
+- **Second fix.** A model tester still saw channels of the proxy and the Go package close just after restarts. A member that relayed such a stream did not tell its peer that the client was clientv3, and now does.
+  `auth.TestRelayedStreamOfAProxyEndsForALoginAfterAuthEnable` fails without that. The check of each watch now makes the decision too, which by reading also covers the held watches of a resuming stream.
 - **Remains.** Idle records belong to a user, so a watch that has been idle since before a compaction ends as compacted there.
   By reading, clientv3 can hang if it handles two rejections at once, which a client without credentials now risks here, as at any reconnection.
 - **Test.** `auth.TestWatchesOfAClientWithAPasswordContinueAfterAuthEnable` fails without the fix, directly and through the proxy.
