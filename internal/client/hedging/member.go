@@ -30,6 +30,8 @@ type Member struct {
 	Endpoint *Endpoint
 	// Err says why the member was retired or lost. It is nil for one that was merely excess.
 	Err error
+	// IsUploading, unless it is nil, reports whether requests queue for the connection, which still transmits them.
+	IsUploading func(now time.Time) bool
 
 	identity    Identity
 	connectTime time.Time

@@ -51,6 +51,7 @@ type link struct {
 	isCheckingQuorum, hasCommitted bool
 	// recheckTime is when maintain runs for a route that moveRoutesWhere has deferred.
 	recheckTime time.Time
+	upload      uploadProgress
 	idleProbe   hedging.IdleProbe
 	// idleTimer runs while idleTimeout is not 0.
 	idleTimer   *time.Timer
@@ -153,7 +154,7 @@ func (c *Cluster) addLink(connection *grpcclient.Connection, m *hedging.Member) 
 	l.responseTimer.Stop()
 	l.idleTimer = time.AfterFunc(deadTimeout, l.checkIdle)
 	l.idleTimer.Stop()
-	c.links = append(c.links, l)
+	c.links, m.IsUploading = append(c.links, l), l.isUploading
 	context.AfterFunc(connection.Context(), func() {
 		c.update(func(now time.Time) {
 			if cause := context.Cause(connection.Context()); !l.isRetired {

@@ -53,6 +53,13 @@ type Config struct {
 	Handshake func(ctx context.Context, authority string, conn net.Conn) (net.Conn, error)
 }
 
+// SendQueue is the kernel's state of the bytes that a connection has written.
+type SendQueue struct {
+	UnsentBytes, AcknowledgedBytes uint64
+	// IsFull is set while the kernel accepts no more. Its buffer is small on a slow link.
+	IsFull bool
+}
+
 // Connection is one HTTP/2 connection. It is safe for concurrent use.
 type Connection struct {
 	// socket is nil on a polled connection.
