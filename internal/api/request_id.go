@@ -176,7 +176,8 @@ func describeSessionService(a *authorizer) *grpc.ServiceDesc {
 		Handler: func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
 			succession := a.backend.admin.GetSuccession()
 			data := binary.LittleEndian.AppendUint64(wire.AppendBool(nil, a.backend.admin.IsRestored()), succession.Epoch)
-			return &borrowedMessage{data: requestid.AppendIncarnations(data, a.backend.admin.ListIncarnations())}, nil
+			data = requestid.AppendIncarnations(data, a.backend.admin.ListIncarnations())
+			return &borrowedMessage{data: wire.AppendBool(data, a.backend.clients.CountConnections() <= requestid.MaxSmallFleetConnections)}, nil
 		},
 	}}}
 }

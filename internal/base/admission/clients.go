@@ -79,6 +79,9 @@ func (c *Clients) GetConnectionBytes() (byteCount int64) {
 	return byteCount + int64(len(c.connections.used))*connectionBytes
 }
 
+// CountConnections returns the number of client connections.
+func (c *Clients) CountConnections() int { return len(c.connections.used) }
+
 // GetRejectedCount returns the number of calls that were rejected for lack of memory.
 func (c *Clients) GetRejectedCount() uint64 { return c.rejectedCount.Load() }
 

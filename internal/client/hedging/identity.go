@@ -34,6 +34,8 @@ type Identity struct {
 	LacksRequestIDs bool
 	// Incarnations is that of requestid.SuccessionMethod. It is nil for a server that has no such field.
 	Incarnations []uint64
+	// HasFewClients is set if the member had few connections when this one began. So it holds for few at any time, however a fleet grows.
+	HasFewClients bool
 }
 
 // GetIdentity returns what m's connection has reported, without the members and incarnations.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 const (
@@ -162,6 +164,28 @@ func TestQuietClientOfASmallFleetDialsIfBothPingsAreLate(t *testing.T) {
 		if dialCount := len(p.Maintain(startTime.Add(2 * longInactivity)).Dials); earlyCount != 0 || dialCount != test.expectedCount {
 			t.Errorf("%+v: %d and then %d dials", test, earlyCount, dialCount)
 		}
+	}
+}
+
+// Bug 1514. The client has no watch, and neither of its members answers.
+func TestIdleClientDialsSoonIfItsCallAndBothPingsAreLate(t *testing.T) {
+	const maxDialDelay = 500 * time.Millisecond
+	for name, hasFewClients := range map[string]bool{"small fleet": true, "large fleet": false} {
+		t.Run(name, func(t *testing.T) {
+			if !hasFewClients {
+				knownbug.ExpectFailure(t, 1514, "no dial within")
+			}
+			p, _ := connectTwoOfThree()
+			for _, m := range p.members {
+				m.identity.HasFewClients = hasFewClients
+			}
+			c := p.NewCall(KindRead, startTime)
+			for now := startTime; len(p.Maintain(now).Dials) == 0; now = now.Add(10 * time.Millisecond) {
+				if p.Advance(&c, now); now.Sub(startTime) > maxDialDelay {
+					t.Fatalf("no dial within %v", maxDialDelay)
+				}
+			}
+		})
 	}
 }
 

@@ -70,6 +70,10 @@ func (p *Policy) dialUnlessAny(now time.Time, seemsHealthy func(*Member) bool) {
 	u := &p.urgent
 	isBusy := max(u.meanCallGap, now.Sub(u.callTime)/callGapWeight) <= maxBusyCallGap
 	isInSmallFleet := p.quietInterval > 0 && p.quietInterval <= maxSmallFleetInterval
+	if p.quietInterval == 0 {
+		// A client without a watch is not told the member's streams.
+		isInSmallFleet = !slices.ContainsFunc(p.members, func(m *Member) bool { return !m.identity.HasFewClients })
+	}
 	if !isBusy && !isInSmallFleet || len(p.members) != targetMembers || now.Before(u.nextTime) || slices.ContainsFunc(p.members, seemsHealthy) {
 		return
 	}

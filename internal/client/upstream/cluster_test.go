@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/kv/requestid"
 )
 
@@ -52,7 +53,7 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 			}
 			if method == requestid.SuccessionMethod {
 				var notRestored emptypb.Empty
-				notRestored.ProtoReflect().SetUnknown(requestid.AppendIncarnations(make([]byte, 9), []uint64{1}))
+				notRestored.ProtoReflect().SetUnknown(wire.AppendBool(requestid.AppendIncarnations(make([]byte, 9), []uint64{1}), m.listed.ID == 1))
 				return stream.SendMsg(&notRestored)
 			}
 			if method == pb.Maintenance_Status_FullMethodName {
@@ -90,6 +91,18 @@ func openRoute(t *testing.T, cluster *Cluster, token string) *Route {
 		t.Fatal(err)
 	}
 	return route
+}
+
+// Bug 1514.
+func TestIdentityHasWhetherTheMemberHasFewClients(t *testing.T) {
+	cluster, _ := startFakeCluster(t)
+	cluster.update(func(time.Time) {
+		for _, m := range cluster.policy.ListMembers() {
+			if identity := m.GetIdentity(); identity.HasFewClients != (identity.MemberID == 1) {
+				t.Errorf("identity=%+v, expected HasFewClients only for member 1", identity)
+			}
+		}
+	})
 }
 
 func TestIdleRouteLeavesAHungMember(t *testing.T) {

@@ -153,6 +153,7 @@ func (c *Cluster) readSuccession(ctx context.Context, connection *grpcclient.Con
 	identity.Succession = hedging.Succession{IsRestored: reader.Bool(), Epoch: reader.Uint64()}
 	if reader.Remaining() > 0 {
 		identity.Incarnations = requestid.ReadIncarnations(reader)
+		identity.HasFewClients = reader.Remaining() > 0 && reader.Bool()
 	}
 	return reader.Err()
 }

@@ -37,8 +37,12 @@ const RetireMethod = "/" + ServiceName + "/Retire"
 const PingMethod = "/" + ServiceName + "/Ping"
 
 // SuccessionMethod tells a proxy whether it may follow to this cluster. It needs no user, and release 0.5.0. The request
-// is empty, and the response is: is restored bool | epoch 8 bytes | from release 0.6.0: AppendIncarnations. A reader ignores any later fields.
+// is empty, and the response is: is restored bool | epoch 8 bytes | from release 0.6.0: AppendIncarnations | has at most
+// MaxSmallFleetConnections bool. A reader ignores any later fields.
 const SuccessionMethod = "/" + ServiceName + "/Succession"
+
+// MaxSmallFleetConnections bounds the clients of a member that it lets replace their members without a delay.
+const MaxSmallFleetConnections = 250
 
 // AppendIncarnations appends: count uvarint | count * 8 bytes. They are the random numbers of the member's
 // own processes and of those that it has heard from, since its machine booted. None is on a disk, so a copy of the volumes reports others.

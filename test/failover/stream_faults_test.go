@@ -4,18 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"os/exec"
-	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -75,36 +70,4 @@ func TestWatchLeavesAnEtcdMemberThatIsCutOff(t *testing.T) {
 			t.Errorf("the watch has no event after %v", timeout)
 		}
 	})
-}
-
-func TestQuietClientMasksTheFreezeOfBothItsMembers(t *testing.T) {
-	knownbug.AllowFailure(t, 1514, "the read took")
-	const maxLatency = 500 * time.Millisecond
-	cluster := startCluster(t, harness.Options{MemberCount: 5})
-	connectionCounts := make([]atomic.Int32, len(cluster.Members))
-	client := newClient(t, cluster, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if err != nil {
-			return nil, err
-		}
-		count := &connectionCounts[slices.Index(cluster.Endpoints(), "http://"+address)]
-		count.Add(1)
-		return countedConnection{conn, count}, nil
-	})}})
-	require.Value(client.Get(harness.NewContext(t), "key"))
-	time.Sleep(3 * time.Second) // The client becomes quiet.
-	var connected []*harness.Member
-	harness.WaitUntil(t, "the client has at most two members", func() bool {
-		connected = slices.DeleteFunc(slices.Clone(cluster.Members), func(member *harness.Member) bool { return connectionCounts[member.Index].Load() == 0 })
-		return len(connected) <= 2
-	})
-	for _, member := range connected {
-		harness.RequireNoError(t, member.Pause())
-	}
-	cluster.WaitForLeader(cluster.ListOthers(connected...)...)
-	startTime := time.Now()
-	require.Value(client.Get(harness.NewContext(t), "key"))
-	if latency := time.Since(startTime); latency > maxLatency {
-		t.Errorf("the read took %v, expected at most %v", latency, maxLatency)
-	}
 }
