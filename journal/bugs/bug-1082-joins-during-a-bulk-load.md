@@ -2,5 +2,7 @@
 
 - **Found by** a model, once, on separate machines with CPU steal. 39 replicas joined while a million keys were loaded, and 24 had to import 110 MB. The last served after 140 s.
 - **Evidence.** One import ran at 4.2-4.6 MB/s while the cluster was idle. The waiting replicas tried another source only every 10 s.
-- **Cause.** Not examined. The import's pacer [has stayed low](../fleet-separate-machines.md#what-the-machines-revealed) on this network before.
+- **Probable cause,** from the code alone. A source copies its state to one replica at a time, and pauses for up to 100 ms after each response of 1 MiB while it lacks processors (`snapshot/learner_pacer.go`).
+  At the measured rate, 24 imports of 110 MB from four followers take 150 s. Those bounds protect the voters, so a change needs a measurement with a starved fleet.
+  The import's pacer [has stayed low](../fleet-separate-machines.md#what-the-machines-revealed) on this network before.
 - **Test.** None.
