@@ -38,6 +38,8 @@ const (
 	maxResumptionProcessors = 3
 	// watchRequestBurst is the work of a few milliseconds.
 	watchRequestBurst = 16 * watchRequestGroupSize
+	// denialDelay, divided by the number of earlier denials, precedes each further one. A thousand take under a second.
+	denialDelay = 100 * time.Millisecond
 )
 
 // watchAuthorizer is implemented by a watch stream whose caller has permissions
@@ -88,6 +90,9 @@ type watchSession struct {
 	// requestCount requests have cost unpaidTokens since the last payment.
 	requestCount, unpaidTokens int
 	series                     watchSeries
+	// denialCount and hasPermittedWatch are the results of checkWatch so far.
+	denialCount       int
+	hasPermittedWatch bool
 	// releaseMutex guards isReleasing, which is set while releaseHeldWatches runs.
 	releaseMutex sync.Mutex
 	isReleasing  bool
@@ -376,9 +381,11 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool)
 		w.call.Interrupt(rpctypes.ErrGRPCInvalidAuthToken)
 		return true
 	} else if err != nil {
+		w.delayDenial()
 		w.stream.Reject(err.Error())
 		return true
 	}
+	w.hasPermittedWatch = true
 	if request.ProgressNotify {
 		w.needsIdleTimer.Store(true)
 	}
@@ -389,4 +396,12 @@ func (w *watchSession) createWatch(request *pb.WatchCreateRequest, mayWait bool)
 	}
 	w.stream.Create(request)
 	return true
+}
+
+// delayDenial gives clientv3 time to close the previous denied watch. It deadlocks if it is still closing one when it loses its last watch.
+func (w *watchSession) delayDenial() {
+	if w.denialCount > 0 && !w.hasPermittedWatch && actsForClientV3(w.call.Context()) {
+		_ = wait.Sleep(w.call.Context(), denialDelay/time.Duration(w.denialCount)) // The stream ends after an error.
+	}
+	w.denialCount++
 }

@@ -7,5 +7,5 @@
 - **Second fix.** A model tester still saw channels of the proxy and the Go package close just after restarts. A member that relayed such a stream did not tell its peer that the client was clientv3, and now does.
   `auth.TestRelayedStreamOfAProxyEndsForALoginAfterAuthEnable` fails without that. The check of each watch now makes the decision too, which by reading also covers the held watches of a resuming stream.
 - **Remains.** Idle records belong to a user, so a watch that has been idle since before a compaction ends as compacted there.
-  By reading, clientv3 can hang if it handles two rejections at once, which a client without credentials now risks here, as at any reconnection.
+  A client without credentials now gets consecutive rejections, as at any reconnection, and so risks [bug 2140](bug-2140-consecutive-rejections.md).
 - **Test.** `auth.TestWatchesOfAClientWithAPasswordContinueAfterAuthEnable` fails without the fix, directly and through the proxy.

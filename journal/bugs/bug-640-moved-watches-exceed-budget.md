@@ -8,6 +8,7 @@
 - **Rejected.** Ending the stream would make all its other watches resume in a loop. A reserve that is always open would fill, because Kubernetes gives every watch a start revision.
 - **Cost.** Up to a thirty-second of the memory limit, from the quarter that has no budget. A rejection on a new stream takes up to 2 s.
 - **Limit.** The reserve is bounded too. New watches with a start revision, or the streams of two full members that all choose one peer, can fill it.
+  `quota.TestWatchesOfTwoFullMembersOutlastAMoveToOnePeer` is an expected failure. Forwarding such a stream to a peer with room is untried; members do not report their free watch memory.
 - **Later.** Since [bug 696](bug-696-watch-leak-fills-reserve.md) the reserve is counted apart from the budget.
   Its tester also saw one moved watch canceled in 14 runs. By reading, another stream could take the memory between the wait and the creation, so the creation is now repeated (`TestTryCreateQueuesNoRejectionForMemory`).
 - **Tests.** `TestMovedWatchesFitOnAMemberWhoseWatchMemoryIsFull` kills one of two full members, and fails without the fix. It replaces `TestResumedWatchIsNotRejectedForMemory`,
