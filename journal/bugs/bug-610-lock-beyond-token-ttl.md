@@ -31,3 +31,6 @@ In a tester's workload of 192 contenders with 2 s JWTs and 45 s of random faults
 6,000 waits with tickets raised one member from about 115 MiB to 390-515 MiB.
 
 **Open.** The call still fails and leaves its key if the JWT expires between the creation of the key and the ticket's issue, or if it reaches a member of an earlier release.
+
+A ticket that is issued before the key's creation was rejected by reading. It cannot name the key's revision, so it would let an expired JWT delete a key that another call creates later with that name and lease.
+A ticket in the response of the write that creates the key has no such flaw, and has not been built.

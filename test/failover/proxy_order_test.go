@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -140,6 +141,29 @@ func TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember(t *testing.T) {
 func TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAPut(t *testing.T) {
 	t.Parallel()
 	checkOrderAfterProxyFailure(t, proxyFailure{addsRole: true, connect: connectWithPackage})
+}
+
+// These changes have a request ID, also with a guard and beside an alarm.
+func TestChangesOfUsersAndAlarmsBehindAProxyHaveTheirResults(t *testing.T) {
+	cluster, ctx := startCluster(t, harness.Options{MemberCount: 3}), harness.NewContext(t)
+	endpoints := []string{cluster.StartProxy().ClientURL}
+	client := newClient(t, cluster, clientv3.Config{Endpoints: endpoints})
+	require.Value(client.UserAdd(ctx, "root", "password"))
+	require.Value(client.UserGrantRole(ctx, "root", "root"))
+	require.Value(client.AuthEnable(ctx))
+	root := newClient(t, cluster, clientv3.Config{Endpoints: endpoints, Username: "root", Password: "password"})
+	if _, err := root.UserAdd(ctx, "root", "other"); !errors.Is(err, rpctypes.ErrUserAlreadyExist) {
+		t.Errorf("err=%v, expected %v", err, rpctypes.ErrUserAlreadyExist)
+	}
+	for _, action := range []pb.AlarmRequest_AlarmAction{pb.AlarmRequest_ACTIVATE, pb.AlarmRequest_DEACTIVATE} {
+		// A new client has to open its session first.
+		connection := newClient(t, cluster, clientv3.Config{Endpoints: endpoints, Username: "root", Password: "password"}).ActiveConnection()
+		response := require.Value(pb.NewMaintenanceClient(connection).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}))
+		if len(response.Alarms) != 1 {
+			t.Errorf("%v has returned the alarms %v, expected one", action, response.Alarms)
+		}
+	}
+	require.Value(root.Put(ctx, "key", ""))
 }
 
 // dialFirstAvailable connects to the first of urls that accepts.
