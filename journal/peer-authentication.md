@@ -7,10 +7,10 @@
 
 | Option | Result |
 |---|---|
-| The certificate must be valid for a peer URL's host | Built for 0.4.0 and dropped. It admits every client on a member's machine or with a wildcard name. It remains for a peer that has never answered. |
+| The certificate must be valid for a peer URL's host | Built for 0.4.0 and dropped. It admits every client on a member's machine or with a wildcard name. Until 0.5.0 it remained for a peer that had not answered since the start. |
 | The key must be that of the server at the URL | Rejected. `--peer-client-cert-file` has another key. |
 | A cluster secret, bound to the TLS session | Rejected by reading. An empty member would get it when a peer dials its URL, so it rests on the same trust. It adds a stored secret, a rotation at each removal, and a wiped member that cannot be dialed never gets it. |
-| Ask the URL for its key, and for the keys of its peers | **Chosen.** Nothing is stored, and a removal or a rotation takes effect by itself. |
+| Ask the URL for its key, and for the keys of its peers | **Chosen.** No secret is stored, and a removal or a rotation takes effect by itself. |
 
 No cluster version gates the check, because an empty member's version is low. It is off only while a peer answers as 0.4.0.
 
@@ -25,7 +25,7 @@ The secret would have been better in one case. A member that was down while all 
 
 ## What no server can tell
 
-1. **A certificate for a peer's host, before that peer has answered.** A member that cannot dial sees the same certificate and messages from the real peer, which it must accept. The holder of such a certificate could also answer at the URL.
+1. **A peer that no member has ever reached.** Its certificate and messages equal those of a client on its host. Both are rejected since [bug 212's third fix](bugs/bug-212-client-certificate-as-peer.md), which saves the reports.
 2. **A dial that claims an earlier cluster.** A founder on a reinstalled machine, or a sole voter on an old copy, must stop when a member that it has never known [dials it](host-record.md). That member and a client have
    equally unknown server certificates, and each can answer at a URL of its own. Stopping loses no data, and serving would, so the claim is believed. It gives no access to the data, but founders that are empty at that time follow the dialer.
    One certificate stopped three founders and a sole voter in a trial, and `--peer-cert-allowed-cn` prevented both. Counting certificates instead of member IDs would only require a second one, and would miss former members that share one.

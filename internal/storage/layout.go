@@ -39,6 +39,8 @@ const (
 	TokenUsesName = "token-uses"
 	// IdleRecordsName has the idle records of watches, for the next start.
 	IdleRecordsName = "idle-records"
+	// PeerKeysName has the keys that the peers have reported, if clients share their authority.
+	PeerKeysName = "peer-keys"
 )
 
 // stateNames has every name of the flat layout, besides quarantines and temporary files. Other files
@@ -46,7 +48,7 @@ const (
 var stateNames = []string{
 	segmentsName, formatName, identityName, checkpointName, corruptName, divergedName, incompleteName, lastSegmentName,
 	firstConfigurationName, peerURLsName, string(LogRecoveryFile), string(ImportRecoveryFile), PreviousClusterName, TokenUsesName,
-	lineageName, conflictName, IdleRecordsName,
+	lineageName, conflictName, IdleRecordsName, PeerKeysName,
 }
 
 // ErrEtcdDirectory reports a directory that etcd wrote.

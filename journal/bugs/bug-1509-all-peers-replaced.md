@@ -9,3 +9,6 @@
 **Rejected.** A cluster secret would have to be stored, and rotated at each removal.
 
 **Test.** `transport.TestMemberThatMissedTheReplacementOfAllPeersAcceptsItsLeader`, an expected failure.
+
+**Also rejected, by reading.** Asking the dialer's own URL proves nothing, because a client can answer at one. Accepting any server certificate while no peer answers would reopen [bug 212](bug-212-client-certificate-as-peer.md).
+The replicated token key could serve as the secret, but needs a new handshake, and every backup and removed member has it.

@@ -77,10 +77,9 @@ func TestPeerPortRejectsServerCertificateOfANonMember(t *testing.T) {
 	followerID := cluster.GetMemberID(follower)
 	// The certificates are valid for the members' host, and one has the leader's name.
 	certificates := []*testcert.Certificate{authority.Issue(t, "agent", "127.0.0.1"), authority.Issue(t, leader.Name, "127.0.0.1")}
-	for _, isFollowerRunning := range []bool{true, false} {
-		if !isFollowerRunning {
-			follower.Kill()
-		}
+	restartWithoutFollower := func() { restartMembers(t, cluster, []*harness.Member{leader}, false) }
+	for _, applyFault := range []func(){func() {}, follower.Kill, restartWithoutFollower} {
+		applyFault()
 		for _, certificate := range certificates {
 			for _, claimedID := range []uint64{followerID, 2} {
 				expectPeerRejection(t, cluster, leader, claimedID, authority, certificate)

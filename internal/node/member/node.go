@@ -124,6 +124,7 @@ func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
 
 // run starts the goroutines, and releases everything after Stop. Their errors go to fail.
 func (n *node) run() {
+	keyFile := loadPeerKeyFile(n)
 	n.location.confirmLocation()
 	var workers sync.WaitGroup
 	scrubber := valueScrubber{n.machine.Store(), n.logger}
@@ -131,7 +132,7 @@ func (n *node) run() {
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.location.monitorLocation,
-		n.recordRevisions, termRecorder{n}.run, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues,
+		n.recordRevisions, termRecorder{n}.run, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues, keyFile.run,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

@@ -2,21 +2,25 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
-// unreachablePeers has a member 2 on whose port nothing listens.
-var unreachablePeers = map[uint64][]string{2: {"https://127.0.0.1:1"}}
-
-func TestClientWithServerCertificateIsNotAcceptedAsASilentPeer(t *testing.T) {
+// A member stops on such a dial if it describes the cluster from which that member was erased.
+func TestClientWithServerCertificateCannotPoseAsAFormerCluster(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 212, "returned <nil>, expected")
+	knownbug.ExpectFailure(t, 212, "the member receives the client's dial")
 	authority := testcert.NewAuthority(t)
-	acceptor, client := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "agent", "127.0.0.1")
-	acceptor.SetPeers(unreachablePeers)
-	client.expectDial(t, acceptor, RejectionCertificate)
+	acceptor, client := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "agent", "192.0.2.2")
+	require.NoError(t, client.RepeatDial(t.Context(), acceptor.url, MismatchedDial{ClusterID: testClusterID + 1, DialerID: client.id, ExpectedID: acceptor.id}))
+	select {
+	case dial := <-acceptor.MismatchedDials():
+		t.Errorf("the member receives the client's dial %+v", dial)
+	case <-time.After(handshakeTimeout):
+	}
 }
 
 // The acceptor was down while the dialer replaced its only peer.

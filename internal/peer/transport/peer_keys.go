@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -24,10 +25,10 @@ import (
 //  1. it is this member's own, or the last that a peer has reported as its own;
 //  2. a peer has just reported it as that of another peer, so that a member that missed an addition hears its leader;
 //  3. a peer does not answer, as when this member cannot dial, and the certificate has the same names as the last that
-//     this peer has reported. If it has reported none, the certificate must be valid for its host or have this member's common name; or
+//     this peer has reported. If it has reported none, the certificate must have the same names as this member's; or
 //  4. a peer has just answered as release 0.4.0, which accepts every such certificate itself.
 //
-// Nothing is stored, and a removal ends the trust in that member's key. See journal/peer-authentication.md.
+// The last reports outlast a restart (peer_key_reports.go), and a removal ends the trust in that member's key. See journal/peer-authentication.md.
 //
 // The response to a query with queryKeys is:
 //
@@ -107,13 +108,14 @@ func decodeKeyList(response []byte) (list keyList, err error) {
 
 // keySource is what the peer at urls has reported.
 type keySource struct {
+	id     uint64
 	urls   []string
 	wake   chan struct{}
 	cancel context.CancelFunc
 
 	// These fields are guarded by peerKeys.mutex.
 
-	// keyList is the last response. Its keys are nil if there was none, or if that was from release 0.4.0.
+	// keyList is the last response, also to an earlier process or at other URLs. Its keys are nil if there was none, or if that was from release 0.4.0.
 	keyList
 	// queriedAt is the start of the last query that has ended, and respondedAt that of the last one with a response.
 	queriedAt, respondedAt time.Time
@@ -127,10 +129,13 @@ type peerKeys struct {
 	sources map[uint64]*keySource // by member ID
 	// changed is closed and replaced when a query ends.
 	changed chan struct{}
+	// reports has the names and the own key that each member has last reported, by member ID. reported follows each response.
+	reports  map[uint64]keyList
+	reported chan struct{}
 }
 
 func newPeerKeys(t *Transport) *peerKeys {
-	return &peerKeys{transport: t, sources: map[uint64]*keySource{}, changed: make(chan struct{})}
+	return &peerKeys{transport: t, sources: map[uint64]*keySource{}, changed: make(chan struct{}), reports: map[uint64]keyList{}, reported: make(chan struct{}, 1)}
 }
 
 // setPeers starts and stops the queries. It requires the mutex of an open transport.
@@ -141,6 +146,7 @@ func (k *peerKeys) setPeers(peerURLs map[uint64][]string, ownID uint64) {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	maps.DeleteFunc(k.reports, func(id uint64, _ keyList) bool { return t.removed[id] })
 	for id, source := range k.sources {
 		if t.removed[id] || !slices.Equal(source.urls, peerURLs[id]) {
 			source.cancel()
@@ -150,7 +156,7 @@ func (k *peerKeys) setPeers(peerURLs map[uint64][]string, ownID uint64) {
 	for id, urls := range peerURLs {
 		if id != ownID && !t.removed[id] && k.sources[id] == nil {
 			ctx, cancel := context.WithCancel(t.ctx)
-			source := &keySource{urls: urls, wake: make(chan struct{}, 1), cancel: cancel}
+			source := &keySource{id: id, urls: urls, wake: make(chan struct{}, 1), cancel: cancel, keyList: k.reports[id]}
 			k.sources[id] = source
 			t.tasks.Go(func() { k.runQueries(ctx, source) })
 		}
@@ -165,6 +171,7 @@ func (k *peerKeys) runQueries(ctx context.Context, source *keySource) {
 		source.queriedAt = startTime
 		if hasResponded {
 			source.keyList, source.respondedAt, interval = list, startTime, keyRefreshInterval
+			k.recordReport(source)
 		}
 		close(k.changed)
 		k.changed = make(chan struct{})
@@ -227,9 +234,9 @@ func (k *peerKeys) respondToQuery() []byte {
 
 // keyCheck is the check of one accepted connection.
 type keyCheck struct {
-	certificate *x509.Certificate
 	key         keyDigest
-	hasOwnName  bool
+	nameDigest  [sha256.Size]byte
+	hasOwnNames bool
 	startTime   time.Time
 }
 
@@ -241,11 +248,11 @@ func (k *peerKeys) verifyDialer(ctx context.Context, stream net.Conn) error {
 		return nil
 	}
 	certificate, own := secured.ConnectionState().PeerCertificates[0], k.getOwnCertificate()
-	check := keyCheck{certificate: certificate, key: computeKeyDigest(certificate), startTime: time.Now()}
+	check := keyCheck{key: computeKeyDigest(certificate), nameDigest: computeNameDigest(certificate), startTime: time.Now()}
 	if own != nil && computeKeyDigest(own) == check.key {
 		return nil
 	}
-	check.hasOwnName = own != nil && own.Subject.CommonName != "" && own.Subject.CommonName == certificate.Subject.CommonName
+	check.hasOwnNames = own != nil && computeNameDigest(own) == check.nameDigest
 	ctx, cancel := context.WithTimeout(ctx, keyCheckTimeout)
 	defer cancel()
 	gracePeriodEnd := time.After(keyQueryGracePeriod)
@@ -296,12 +303,7 @@ func (s *keySource) acceptsKey(check keyCheck) bool {
 		return false
 	}
 	if s.keys != nil {
-		return s.nameDigest == computeNameDigest(check.certificate)
+		return s.nameDigest == check.nameDigest
 	}
-	return check.hasOwnName || slices.ContainsFunc(s.urls, check.isValidForURL)
-}
-
-func (c keyCheck) isValidForURL(peerURL string) bool {
-	parsed, err := parsePeerURL(peerURL)
-	return err == nil && c.certificate.VerifyHostname(parsed.Hostname()) == nil
+	return check.hasOwnNames
 }

@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testcert"
 )
 
@@ -92,17 +94,42 @@ func TestPeerVouchesForAnAdditionUntilItIsRemoved(t *testing.T) {
 	added.expectDial(t, acceptor, RejectionCertificate)
 }
 
-func TestMemberThatCannotDialAcceptsCertificatesOfItsPeersHosts(t *testing.T) {
+// unreachablePeers has a member 2 on whose port nothing listens.
+var unreachablePeers = map[uint64][]string{2: {"https://127.0.0.1:1"}}
+
+func TestClientWithServerCertificateIsNotAcceptedAsASilentPeer(t *testing.T) {
 	t.Parallel()
 	authority := testcert.NewAuthority(t)
-	acceptor, dialer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "second", "127.0.0.1")
-	// Nothing listens on that port.
-	acceptor.SetPeers(map[uint64][]string{dialer.id: {"https://127.0.0.1:1"}})
-	dialer.expectDial(t, acceptor, nil)
-	dialer.rotateCertificate(t, "first", "192.0.2.2")
-	dialer.expectDial(t, acceptor, nil)
-	dialer.rotateCertificate(t, "agent", "192.0.2.2")
+	acceptor, dialer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "agent", "127.0.0.1")
+	acceptor.SetPeers(unreachablePeers)
 	dialer.expectDial(t, acceptor, RejectionCertificate)
+	dialer.rotateCertificate(t, "first", "127.0.0.1")
+	dialer.expectDial(t, acceptor, RejectionCertificate)
+	dialer.rotateCertificate(t, "first", "192.0.2.1")
+	dialer.expectDial(t, acceptor, nil)
+}
+
+func TestMemberThatCannotDialAfterARestartAcceptsOnlyReportedNames(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	acceptor, peer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "second", "192.0.2.2")
+	acceptor.addPeer(peer.testMember)
+	<-acceptor.KeyReported()
+	restart := func() *keyTestMember {
+		restarted := startKeyTestMember(t, authority, 1, "first", "192.0.2.1")
+		require.NoError(t, restarted.LoadKeyReports(acceptor.EncodeKeyReports()))
+		restarted.SetPeers(unreachablePeers)
+		return restarted
+	}
+	acceptor = restart()
+	peer.expectDial(t, acceptor, nil)
+	peer.rotateCertificate(t, "second", "127.0.0.1")
+	peer.expectDial(t, acceptor, RejectionCertificate)
+	peer.rotateCertificate(t, "second", "192.0.2.2")
+	peer.expectDial(t, restart(), nil)
+
+	acceptor.SetRemoved([]uint64{peer.id})
+	peer.expectDial(t, restart(), RejectionCertificate)
 }
 
 func TestPeerThatStopsAnsweringCanRotateItsKey(t *testing.T) {
@@ -128,6 +155,19 @@ func FuzzDecodeKeyList(f *testing.F) {
 		list, err := decodeKeyList(response)
 		if err == nil && (len(list.keys) == 0 || !bytes.Equal(encodeKeyList(list), response)) || errors.Is(err, errNoKeyList) == strings.HasPrefix(string(response), keyListMagic) {
 			t.Errorf("answer=%x gave list=%x and err=%v", response, list, err)
+		}
+	})
+}
+
+func FuzzDecodeKeyReports(f *testing.F) {
+	f.Add(encodeKeyReports(map[uint64]keyList{2: {keys: []keyDigest{{1}}}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		reports, err := decodeKeyReports(encoded)
+		if err != nil {
+			return
+		}
+		if again, err := decodeKeyReports(encodeKeyReports(reports)); err != nil || !reflect.DeepEqual(again, reports) {
+			t.Errorf("encoded=%x gave %x, and after a round trip %x and err=%v", encoded, reports, again, err)
 		}
 	})
 }
