@@ -35,16 +35,20 @@ func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 // next is the configuration of the entry that follows the applied one, and term is that entry's.
 func (m *Machine) applyRecovery(next *raft.Configuration, term uint64) {
 	mayUseTerm := m.HasPendingJump()
+	isFirstAfterRestore := m.applied.Configuration == nil && m.Origin() != 0
 	pending := m.takePendingJump(next.GetVersion())
 	if next.GetVersion() >= version.Cluster4 {
+		clockMicros := int64(next.RevisionJump.ClockMicros)
 		if pending != JumpNone || next.RevisionJump.Index == m.applied.Index+1 {
-			m.jumpRevision(int64(next.RevisionJump.ClockMicros), pending == JumpCompactingHistory)
+			m.jumpRevision(clockMicros, pending == JumpCompactingHistory, next.GetVersion())
+		} else if isFirstAfterRestore && next.GetVersion() >= version.Cluster5 {
+			m.jumpAuthRevision(clockMicros, 0)
 		}
 		return
 	}
 	if mayUseTerm && term >= uint64(raft.RevisionClockEpoch) {
 		// The founders began in the term of their clock.
-		m.jumpRevision(int64(term), true)
+		m.jumpRevision(int64(term), true, next.GetVersion())
 		return
 	}
 	bump := ComputeRecoveryBump(m.applied.Configuration, next)

@@ -99,12 +99,24 @@ func ComputeJumpTarget(revision, clockMicros int64) int64 {
 	return lowest + (clockRevision-lowest)&(period-1)
 }
 
-// jumpRevision also raises the auth revision, by at least as much and to at least the new revision.
+// jumpAuthRevision raises the auth revision by the rule of ComputeJumpTarget, and to at least minRevision.
+// It needs cluster version 5, where it also follows a restore that keeps the store's revision.
+func (m *Machine) jumpAuthRevision(clockMicros, minRevision int64) {
+	current := m.Auth()
+	target := max(ComputeJumpTarget(int64(current.Revision()), clockMicros), minRevision)
+	m.auth.Replace(current.WithBumpedRevision(uint64(target) - current.Revision()))
+}
+
+// jumpRevision also raises the auth revision, to at least the new revision.
 // A later password change then invalidates every token of the lost history.
-func (m *Machine) jumpRevision(clockMicros int64, compactsHistory bool) {
+func (m *Machine) jumpRevision(clockMicros int64, compactsHistory bool, clusterVersion version.Cluster) {
 	revision, current := m.store.Revision(), m.Auth()
 	target := ComputeJumpTarget(revision, clockMicros)
-	m.auth.Replace(current.WithBumpedRevision(uint64(target) - min(uint64(revision), current.Revision())))
+	if clusterVersion >= version.Cluster5 {
+		m.jumpAuthRevision(clockMicros, target)
+	} else {
+		m.auth.Replace(current.WithBumpedRevision(uint64(target) - min(uint64(revision), current.Revision())))
+	}
 	if compactsHistory {
 		m.store.BumpRevision(target - revision)
 	} else {
