@@ -8,6 +8,6 @@
 - **Who pays.** Only a connection whose SETTINGS allow the server to open streams. HAProxy 2.6 announced 100 and grpc-go nothing. From memory and unchecked, gRPC's other libraries announce nothing or 0.
   Comparing `:authority` with the member's URLs was rejected: it would charge every client of a DNS name or a TCP balancer.
 - **Test.** `TestCrashBehindHTTP2BalancerAppliesNoPutTwice` had duplicates in 9 of 10 runs without the fix, and in 0 of 10 with it. Its cases with a proxy before or behind the balancer had none even without it.
-- **Not covered.** A TLS connection that offers HTTP/1.1 too is served by `net/http`, which cannot send that PING.
+- **TLS that offers HTTP/1.1 too** was served by `net/http`, which cannot send that PING. [Bug 1208](bug-1208-second-http2-server.md) removed that server. The test has a case for it now.
 
 **Cost.** One round trip to the balancer for each unary call other than `Range`.

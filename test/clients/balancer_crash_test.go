@@ -4,6 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	benchclients "steadykv.example/steadykv/internal/testing/bench/clients"
+	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -18,6 +23,11 @@ import (
 func startHTTP2Balancer(t *testing.T, first, second *harness.Member) *harness.Member {
 	t.Helper()
 	balancer, err := benchclients.StartHAProxy([]string{getAddress(first), getAddress(second)}, true)
+	return requireBalancer(t, balancer, err)
+}
+
+func requireBalancer(t *testing.T, balancer *benchclients.HAProxy, err error) *harness.Member {
+	t.Helper()
 	if errors.Is(err, errors.ErrUnsupported) {
 		harness.SkipOutsideCI(t, err.Error())
 	}
@@ -54,12 +64,35 @@ func requireNoRepeatedPutAcrossACrash(t *testing.T, client *clientv3.Client, fau
 	faultTarget.Kill()
 }
 
+func TestProxyAnswersAHealthCheckWithoutAHostField(t *testing.T) {
+	t.Parallel()
+	connection, err := net.Dial("tcp", getAddress(harness.StartCluster(t, harness.Options{}).StartProxy()))
+	harness.RequireNoError(t, err)
+	defer connection.Close()
+	_, err = io.WriteString(connection, "GET /livez HTTP/1.0\r\n\r\n")
+	harness.RequireNoError(t, errors.Join(err, connection.SetReadDeadline(time.Now().Add(harness.Timeout))))
+	if response, err := io.ReadAll(connection); !strings.HasPrefix(string(response), "HTTP/1.0 200") {
+		t.Errorf("the response is %q with err=%v, expected status 200", response, err)
+	}
+}
+
 func TestCrashBehindHTTP2BalancerAppliesNoPutTwice(t *testing.T) {
 	t.Parallel()
 	t.Run("balancer, members", func(t *testing.T) {
 		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
 		followers := cluster.ListOthers(cluster.WaitForLeader())
 		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(startHTTP2Balancer(t, followers[0], followers[1])), followers[0])
+	})
+	t.Run("balancer that offers HTTP/1.1 too, members with TLS", func(t *testing.T) {
+		options := harness.NewFaultOptions(3)
+		options.Authority = testcert.NewAuthority(t)
+		cluster, identity := harness.StartCluster(t, options), options.Authority.Issue(t, "balancer")
+		followers := cluster.ListOthers(cluster.WaitForLeader())
+		// HAProxy finds the key by this name.
+		harness.RequireNoError(t, os.Rename(identity.KeyFile, identity.CertFile+".key"))
+		addresses := []string{strings.TrimPrefix(followers[0].ClientURL, "https://"), strings.TrimPrefix(followers[1].ClientURL, "https://")}
+		balancer, err := benchclients.StartTLSHAProxy(addresses, identity.CertFile, options.Authority.CertFile)
+		requireNoRepeatedPutAcrossACrash(t, cluster.NewClient(requireBalancer(t, balancer, err)), followers[0])
 	})
 	t.Run("balancer, proxies, members", func(t *testing.T) {
 		cluster := harness.StartCluster(t, harness.NewFaultOptions(3))

@@ -184,7 +184,8 @@ func restrictAccess(settings *config.Config, next http.Handler) http.HandlerFunc
 		isLoopback := net.ParseIP(hostname).IsLoopback()
 		conn := GetHTTPConnection(request)
 		isPlainTCP := !conn.UsesTLS() && conn.LocalAddr().Network() == "tcp"
-		if allowed := settings.AllowedHosts; len(allowed) > 0 && isPlainTCP && !isLoopback && !isListed(allowed, hostname) {
+		// HAProxy's health check has no Host field, which every browser sends.
+		if allowed := settings.AllowedHosts; len(allowed) > 0 && isPlainTCP && request.Host != "" && !isLoopback && !isListed(allowed, hostname) {
 			http.Error(writer, fmt.Sprintf("host %q is not in --host-whitelist", hostname), http.StatusMisdirectedRequest)
 			return
 		}

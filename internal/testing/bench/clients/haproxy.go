@@ -36,6 +36,11 @@ const (
 	http-check connect proto h1 # etcd takes any cleartext HTTP/2 request for gRPC.
 	default-server check proto h2
 `
+	tlsConfiguration = `	mode http
+	bind fd@3 proto h2
+	balance roundrobin
+	default-server check check-alpn http/1.1 ssl alpn h2,http/1.1 crt %q ca-file %q
+`
 )
 
 // haproxyScript ends HAProxy at the end of the script's input, and so also if this process is killed.
@@ -52,16 +57,26 @@ type HAProxy struct {
 // StartHAProxy balances the calls with useHTTP2, and otherwise the connections. addresses
 // holds HOST:PORT of each member. The error wraps errors.ErrUnsupported if HAProxy is not installed.
 func StartHAProxy(addresses []string, useHTTP2 bool) (*HAProxy, error) {
+	if useHTTP2 {
+		return startHAProxy(addresses, http2Configuration)
+	}
+	return startHAProxy(addresses, tcpConfiguration)
+}
+
+// StartTLSHAProxy balances the cleartext calls of clients over TLS connections that offer both HTTP/2
+// and HTTP/1.1. identityFile has its certificate and key, and authorityFile verifies the members.
+func StartTLSHAProxy(addresses []string, identityFile, authorityFile string) (*HAProxy, error) {
+	return startHAProxy(addresses, fmt.Sprintf(tlsConfiguration, identityFile, authorityFile))
+}
+
+func startHAProxy(addresses []string, modeConfiguration string) (*HAProxy, error) {
 	program, err := exec.LookPath("haproxy")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/haproxy"); err != nil {
 			return nil, fmt.Errorf("haproxy is not on PATH: %w", errors.ErrUnsupported)
 		}
 	}
-	lines := []string{haproxyConfiguration, tcpConfiguration}
-	if useHTTP2 {
-		lines[1] = http2Configuration
-	}
+	lines := []string{haproxyConfiguration, modeConfiguration}
 	for i, address := range addresses {
 		lines = append(lines, fmt.Sprintf("\tserver member%d %s\n", i, address))
 	}
