@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// A rate allows a burst of one second. Its debt is at most maxDebtSeconds, and minDebtRequests more for a low rate.
+	// A rate allows a burst of one second. A request raises its debt to at most maxDebtSeconds and minDebtRequests requests
+	// of its own size, because each member can admit one before it applies those of the others.
 	maxDebtSeconds  = 2
 	minDebtRequests = 8
 	// counterTimeout is how long after the start of a prefix's scan its writes wait for the result.
@@ -122,7 +123,7 @@ func newLimitMeter(metered *limit.Limit, previous *limitMeter) *limitMeter {
 		}
 		if value := metered.GetValue(quantity); value != nil {
 			rate := float64(*value)
-			meter.buckets[quantity] = newTokenBucket(rate, rate, maxDebtSeconds*rate+minDebtRequests)
+			meter.buckets[quantity] = newTokenBucket(rate, rate, 0)
 		}
 	}
 	return meter
@@ -143,8 +144,7 @@ func (c rateCharge) tryTake(now time.Duration) bool {
 	if bucket.capacity == 0 || bucket.getTokens(now) < min(c.tokenCount, bucket.capacity) {
 		return false
 	}
-	bucket.maxDebt = max(bucket.maxDebt, c.tokenCount)
-	bucket.takeTokens(now, c.tokenCount)
+	c.takeLocked(now, 1)
 	return true
 }
 
@@ -152,7 +152,14 @@ func (c rateCharge) tryTake(now time.Duration) bool {
 func (c rateCharge) take(now time.Duration, sign float64) {
 	c.meter.mutex.Lock()
 	defer c.meter.mutex.Unlock()
-	c.meter.buckets[c.quantity].takeTokens(now, sign*c.tokenCount)
+	c.takeLocked(now, sign)
+}
+
+func (c rateCharge) takeLocked(now time.Duration, sign float64) {
+	bucket := &c.meter.buckets[c.quantity]
+	// A small request must not cancel the debt of a large one.
+	bucket.maxDebt = max(maxDebtSeconds*bucket.tokensPerSecond+minDebtRequests*c.tokenCount, -bucket.getTokens(now))
+	bucket.takeTokens(now, sign*c.tokenCount)
 }
 
 // takeAll takes all of charges, or none and returns a limit.ExceededError.

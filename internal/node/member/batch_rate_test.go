@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/kv/limit"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // Each member is offered a batch at every step, and applies those of the others before the next step.
 func TestWriteRateBoundsLargeBatchesOnAllMembers(t *testing.T) {
-	knownbug.ExpectFailure(t, 1316, "the batches exceed the write rate")
 	const rate, batchSize, memberCount, seconds = 50, 100, 5, 120
 	charges := make([]rateCharge, memberCount)
 	for index := range charges {
