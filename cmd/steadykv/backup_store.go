@@ -24,11 +24,13 @@ const storeOpenTimeout = 30 * time.Second
 // storeFlags has the flags with which a subcommand reaches an s3:// location. Their variables are those of AWS's tools.
 type storeFlags struct {
 	endpoint, region, credentialsFile, caFile string
+	usesVirtualHost                           bool
 }
 
 func (f *storeFlags) register(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.endpoint, "s3-endpoint", cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), "URL of the service of an s3:// location, which has no default (AWS_ENDPOINT_URL)")
+	flags.BoolVar(&f.usesVirtualHost, "s3-virtual-host", false, "send requests to BUCKET.HOST, for a service that rejects the bucket in the path")
 	flags.StringVar(&f.region, "s3-region", os.Getenv("AWS_REGION"), "region of the bucket, if the endpoint does not report it (AWS_REGION)")
 	flags.StringVar(&f.credentialsFile, "s3-credentials-file", os.Getenv("AWS_SHARED_CREDENTIALS_FILE"),
 		"file in AWS's format, used instead of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY; AWS_PROFILE selects its section (AWS_SHARED_CREDENTIALS_FILE)")
@@ -46,7 +48,7 @@ func (f *storeFlags) openStore(ctx context.Context, location string) (archive.St
 	case f.endpoint == "":
 		return nil, errors.New("an s3:// location needs --s3-endpoint or AWS_ENDPOINT_URL")
 	}
-	settings := archive.S3Config{Endpoint: f.endpoint, Region: f.region, CanRotateCredentials: f.credentialsFile != ""}
+	settings := archive.S3Config{Endpoint: f.endpoint, Region: f.region, UsesVirtualHost: f.usesVirtualHost, CanRotateCredentials: f.credentialsFile != ""}
 	settings.Bucket, settings.Prefix, _ = strings.Cut(path, "/")
 	var err error
 	if settings.Credentials, err = f.loadCredentials(); err != nil {

@@ -25,12 +25,14 @@ const (
 	s3AttemptCount = 3
 )
 
-// S3Config locates a Store in an S3-compatible service. Nothing has a default, so the client contacts only Endpoint.
+// S3Config locates a Store in an S3-compatible service. Nothing has a default, so the client contacts only Endpoint, or the bucket's host below it.
 type S3Config struct {
 	// Endpoint is an http or https URL without a path.
 	Endpoint string
 	// Prefix is a directory in Bucket, or "".
 	Bucket, Prefix string
+	// UsesVirtualHost puts Bucket in the host name. Otherwise that applies only to the services that the library knows.
+	UsesVirtualHost bool
 	// Region is requested from Endpoint if it is "".
 	Region      string
 	Credentials *credentials.Credentials
@@ -63,7 +65,11 @@ func OpenS3(ctx context.Context, config S3Config) (*S3, error) {
 	if isSecure && config.Authorities != nil {
 		transport.TLSClientConfig.RootCAs = config.Authorities
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: config.Credentials, Secure: isSecure, Region: config.Region, Transport: transport, MaxRetries: s3AttemptCount})
+	options := &minio.Options{Creds: config.Credentials, Secure: isSecure, Region: config.Region, Transport: transport, MaxRetries: s3AttemptCount}
+	if config.UsesVirtualHost {
+		options.BucketLookup = minio.BucketLookupDNS
+	}
+	client, err := minio.New(endpoint.Host, options)
 	if err != nil {
 		return nil, err
 	}

@@ -2,18 +2,18 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -64,9 +64,8 @@ func TestLargeObjectIsUploadedInPartsToGoogleCloudStorage(t *testing.T) {
 }
 
 func TestServiceWithOnlyVirtualHostBucketsOpens(t *testing.T) {
-	knownbug.ExpectFailure(t, 1311, "path-style requests are rejected")
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !strings.HasPrefix(request.Host, "bucket.") {
+		if request.Host != "bucket.service.invalid" || request.URL.Path != "/" {
 			writer.WriteHeader(http.StatusForbidden)
 			_, _ = io.WriteString(writer, "<Error><Code>SecondLevelDomainForbidden</Code><Message>path-style requests are rejected</Message></Error>")
 			return
@@ -74,7 +73,20 @@ func TestServiceWithOnlyVirtualHostBucketsOpens(t *testing.T) {
 		_, _ = io.WriteString(writer, "<ListBucketResult></ListBucketResult>")
 	}))
 	defer server.Close()
-	endpoint := strings.Replace(server.URL, "127.0.0.1", "localhost", 1)
-	_, err := OpenS3(t.Context(), S3Config{Endpoint: endpoint, Bucket: "bucket", Region: "region", Credentials: credentials.NewStaticV4("key", "secret", "")})
-	require.NoError(t, err)
+	// No resolver is sure to know a name below localhost, so every connection goes to server.
+	newTransport := minio.DefaultTransport
+	defer func() { minio.DefaultTransport = newTransport }()
+	minio.DefaultTransport = func(bool) (*http.Transport, error) {
+		return &http.Transport{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, server.Listener.Addr().String())
+		}}, nil
+	}
+	for _, usesVirtualHost := range []bool{false, true} {
+		_, err := OpenS3(t.Context(), S3Config{
+			Endpoint: "http://service.invalid", Bucket: "bucket", UsesVirtualHost: usesVirtualHost, Region: "region", Credentials: credentials.NewStaticV4("key", "secret", ""),
+		})
+		if (err == nil) != usesVirtualHost {
+			t.Errorf("UsesVirtualHost=%t gave err=%v", usesVirtualHost, err)
+		}
+	}
 }
