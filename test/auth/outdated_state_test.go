@@ -100,11 +100,8 @@ func TestIsolatedMemberRevealsNothingAfterAuthEnable(t *testing.T) {
 	requireNoBackup(t, isolated)
 }
 
-// The capped links keep the emptied member from getting the state, while it forwards calls.
-func TestEmptyMemberRevealsNothingAndItsRequestsAreLogged(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304"}})
-	leader := findLeaderAsRoot(t, cluster)
+// startImportingFollower empties a follower. The capped links keep it from getting the state, while it forwards calls.
+func startImportingFollower(t *testing.T, cluster *harness.Cluster, leader *harness.Member) *harness.Member {
 	conn := connect(t, cluster, leader.Index)
 	root := logIn(t, conn, "root")
 	for index := range 40 {
@@ -122,6 +119,15 @@ func TestEmptyMemberRevealsNothingAndItsRequestsAreLogged(t *testing.T) {
 	harness.WaitUntil(t, "the member forwards", func() bool {
 		return invoke(root, emptiedConn, "KV/Put", &pb.PutRequest{Key: []byte("/private/name/key")}) == nil
 	})
+	return emptied
+}
+
+func TestEmptyMemberRevealsNothingAndItsRequestsAreLogged(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304"}})
+	leader := findLeaderAsRoot(t, cluster)
+	emptied := startImportingFollower(t, cluster, leader)
+	root, emptiedConn := logIn(t, connect(t, cluster, leader.Index), "root"), connect(t, cluster, emptied.Index)
 	expectError(t, nil, invoke(root, emptiedConn, "Auth/UserAdd", &pb.AuthUserAddRequest{Name: "added", Password: password}))
 	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); {
 		expectError(t, nil, invoke(root, emptiedConn, "KV/Put", &pb.PutRequest{Key: []byte("/private/name/key")}))

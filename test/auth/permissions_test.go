@@ -92,14 +92,17 @@ func findMethod(name string) protoreflect.MethodDescriptor {
 // call sends request to method, as "Service/Method", and returns the first
 // response. A rejected watch is an error.
 func call(ctx context.Context, conn *grpc.ClientConn, method string, request proto.Message) (proto.Message, error) {
+	return callMethod(ctx, conn, findMethod(method), request)
+}
+
+func callMethod(ctx context.Context, conn *grpc.ClientConn, descriptor protoreflect.MethodDescriptor, request proto.Message) (proto.Message, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	descriptor := findMethod(method)
-	response := newMessage(descriptor.Output())
+	fullName, response := fmt.Sprint("/", descriptor.Parent().FullName(), "/", descriptor.Name()), newMessage(descriptor.Output())
 	if !descriptor.IsStreamingServer() {
-		return response, conn.Invoke(ctx, "/etcdserverpb."+method, request, response)
+		return response, conn.Invoke(ctx, fullName, request, response)
 	}
-	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: descriptor.IsStreamingClient()}, "/etcdserverpb."+method)
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: descriptor.IsStreamingClient()}, fullName)
 	if err != nil {
 		return nil, err
 	}

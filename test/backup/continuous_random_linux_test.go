@@ -32,16 +32,18 @@ type faultRun struct {
 	revision   int64
 	// damagedNames has base names, and delayedPaths the objects that have been renamed to hide them.
 	damagedNames, delayedPaths []string
+	// hitsAnyObject lets faults hit the objects of earlier states too.
+	hitsAnyObject bool
 }
 
 func TestListedStatesRestoreAndAgeIsTrueUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &faultRun{
 				t: t, random: rand.New(rand.NewPCG(seed, 1)), source: harness.StartCluster(t, harness.Options{}), backups: newDirectoryLocation(t),
-				writeTimes: map[int64]time.Time{}, metadata: map[int64][]string{},
+				writeTimes: map[int64]time.Time{}, metadata: map[int64][]string{}, hitsAnyObject: seed == 2,
 			}
 			r.client = r.source.NewClient()
 			r.writeKey()
@@ -96,6 +98,9 @@ func (r *faultRun) injectFault() {
 	distance := r.random.IntN(3)
 	if strings.Contains(paths[0], "/full/") {
 		distance = 0
+	}
+	if r.hitsAnyObject {
+		distance = r.random.IntN(len(paths))
 	}
 	path := paths[max(len(paths)-1-distance, 0)]
 	var err error
