@@ -137,8 +137,12 @@ func (s *Store) Load() *State { return s.current.Load() }
 func (s *Store) Replace(state *State) { s.current.Store(state) }
 
 // Apply executes change. After an error, which is for the client, the State is unchanged.
-func (s *Store) Apply(change Change) error {
+func (s *Store) Apply(change Change) error { return s.ApplyFromRevision(change, 0) }
+
+// ApplyFromRevision is Apply, but the revision first rises to minRevision.
+func (s *Store) ApplyFromRevision(change Change, minRevision uint64) error {
 	next := *s.Load()
+	next.revision = max(next.revision, minRevision)
 	// Copy writes to its receiver, so it is called on next, which no reader has.
 	next.users, next.roles = *next.users.Copy(), *next.roles.Copy()
 	if err := next.apply(change); err != nil {

@@ -233,7 +233,7 @@ func (m *Machine) executeCommand(current *batch, kind byte, reader *wire.Reader,
 		}
 	case kindAuth:
 		change := auth.ReadChange(reader)
-		if result.Err = m.auth.Apply(change); result.Err == nil {
+		if result.Err = m.auth.ApplyFromRevision(change, m.getMinAuthRevision(change)); result.Err == nil {
 			logged = m.describeAuthChange(change)
 		}
 	case kindTokenKey:

@@ -35,14 +35,10 @@ func ComputeRecoveryBump(previous, next *raft.Configuration) int64 {
 // next is the configuration of the entry that follows the applied one, and term is that entry's.
 func (m *Machine) applyRecovery(next *raft.Configuration, term uint64) {
 	mayUseTerm := m.HasPendingJump()
-	isFirstAfterRestore := m.applied.Configuration == nil && m.Origin() != 0
 	pending := m.takePendingJump(next.GetVersion())
 	if next.GetVersion() >= version.Cluster4 {
-		clockMicros := int64(next.RevisionJump.ClockMicros)
 		if pending != JumpNone || next.RevisionJump.Index == m.applied.Index+1 {
-			m.jumpRevision(clockMicros, pending == JumpCompactingHistory, next.GetVersion())
-		} else if isFirstAfterRestore && next.GetVersion() >= version.Cluster5 {
-			m.jumpAuthRevision(clockMicros, 0)
+			m.jumpRevision(int64(next.RevisionJump.ClockMicros), pending == JumpCompactingHistory, next.GetVersion())
 		}
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/auth"
 )
 
 // A revision jump follows each event that may have lost writes: a restore, an operator's recovery, or an
@@ -99,12 +100,17 @@ func ComputeJumpTarget(revision, clockMicros int64) int64 {
 	return lowest + (clockRevision-lowest)&(period-1)
 }
 
-// jumpAuthRevision raises the auth revision by the rule of ComputeJumpTarget, and to at least minRevision.
-// It needs cluster version 5, where it also follows a restore that keeps the store's revision.
-func (m *Machine) jumpAuthRevision(clockMicros, minRevision int64) {
-	current := m.Auth()
-	target := max(ComputeJumpTarget(int64(current.Revision()), clockMicros), minRevision)
-	m.auth.Replace(current.WithBumpedRevision(uint64(target) - current.Revision()))
+// getMinAuthRevision skips the auth revisions of the lost history at the first new password of a cluster
+// whose restore has kept the revisions. The result is that of the clock at which the cluster formed, or 0.
+func (m *Machine) getMinAuthRevision(change auth.Change) uint64 {
+	if m.ClusterVersion() < version.Cluster5 || m.Origin() == 0 || change.Kind != auth.AddUser && change.Kind != auth.ChangePassword {
+		return 0
+	}
+	clockRevision := int64(m.applied.Configuration.RevisionJump.ClockMicros) - raft.RevisionClockEpoch
+	if clockRevision < 0 || clockRevision > maxClockRevision {
+		return 0
+	}
+	return uint64(clockRevision)
 }
 
 // jumpRevision also raises the auth revision, to at least the new revision.
@@ -112,11 +118,12 @@ func (m *Machine) jumpAuthRevision(clockMicros, minRevision int64) {
 func (m *Machine) jumpRevision(clockMicros int64, compactsHistory bool, clusterVersion version.Cluster) {
 	revision, current := m.store.Revision(), m.Auth()
 	target := ComputeJumpTarget(revision, clockMicros)
+	authBump := uint64(target) - min(uint64(revision), current.Revision())
 	if clusterVersion >= version.Cluster5 {
-		m.jumpAuthRevision(clockMicros, target)
-	} else {
-		m.auth.Replace(current.WithBumpedRevision(uint64(target) - min(uint64(revision), current.Revision())))
+		// After getMinAuthRevision, the store's whole jump would put the auth revision ahead of the clock.
+		authBump = uint64(max(ComputeJumpTarget(int64(current.Revision()), clockMicros), target)) - current.Revision()
 	}
+	m.auth.Replace(current.WithBumpedRevision(authBump))
 	if compactsHistory {
 		m.store.BumpRevision(target - revision)
 	} else {
