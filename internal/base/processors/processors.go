@@ -80,9 +80,9 @@ var sizingCount atomic.Int64
 // follow the load, so a member that restarts within an idle process gets the same sizes.
 func GetSizingCount() int { return cmp.Or(int(sizingCount.Load()), runtime.GOMAXPROCS(0)) }
 
-// Start adjusts GOMAXPROCS, from minCount to its current value, until ctx ends. A quiet process gets 1; see quiet.go.
+// Start adjusts GOMAXPROCS, from minCount to Go's default, until ctx ends. A quiet process gets 1; see quiet.go.
 func Start(ctx context.Context, minCount int) {
-	limit := runtime.GOMAXPROCS(0)
+	limitInputs, limit := readLimitInputs(), runtime.GOMAXPROCS(0)
 	if limit <= minCount {
 		return
 	}
@@ -91,7 +91,9 @@ func Start(ctx context.Context, minCount int) {
 	sizingCount.Store(int64(p.count))
 	setCount(p.count)
 	setter.apply()
-	go p.run(ctx)
+	limits := make(chan int)
+	go monitorLimit(ctx, limitInputs, limits)
+	go p.run(ctx, limits)
 }
 
 var burstSignal = make(chan struct{}, 1)
@@ -99,7 +101,7 @@ var burstSignal = make(chan struct{}, 1)
 // PrepareBurst precedes work for several processors, and gives the process all of them before goroutines queue.
 func PrepareBurst() { wait.Notify(burstSignal) }
 
-func (p *policy) run(ctx context.Context) {
+func (p *policy) run(ctx context.Context, limits <-chan int) {
 	ticker := time.NewTicker(samplePeriod)
 	defer ticker.Stop()
 	collector := newCollector()
@@ -107,6 +109,8 @@ func (p *policy) run(ctx context.Context) {
 		expectsBurst := false
 		select {
 		case <-ticker.C:
+		case p.limit = <-limits:
+			continue
 		case <-burstSignal:
 			expectsBurst = true
 		case <-ctx.Done():

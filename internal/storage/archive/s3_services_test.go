@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -21,6 +22,8 @@ import (
 type multipartTransport struct {
 	partByteCount          int64
 	isCompleted, isAborted bool
+	// receivePart, if set, begins to read the body of each part.
+	receivePart func(body io.Reader) int64
 }
 
 func (m *multipartTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -30,6 +33,9 @@ func (m *multipartTransport) RoundTrip(request *http.Request) (*http.Response, e
 	case query.Has("uploads"):
 		_, _ = response.WriteString("<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
 	case query.Has("partNumber") && request.Header.Get("Content-Md5") != "":
+		if m.receivePart != nil {
+			m.partByteCount += m.receivePart(request.Body)
+		}
 		m.partByteCount += require.Value(io.Copy(io.Discard, request.Body))
 	case request.Method == http.MethodPost:
 		m.isCompleted = true
@@ -60,6 +66,35 @@ func TestLargeObjectIsUploadedInPartsToGoogleCloudStorage(t *testing.T) {
 		if !errors.Is(err, test.err) || transport.isCompleted != (err == nil) || transport.isAborted != (err != nil) || err == nil && transport.partByteCount != test.byteCount {
 			t.Errorf("%+v: err=%v and the service has %+v", test, err, *transport)
 		}
+	}
+}
+
+// A member ends a backup that is not read for a minute, which one part can take on a slow link.
+func TestContentIsReadWhileAPartIsUploaded(t *testing.T) {
+	content, source := io.Pipe()
+	isRead, isPartSent := make(chan struct{}), false
+	go func() {
+		_, _ = source.Write(make([]byte, partBytes+partBytes/4))
+		close(isRead)
+		source.Close()
+	}()
+	transport := &multipartTransport{receivePart: func(body io.Reader) int64 {
+		if isPartSent {
+			return 0
+		}
+		isPartSent = true
+		byteCount := require.Value(io.CopyN(io.Discard, body, partBytes/2))
+		select {
+		case <-isRead:
+		case <-time.After(time.Minute):
+			t.Error("no content was read while half of a part was uploaded")
+		}
+		return byteCount
+	}}
+	client := require.Value(minio.New("service.invalid", &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), Secure: true, Region: "auto", Transport: transport}))
+	require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content))
+	if transport.partByteCount != partBytes+partBytes/4 {
+		t.Errorf("the service has %d bytes, expected %d", transport.partByteCount, partBytes+partBytes/4)
 	}
 }
 

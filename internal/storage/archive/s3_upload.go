@@ -7,23 +7,52 @@ import (
 	"encoding/base64"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
+
+	"steadykv.example/steadykv/internal/base/wait"
 )
 
-// readPart replaces the content of part. isLast is set if content has ended.
-func readPart(part *bytes.Buffer, content io.Reader) (isLast bool, err error) {
-	part.Reset()
-	if _, err = io.CopyN(part, content, partBytes); errors.Is(err, io.EOF) {
+// extendPart reads from content until part has byteCount bytes. isLast is set if content has ended.
+func extendPart(part *bytes.Buffer, content io.Reader, byteCount int64) (isLast bool, err error) {
+	if _, err = io.CopyN(part, content, max(byteCount-int64(part.Len()), 0)); errors.Is(err, io.EOF) {
 		return true, nil
 	}
 	return false, err
 }
 
+// partBody is the body of one part, which reports how much of it has been sent.
+type partBody struct {
+	io.ReadSeeker
+	sentByteCount atomic.Int64
+	progress      chan struct{}
+}
+
+func (b *partBody) Read(buffer []byte) (int, error) {
+	length, err := b.ReadSeeker.Read(buffer)
+	b.sentByteCount.Add(int64(length))
+	wait.Notify(b.progress)
+	return length, err
+}
+
+// readNextPart fills next at the pace at which body is sent, until isSent is closed. A member ends a backup that is not read for a minute.
+func readNextPart(next *bytes.Buffer, content io.Reader, body *partBody, isSent <-chan struct{}) (isLast bool, err error) {
+	for !isLast && err == nil {
+		select {
+		case <-body.progress:
+			isLast, err = extendPart(next, content, min(body.sentByteCount.Load(), partBytes))
+		case <-isSent:
+			return false, nil
+		}
+	}
+	return isLast, err
+}
+
 // Put implements Store. An object of less than one part takes one request.
 func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
-	var part bytes.Buffer
-	isLast, err := readPart(&part, content)
+	part, next := new(bytes.Buffer), new(bytes.Buffer)
+	isLast, err := extendPart(part, content, partBytes)
 	if err != nil {
 		return err
 	}
@@ -41,14 +70,24 @@ func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
 	var parts []minio.CompletePart
 	for err == nil && part.Len() > 0 {
 		var uploaded minio.ObjectPart
-		digest := md5.Sum(part.Bytes())
-		uploaded, err = core.PutObjectPart(ctx, s.bucket, key, uploadID, len(parts)+1, bytes.NewReader(part.Bytes()), int64(part.Len()),
-			minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(digest[:]), DisableContentSha256: true})
-		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: uploaded.ETag})
-		if err != nil || isLast {
-			break
+		var uploadErr error
+		body, isSent := &partBody{ReadSeeker: bytes.NewReader(part.Bytes()), progress: make(chan struct{}, 1)}, make(chan struct{})
+		go func() {
+			defer close(isSent)
+			digest := md5.Sum(part.Bytes())
+			uploaded, uploadErr = core.PutObjectPart(ctx, s.bucket, key, uploadID, len(parts)+1, body, int64(part.Len()),
+				minio.PutObjectPartOptions{Md5Base64: base64.StdEncoding.EncodeToString(digest[:]), DisableContentSha256: true})
+		}()
+		next.Reset()
+		if !isLast {
+			isLast, err = readNextPart(next, content, body, isSent)
 		}
-		isLast, err = readPart(&part, content)
+		<-isSent
+		if err = errors.Join(err, uploadErr); err == nil && !isLast {
+			isLast, err = extendPart(next, content, partBytes)
+		}
+		parts = append(parts, minio.CompletePart{PartNumber: len(parts) + 1, ETag: uploaded.ETag})
+		part, next = next, part
 	}
 	if err == nil {
 		_, err = core.CompleteMultipartUpload(ctx, s.bucket, key, uploadID, parts, minio.PutObjectOptions{})

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -20,12 +19,10 @@ func setProcessAffinity(set *unix.CPUSet) {
 }
 
 // Go follows the affinity as it does a cgroup's CPU limit, which a test could change only as root.
-func TestProcessorCountFollowsALoweredCPULimit(t *testing.T) {
+func TestProcessorCountFollowsTheCPULimit(t *testing.T) {
 	if runtime.NumCPU() < 2 || os.Getenv("GOMAXPROCS") != "" {
 		t.Skip("the test needs two CPUs and the default GOMAXPROCS")
 	}
-	// On a busy machine the policy can select one processor for another reason.
-	knownbug.AllowFailure(t, 1323, "the process keeps its earlier CPU limit")
 	var original, lowered unix.CPUSet
 	require.NoError(t, unix.SchedGetaffinity(0, &original))
 	for index := 0; lowered.Count() == 0; index++ {
@@ -35,13 +32,19 @@ func TestProcessorCountFollowsALoweredCPULimit(t *testing.T) {
 	}
 	runtime.SetDefaultGOMAXPROCS() // Package testing has set it, which also ends the updates.
 	Start(t.Context(), 1)
-	setProcessAffinity(&lowered)
 	defer setProcessAffinity(&original)
-	for range 300 {
-		PrepareBurst()
-		time.Sleep(10 * time.Millisecond)
-	}
-	if count := runtime.GOMAXPROCS(0); count > 1 {
-		t.Errorf("the process keeps its earlier CPU limit: GOMAXPROCS=%d on one CPU", count)
+	for _, set := range []*unix.CPUSet{&lowered, &original} {
+		setProcessAffinity(set)
+		// A single sample can have one processor for another reason.
+		for matchCount, deadline := 0, time.Now().Add(time.Minute); matchCount < 20; time.Sleep(10 * time.Millisecond) {
+			PrepareBurst()
+			count := runtime.GOMAXPROCS(0)
+			if matchCount++; (count == 1) != (set == &lowered) {
+				matchCount = 0
+			}
+			if time.Now().After(deadline) {
+				t.Fatalf("the process keeps its earlier CPU limit: GOMAXPROCS=%d on %d CPUs", count, set.Count())
+			}
+		}
 	}
 }
