@@ -15,4 +15,7 @@ In HTTP/1 it follows the previous handler, and if it is the only new segment, th
 
 **What remains.** The first request of a Unix socket, or on another system than Linux, has no such bound. A request of several segments on a long idle connection can be rejected once. A model tester found that common: with a Python put every 0.7 s, a throttled member accepted 1 of 12. `TestJSONRequestOfTwoSegmentsThatArrivesLateInAPauseSucceeds` is its expected failure.
 
+The kernel keeps only the arrival time of the last segment, so such a request looks like one whose headers came at the start of the pause, which must be rejected.
+Left to try: a throttled process could poll its idle HTTP/1 connections between pauses, and so learn that they were empty. Closing them after each response was rejected by reading, because it adds handshakes to a throttled server.
+
 **Test.** `faults.TestJSONRequestThatArrivesLateInAPauseSucceeds` fails without the fix.

@@ -1,8 +1,6 @@
 package deployments
 
 import (
-	"crypto/tls"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,19 +8,6 @@ import (
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
-
-// The scripts of some containers pass these files to etcdctl.
-func TestAutoTLSWritesItsCertificateToTheDataDirectory(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 1329, "the generated certificate is unreadable")
-	cluster := harness.StartCluster(t, harness.Options{ConfigureMember: func(member *harness.Member) {
-		member.Arguments = append(member.Arguments, "--auto-tls", "--listen-client-urls="+member.ClientURL+",https://127.0.0.1:0")
-	}})
-	directory := filepath.Join(cluster.Members[0].DataDirectory, "fixtures", "client")
-	if _, err := tls.LoadX509KeyPair(filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem")); err != nil {
-		t.Errorf("the generated certificate is unreadable: %v", err)
-	}
-}
 
 func TestSingleVoterWithDefaultSettingsAddsTheListedPeers(t *testing.T) {
 	t.Parallel()

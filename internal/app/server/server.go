@@ -64,6 +64,9 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 		}
 	}
 	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
+	if err := settings.ClientTLS.SaveGeneratedCertificate(settings.DataDirectory); err != nil {
+		logger.Warn("cannot save the certificate of --auto-tls", "error", err)
+	}
 	clientTLS, clientErr := settings.ClientTLS.Load(logger)
 	peerTLS, peerErr := settings.PeerTLS.Load(logger)
 	if err := errors.Join(clientErr, peerErr); err != nil {
