@@ -36,6 +36,10 @@ const (
 	minLossForReduction = 0.5
 	lossReductionFactor = 0.7
 	slowGrowthPeriod    = time.Second
+	// Beside a long queue, a loss above minLossForOverflow shows a link far slower than the window.
+	// The window then falls to twice its delivered share, but by no more than minOverflowFactor in a round.
+	minLossForOverflow = 1 - lossReductionFactor/2
+	minOverflowFactor  = 0.25
 	// lossSampleLifetime keeps one outlier from blocking the growth of a small
 	// window, which needs many round trips for the next sample.
 	lossSampleLifetime = 50 * time.Millisecond
@@ -93,6 +97,10 @@ type congestionController struct {
 	previousMinimum   time.Duration // of the previous round, if that reduced the window
 	uselessReductions int
 	unreducedWindow   int
+	// isBaseRaised means that the base may include a queue.
+	isBaseRaised bool
+	// isSlowLink is set by an overflow, until the window has grown beyond initialWindowBytes again.
+	isSlowLink bool
 
 	resolvedCount, lostCount int
 	noGrowthUntil            time.Duration // set by a sample above maxLossForGrowth
@@ -138,11 +146,17 @@ func (c *congestionController) adjustWindow(now, limit time.Duration, roundTrip 
 	if lossFraction > maxLossForGrowth {
 		c.noGrowthUntil = now + lossSampleLifetime
 	}
+	if lossFraction > minLossForOverflow && c.isLimited && (c.isBaseRaised || roundTrip.isLongQueue(c.roundMinimum)) {
+		c.window = int(float64(c.window) * max(2*(1-lossFraction), minOverflowFactor))
+		c.isSlowLink, c.previousMinimum = true, 0
+		return
+	}
 	if c.roundMinimum > limit {
 		c.reduceForDelay(limit, roundTrip)
 		return
 	}
 	c.previousMinimum = 0
+	previousWindow := c.window
 	switch {
 	case c.isLimited && lossFraction > minLossForReduction:
 		c.window = int(float64(c.window) * lossReductionFactor)
@@ -160,6 +174,9 @@ func (c *congestionController) adjustWindow(now, limit time.Duration, roundTrip 
 	default:
 		// The round trip grows at most in proportion to the window, so it stays below limit.
 		c.window += int(float64(c.window) * max(1-float64(c.roundMinimum)/float64(limit), 1.0/16))
+	}
+	if c.window > max(previousWindow, initialWindowBytes) {
+		c.isSlowLink = false
 	}
 }
 
@@ -192,12 +209,15 @@ func (c *congestionController) reduceForDelay(limit time.Duration, roundTrip *ro
 func hasFallen(previous, current time.Duration) bool { return current <= previous-previous/16 }
 
 // raiseBase adopts base as the round trip with empty queues, and undoes the useless reductions.
+// A link that has overflowed keeps its window, because initialRate would flood it.
 func (c *congestionController) raiseBase(base time.Duration, roundTrip *roundTripEstimator) {
-	roundTrip.base = base
-	if c.previousMinimum != 0 {
+	if c.previousMinimum != 0 && !c.isSlowLink {
 		c.window = c.unreducedWindow
 	}
-	c.window, c.previousMinimum = max(c.window, roundTrip.getInitialWindow()), 0
+	roundTrip.base, c.isBaseRaised, c.previousMinimum = base, true, 0
+	if !c.isSlowLink {
+		c.window = max(c.window, roundTrip.getInitialWindow())
+	}
 }
 
 // flight is the data that was acknowledged between the transmission of a packet and its own acknowledgement.

@@ -11,8 +11,12 @@ import (
 	"time"
 )
 
-// serviceBacklog bounds the connections that wait for Accept.
-const serviceBacklog = 64
+const (
+	// serviceBacklog bounds the connections that wait for Accept.
+	serviceBacklog = 64
+	// maxServiceFrameBytes bounds the bytes that can arrive without a Read returning, so that a read timeout tells a slow link from a dead one.
+	maxServiceFrameBytes = 16 << 10
+)
 
 type serviceListener struct {
 	address net.Addr
@@ -196,12 +200,16 @@ func (c *serviceConn) readPayload(buffer []byte) (int, error) {
 
 // writePayload writes at most maxFrameBytes. It requires writeMutex.
 func (c *serviceConn) writePayload(payload []byte) (int, error) {
-	c.writeBuffer = appendFrameHeader(c.writeBuffer[:0], &frame{length: len(payload), offset: c.writeOffset}, payload)
-	c.writeBuffer = append(c.writeBuffer, payload...)
+	c.writeBuffer = c.writeBuffer[:0]
+	offset := c.writeOffset
+	for part := range slices.Chunk(payload, maxServiceFrameBytes) {
+		c.writeBuffer = append(appendFrameHeader(c.writeBuffer, &frame{length: len(part), offset: offset}, part), part...)
+		offset += uint64(len(part))
+	}
 	if _, err := c.Conn.Write(c.writeBuffer); err != nil {
 		return 0, err
 	}
-	c.writeOffset += uint64(len(payload))
+	c.writeOffset = offset
 	return len(payload), nil
 }
 

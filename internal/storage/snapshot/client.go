@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/wait"
@@ -122,11 +123,26 @@ func (c *Client) attemptStream(ctx context.Context) error {
 	return wait.Sleep(ctx, c.retryDelay)
 }
 
+// signalWriter sends a receiver's signals to its source.
+type signalWriter struct {
+	connection net.Conn
+	timeout    time.Duration
+	lastSentAt atomic.Pointer[time.Time]
+}
+
+// sendSignal ignores a failure, because the reader fails too, after the responses that it holds.
+func (w *signalWriter) sendSignal(signal byte) {
+	w.lastSentAt.Store(new(time.Now()))
+	_ = w.connection.SetWriteDeadline(time.Now().Add(w.timeout))
+	_, _ = w.connection.Write([]byte{signal})
+}
+
 // idleTimeoutReader fails a read that delivers no byte within timeout.
 type idleTimeoutReader struct {
 	connection net.Conn
 	timeout    time.Duration
 	meter      *rateMeter
+	signals    *signalWriter
 }
 
 func (r idleTimeoutReader) Read(destination []byte) (int, error) {
@@ -135,6 +151,9 @@ func (r idleTimeoutReader) Read(destination []byte) (int, error) {
 	}
 	count, err := r.connection.Read(destination)
 	r.meter.byteCount.Add(int64(count))
+	if count > 0 && time.Since(*r.signals.lastSentAt.Load()) >= progressSignalDelay {
+		r.signals.sendSignal(progressSignal)
+	}
 	return count, err
 }
 
@@ -158,13 +177,15 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 
 	// The link stays busy while a record is applied or synced.
 	responses, meter := make(chan receivedResponse, stateWindow), &rateMeter{interval: rateIntervalTimeouts * timeout}
+	signals := &signalWriter{connection: connection, timeout: timeout}
+	signals.lastSentAt.Store(new(time.Now()))
 	var readErr error
 	reader.Go(func() {
 		defer close(responses)
 		var decoder responseDecoder
 		for readErr == nil {
 			var message []byte
-			message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter}, maxMessageBytes)
+			message, readErr = readFrame(idleTimeoutReader{connection, timeout, meter, signals}, maxMessageBytes)
 			if readErr == nil && !send(ctx, responses, decoder.decodeMessage(message)) {
 				readErr = ctx.Err()
 			}
@@ -184,9 +205,7 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 		if sources := c.ListSources(); wasBest && c.Receiver.streamPhase != PhaseFinal && len(sources) > 1 && sources[len(sources)-1] == source {
 			return errSourceDemoted
 		}
-		// If this write fails, so does the reader, after the responses that it holds.
-		_ = connection.SetWriteDeadline(time.Now().Add(timeout))
-		_, _ = connection.Write([]byte{0})
+		signals.sendSignal(appliedSignal)
 	}
 }
 

@@ -49,3 +49,17 @@ func TestImportReturnsFromASlowSourceToADemotedFastOne(t *testing.T) {
 		})
 	})
 }
+
+// Bug 1412: a response needs 48 s or 192 s, and its bytes flow all the time.
+func TestImportFinishesIfOneResponseOutlastsTheReceiverTimeout(t *testing.T) {
+	t.Parallel()
+	for _, bytesPerSecond := range []int{64 << 10, 16 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			const valueCount, valueBytes = 3, 3 << 20
+			log := newTestLog(t, 1)
+			log.commitPuts(0, valueCount, valueBytes)
+			transferTime := time.Duration(valueCount*valueBytes/bytesPerSecond) * time.Second
+			requireImportWithin(t, transferTime*11/10, log, []int{bytesPerSecond}, func() []uint64 { return []uint64{0} })
+		})
+	}
+}

@@ -2,24 +2,11 @@ package snapshot
 
 import (
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 )
-
-// The only response needs 48 s, and its bytes flow all the time.
-func TestImportFinishesIfOneResponseOutlastsTheReceiverTimeout(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 1412, "the import has not finished")
-	synctest.Test(t, func(t *testing.T) {
-		log := newTestLog(t, 1)
-		log.commitPuts(0, 1, 3<<20)
-		requireImportWithin(t, 5*time.Minute, log, []int{64 << 10}, func() []uint64 { return []uint64{0} })
-	})
-}
 
 // The leader compacts the revisions that are in the gaps of all members.
 func TestAppliedRevisionsAreNoGapAfterThousandsOfImports(t *testing.T) {

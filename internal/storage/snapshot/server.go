@@ -16,9 +16,15 @@ import (
 )
 
 // A connection carries one request and its responses, each framed by a 4-byte
-// little-endian length. The receiver sends one byte for each response that it
+// little-endian length. The receiver sends appliedSignal for each response that it
 // has applied, and closes the connection after the last.
 const (
+	appliedSignal = 0
+	// progressSignal says that bytes still arrive. Release 0.5.0 takes it for appliedSignal, and ends the
+	// stream once it has more signals than responses. So it is sent only after progressSignalDelay without a signal.
+	progressSignal      = 1
+	progressSignalDelay = receiverTimeout * 2 / 3
+
 	frameHeaderBytes = 4
 	// maxRequestBytes exceeds the range boundaries of a request with long keys.
 	maxRequestBytes = maxMessageBytes
@@ -148,6 +154,9 @@ func (s *Source) serveConnection(ctx context.Context, connection net.Conn, slots
 	for acknowledgement := make([]byte, 1); ; extendDeadline() {
 		if _, err := io.ReadFull(connection, acknowledgement); err != nil {
 			return
+		}
+		if acknowledgement[0] == progressSignal {
+			continue
 		}
 		select {
 		case <-unacknowledged:
