@@ -64,10 +64,9 @@ func TestBareMajorityWithADistantVoterRejectsNoWrite(t *testing.T) {
 	requireNoFailedPut(t, runOpenLoopPuts(t, cluster.NewClient(near), 4000, 12*time.Second, 4*time.Second))
 }
 
-// The warmup covers the change of the leader, which is bug 1090.
+// Bug 1286. The warmup covers the change of the leader, which is bug 1090.
 func TestTwoCappedMembersOfFiveFailNoWrite(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 1286, "puts failed")
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, UseNamespaces: true})
 		leader, client, results := cluster.WaitForLeader(), cluster.NewClient(), make(chan []putResult, 1)

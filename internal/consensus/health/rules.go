@@ -53,7 +53,11 @@ func (b *peerBaseline) get() time.Duration {
 }
 
 // pathLoss sums the loss of the local member's links in one direction.
-type pathLoss [windowCount]struct{ total, worst lossCount }
+type pathLoss [windowCount]struct {
+	total, worst lossCount
+	// cleanCount counts the links that lose no more than backgroundLoss.
+	cleanCount int
+}
 
 func (p *pathLoss) add(loss [windowCount]lossCount) {
 	for window, count := range loss {
@@ -61,15 +65,18 @@ func (p *pathLoss) add(loss [windowCount]lossCount) {
 		if count.lost >= p[window].worst.lost {
 			p[window].worst = count
 		}
+		if count.expected > 0 && count.getRate() <= backgroundLoss {
+			p[window].cleanCount++
+		}
 	}
 }
 
-// evaluate discards the worst link, which one faulty peer or link explains, and
-// compares the loss on the others with backgroundRate.
-func (p *pathLoss) evaluate(backgroundRate float64) measurement {
+// evaluate discards the worst link, which one faulty peer or link explains, and compares the loss on the others
+// with backgroundRate. With majorityLinkCount clean links, a faulty minority of the voters explains the loss.
+func (p *pathLoss) evaluate(backgroundRate float64, majorityLinkCount int) measurement {
 	for _, window := range p {
 		rest := lossCount{window.total.lost - window.worst.lost, window.total.expected - window.worst.expected}
-		if rest.expected == 0 {
+		if rest.expected == 0 || window.cleanCount >= majorityLinkCount {
 			continue
 		}
 		mean := float64(rest.expected) * max(backgroundLoss, lossFactor*backgroundRate)
@@ -197,6 +204,7 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 	results[CodeSendBlocked] = measurement{float64(unreachedCount), float64(majorityCount)}
 
 	backgroundRate := max(b.loss[shortWindow].getRate(), b.loss[longWindow].getRate())
-	results[CodeSendLoss] = sendLoss.evaluate(backgroundRate)
-	results[CodeReceiveLoss] = receiveLoss.evaluate(backgroundRate)
+	majorityLinkCount := peerVoterCount - (m.voterCount-1)/2
+	results[CodeSendLoss] = sendLoss.evaluate(backgroundRate, majorityLinkCount)
+	results[CodeReceiveLoss] = receiveLoss.evaluate(backgroundRate, majorityLinkCount)
 }

@@ -40,6 +40,8 @@ type fault struct {
 	stopDuration, stopPeriod       time.Duration
 	receiveDelay, clientDelay, lag time.Duration
 	slowClientShare                float64
+	// sendLossTo has the loss of what the member sends to each receiver.
+	sendLossTo map[uint64]float64
 }
 
 type packet struct {
@@ -245,7 +247,7 @@ func (c *cluster) isLost(sender, receiver *simulatedMember) bool {
 	isInBurst := c.now%(250*time.Millisecond) < 50*time.Millisecond
 	return receiver.fault.isDead || sender.fault.blockedPeer == receiver.id ||
 		(isInBurst && (sender.fault.isBursty || receiver.fault.isBursty)) ||
-		c.random.Float64() < sender.fault.sendLoss || c.random.Float64() < receiver.fault.receiveLoss
+		c.random.Float64() < max(sender.fault.sendLoss, sender.fault.sendLossTo[receiver.id]) || c.random.Float64() < receiver.fault.receiveLoss
 }
 
 func (c *cluster) expectHandoffs(expected int) {

@@ -370,3 +370,19 @@ func BenchmarkProbeRoundOfFiveMembers(b *testing.B) {
 		runRound()
 	}
 }
+
+// Bug 1286: a full queue passes some of the probes to the first peer, and none to the others.
+func TestTwoCappedSendersOfFiveDegradeNoOtherMember(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.run(5 * time.Second)
+	for _, id := range []uint64{4, 5} {
+		c.setFault(id, fault{sendLossTo: map[uint64]float64{1: 0.5, 2: 1, 3: 1, 4: 1, 5: 1}})
+	}
+	c.run(20 * time.Second)
+	for _, m := range c.members[:3] {
+		if !m.alarm.IsHealthy() {
+			t.Errorf("false alarm on member %d at %v: %v", m.id, m.alarmAt, m.alarm)
+		}
+	}
+	c.expectHandoffs(0)
+}
