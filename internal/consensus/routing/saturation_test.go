@@ -243,3 +243,34 @@ func TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing
 		c.expectHandoffs(1)
 	}
 }
+
+// Bug 602: the loss is outbound only.
+func TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
+	c := newCluster(t, 1, 5, 0)
+	c.byteRate = 0
+	c.run(time.Minute)
+	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
+	c.commitLargeWrites(500*millisecond, 20*time.Second)
+	c.expectHandoffs(0)
+	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.3})
+	c.commitLargeWrites(600*millisecond, 3*largeWriteBudget)
+	if c.leaderID == 1 {
+		t.Error("the lossy leader has kept its term")
+	}
+}
+
+// The first windows of each large write can overflow the queue.
+func TestBriefOutboundLossUnderSaturatingLargeWritesCausesNoHandoff(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newCluster(t, seed, 5, 0)
+		c.byteRate = 0
+		c.run(10 * time.Second)
+		for range 5 {
+			c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
+			c.commitLargeWrites(500*millisecond, 5*time.Second)
+			c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.5})
+			c.commitLargeWrites(500*millisecond, 1500*millisecond)
+		}
+		c.expectHandoffs(0)
+	}
+}

@@ -27,9 +27,10 @@ const (
 	// Large writes explain a queue for up to largeWriteBudget, etcd's request timeout, and
 	// in the long run for half of the time.
 	largeWriteBudget = 7 * time.Second
-	// No load explains minHeavyLoss of the probes for maxHeavyLossTime, if both directions have loss.
+	// No load explains minHeavyLoss of the probes for maxHeavyLossTime, or oneWayLossFactor times as long if only one direction has loss.
 	minHeavyLoss     = 0.2
 	maxHeavyLossTime = 700 * time.Millisecond
+	oneWayLossFactor = 5
 	// A member is slow above minSlowTime plus peerFactor times the slow time that a majority has.
 	minSlowTime = 200 * time.Millisecond
 	peerFactor  = 3
@@ -145,11 +146,13 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 }
 
 // updateHeavyLoss reports whether the links lose more probes than any load explains. Large writes
-// that fill the leader's links can drop half of the probes that it sends, but not those that it receives.
+// that fill the leader's links can drop half of the probes that it sends until its windows have shrunk, but not those that it receives.
 func (t *slowTime) updateHeavyLoss(s *Signals, elapsed time.Duration) bool {
 	status := s.CurrentHealthStatus
-	if status.GetLoss() < minHeavyLoss || !status.Has(health.CodeSendLoss) || !status.Has(health.CodeReceiveLoss) {
+	if status.GetLoss() < minHeavyLoss {
 		elapsed = -elapsed
+	} else if !status.Has(health.CodeSendLoss) || !status.Has(health.CodeReceiveLoss) {
+		elapsed /= oneWayLossFactor
 	}
 	t.heavyLossTime = min(max(t.heavyLossTime+elapsed, 0), 2*maxHeavyLossTime)
 	return t.heavyLossTime >= maxHeavyLossTime
