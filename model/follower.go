@@ -35,7 +35,7 @@ func (m *model) assignCampaign(d *disk, c uint8) {
 }
 
 // getVoteEntry returns the log that a candidate needs for the vote of d. The code
-// leaves out a former leader's entries only while a voter is unverified.
+// leaves out a former leader's entries only while a voter is unverified, or after it has lost its quorum.
 func (m *model) getVoteEntry(s *state, d *disk) uint8 {
 	c := d.lastEntry / entryStride
 	switch {

@@ -12,17 +12,34 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// Of five voters, one is down and two have rebooted, so every quorum includes the member whose interface is saturated.
+// The injected cap drops all datagrams while it charges for one TCP read or write, which takes up to 260 ms.
 func TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) {
 	t.Parallel()
 	knownbug.AllowFailure(t, 671, "no put succeeded")
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5})
+	checkSaturatedLeader(t, cluster, func(leader *harness.Member) {
+		cluster.SetFault(leader, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 500_000}})
+	})
+}
+
+func TestLeaderWithShapedInterfaceBesideUnverifiedDisksIsReplaced(t *testing.T) {
+	t.Parallel()
+	harness.RunInPrivateNetwork(t, func() {
+		cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, UseNamespaces: true})
+		checkSaturatedLeader(t, cluster, func(leader *harness.Member) {
+			runInMemberNetwork(t, leader, "tc qdisc add dev peer root tbf rate 4mbit burst 16kb latency 50ms")
+		})
+	})
+}
+
+// Of five voters, one is down and two have rebooted, so every quorum includes the member whose interface is saturated.
+func checkSaturatedLeader(t *testing.T, cluster *harness.Cluster, capLinks func(leader *harness.Member)) {
 	cluster.SetDiskCopies("1")
 	leader := cluster.WaitForLeader()
 	others := cluster.ListOthers(leader)
 	client, rebooted := cluster.NewClient(others[3]), others[1:3]
 	others[0].Kill()
-	cluster.SetFault(leader, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 500_000}})
+	capLinks(leader)
 	for _, member := range rebooted {
 		member.Kill()
 		cluster.DeleteMarkers(member)

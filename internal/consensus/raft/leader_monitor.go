@@ -179,7 +179,8 @@ func (m *leaderMonitor) isTermOnMajority() bool {
 func (m *leaderMonitor) isBacklogDelayingPromotions() bool {
 	commitIndex := m.log.commitIndex
 	votes := m.quorum.countVoters(m.getOwnQuorumStatus(), func(p *peer) (DiskStatus, bool) {
-		return p.getQuorumStatus(), m.isPeerActive(p) && p.durableIndex >= commitIndex
+		// A saturated interface drops a voter's responses for several timeouts at a time, which must not restart the wait.
+		return p.getQuorumStatus(), m.clock-p.contactTime <= m.getPeerTimeout(p, blockedCommitTimeouts/2) && max(p.durableIndex, p.fenceIndex) >= commitIndex
 	})
 	needsUnverified := votes[DiskVerified] <= m.members.voterCount/2 && m.quorum.hasQuorum(votes)
 	if !needsUnverified || commitIndex < m.leadership.firstIndex || commitIndex >= m.backlogIndex {

@@ -36,7 +36,7 @@ const (
 	minLossForReduction = 0.5
 	lossReductionFactor = 0.7
 	slowGrowthPeriod    = time.Second
-	// Beside a long queue, a loss above minLossForOverflow shows a link far slower than the window.
+	// With a round trip above queueConfirmation, a loss above minLossForOverflow shows a link far slower than the window.
 	// The window then falls to twice its delivered share, but by no more than minOverflowFactor in a round.
 	minLossForOverflow = 1 - lossReductionFactor/2
 	minOverflowFactor  = 0.25
@@ -97,9 +97,7 @@ type congestionController struct {
 	previousMinimum   time.Duration // of the previous round, if that reduced the window
 	uselessReductions int
 	unreducedWindow   int
-	// isBaseRaised means that the base may include a queue.
-	isBaseRaised bool
-	// isSlowLink is set by an overflow, until the window has grown beyond initialWindowBytes again.
+	// isSlowLink is set by an overflow, until the window has grown beyond initialWindowBytes again or the link is quiet.
 	isSlowLink bool
 
 	resolvedCount, lostCount int
@@ -146,7 +144,7 @@ func (c *congestionController) adjustWindow(now, limit time.Duration, roundTrip 
 	if lossFraction > maxLossForGrowth {
 		c.noGrowthUntil = now + lossSampleLifetime
 	}
-	if lossFraction > minLossForOverflow && c.isLimited && (c.isBaseRaised || roundTrip.isLongQueue(c.roundMinimum)) {
+	if lossFraction > minLossForOverflow && c.isLimited && c.roundMinimum > queueConfirmation {
 		c.window = int(float64(c.window) * max(2*(1-lossFraction), minOverflowFactor))
 		c.isSlowLink, c.previousMinimum = true, 0
 		return
@@ -214,7 +212,7 @@ func (c *congestionController) raiseBase(base time.Duration, roundTrip *roundTri
 	if c.previousMinimum != 0 && !c.isSlowLink {
 		c.window = c.unreducedWindow
 	}
-	roundTrip.base, c.isBaseRaised, c.previousMinimum = base, true, 0
+	roundTrip.base, c.previousMinimum = base, 0
 	if !c.isSlowLink {
 		c.window = max(c.window, roundTrip.getInitialWindow())
 	}
@@ -242,6 +240,15 @@ func (c *congestionController) detectLongerPath(now, sample time.Duration, prece
 		c.raiseBase(min(previous, sample), roundTrip)
 		c.startRound(now)
 	}
+}
+
+// restart follows a switch to UDP.
+func (c *congestionController) restart(now time.Duration, roundTrip *roundTripEstimator) {
+	window := c.window
+	if !c.isSlowLink {
+		window = roundTrip.getInitialWindow()
+	}
+	*c = congestionController{window: window, isSlowLink: c.isSlowLink, roundStart: now, lastDrainTime: now}
 }
 
 func (c *congestionController) startRound(start time.Duration) {

@@ -86,7 +86,7 @@ func (c *channel) switchToUDP(now time.Duration) {
 	c.fallback.copyOffset, c.fallback.copyEnd = c.sendOffset, 0
 	path.isDegraded, c.sendOffset = true, c.queue.start
 	c.lastProbe, c.probeCount = now, 0
-	c.detector.congestion = congestionController{window: c.detector.roundTrip.getInitialWindow(), roundStart: now, lastDrainTime: now}
+	c.detector.congestion.restart(now, &c.detector.roundTrip)
 	c.size.requestSearch()
 	c.startComparison(now)
 	c.startQuietPeriod(now)
@@ -138,6 +138,7 @@ func (c *channel) handleTCPPong(now time.Duration) {
 	limit := c.getDeliveryLimit()
 	hasBacklog := c.queue.getOldestAge(now) >= limit || c.queue.getSize() > initialWindowBytes
 	if c.path.isDegraded && c.path.isQuiet && c.tcpRoundTrip < limit && !hasBacklog {
+		c.detector.congestion.isSlowLink = false
 		c.switchToTCP(now)
 	}
 }
