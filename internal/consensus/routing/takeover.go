@@ -14,6 +14,8 @@ import (
 //   - The leader names no standby during a hold-down, or while it can explain a delay by its load.
 //   - A quorum of followers must measure the delay, and the rate of commits must have fallen. Load would raise it.
 //   - One silence never suffices, because the failure detector has learned how long that may last.
+//   - One exception to the hold-down: a follower sends little, so a capped link shows only once it leads. Where two voters
+//     may fail, the successor of a slow leader is replaced once more, on far stronger evidence.
 //   - A standby tries once in a term, and so does a second one a little later.
 
 const (
@@ -30,6 +32,11 @@ const (
 	defaultMinTakeoverByteRate = 128 << 10
 	// standbyPeriod is the time for which a leader keeps its choice, so that all followers know the same.
 	standbyPeriod = time.Second
+	// For probationPeriod after a first change for slow links, the next leader is replaced under these stricter limits.
+	probationPeriod         = 2 * time.Second
+	probationTakeoverTime   = 400 * time.Millisecond
+	maxProbationCommitShare = 0.5
+	minProbationVoterCount  = 5
 )
 
 // takeover has a leader's choice of a standby, and a follower's measurements of the leader of term.
@@ -42,8 +49,16 @@ type takeover struct {
 	delayTime, inactivityTime time.Duration
 	// currentRate and undelayedRate are in committed bytes per second.
 	currentRate, undelayedRate float64
+	earlierTermRate            float64 // the last undelayedRate of the previous term
 	committedBytes             uint64
 	hasTried                   bool
+}
+
+// isLeaderOnProbation reports whether the leader has replaced one with slow links within period, and may have the same fault.
+func (s *Signals) isLeaderOnProbation(period time.Duration) bool {
+	last := &s.LastHandoff
+	return last.Term != 0 && last.Term+1 == s.Self.Report.Term && last.RepeatCount == 0 && s.Now-last.Time < period &&
+		last.FaultKinds&(slowLinksKind|operatorKind) == slowLinksKind && s.Configuration != nil && s.Configuration.CountVoters() >= minProbationVoterCount
 }
 
 // selectStandby returns health.Report.StandbyID.
@@ -51,7 +66,8 @@ func (p *Policy) selectStandby(s *Signals) uint64 {
 	t, last := &p.takeover, &s.LastHandoff
 	isHeldDown := last.Term != 0 && s.Now-last.Time < p.config.HoldDown<<min(last.RepeatCount, maxDoublings)
 	hasFaultyDisk := s.countPeers(func(peer *health.MemberStatus) bool { return peer.HealthStatus.HasDiskFault() }) > 0
-	if len(s.Successors) == 0 || isHeldDown || hasFaultyDisk || s.Now-p.followerTime < minUndelayedLeadership || p.slow.expectsDelay(s) {
+	isProtected := (isHeldDown || s.Now-p.followerTime < minUndelayedLeadership) && !s.isLeaderOnProbation(probationPeriod)
+	if len(s.Successors) == 0 || isProtected || hasFaultyDisk || p.slow.expectsDelay(s) {
 		t.standbyID = 0
 	} else if s.Now >= t.standbyUntil && s.Now >= p.slow.symptomUntil || !slices.Contains(s.Successors, t.standbyID) {
 		t.standbyID, t.standbyUntil = 0, s.Now+standbyPeriod
@@ -72,7 +88,7 @@ func (p *Policy) decideTakeover(s *Signals, elapsed time.Duration) health.Handof
 	}
 	leader := &s.Peers[index]
 	if t.term != own.Term {
-		*t = takeover{term: own.Term, committedBytes: s.CommittedBytes}
+		*t = takeover{term: own.Term, committedBytes: s.CommittedBytes, earlierTermRate: t.undelayedRate}
 	}
 	t.measureLeader(s, elapsed)
 	// This is the leader's own threshold, in which this member is one of the peers.
@@ -86,13 +102,22 @@ func (p *Policy) decideTakeover(s *Signals, elapsed time.Duration) health.Handof
 	if !isStandby && s.isSecondStandby(leader) {
 		threshold, isStandby = threshold+secondStandbyTime, true
 	}
-	hasRateFallen := t.undelayedRate >= p.config.MinTakeoverByteRate && t.currentRate < maxCommitShare*t.undelayedRate
+	record, normalRate, maxShare := health.HandoffRecord{Term: own.Term, FaultKinds: cpuKind | slowLinksKind, Time: s.Now}, t.undelayedRate, maxCommitShare
+	// The probe that names a standby can arrive after probationPeriod.
+	if s.isLeaderOnProbation(max(p.config.HoldDown, probationPeriod)) {
+		threshold += probationTakeoverTime - takeoverTime
+		if getExcess(s.Delays.LeaderRoundTrip, s.Delays.LeaderDistance, probationTakeoverTime) > 0 { // The queue has lasted that long already.
+			threshold = 0
+		}
+		record.RepeatCount, normalRate, maxShare = 1, t.earlierTermRate, maxProbationCommitShare
+	}
+	hasRateFallen := normalRate >= p.config.MinTakeoverByteRate && t.currentRate < maxShare*normalRate
 	isSlowItself := 2*p.slow.total >= p.slow.threshold
 	if t.delayTime < threshold || !hasRateFallen || !isStandby || leader.Report.Term != own.Term || isSlowItself || t.hasTried {
 		return health.HandoffRecord{}
 	}
 	t.hasTried = true
-	return health.HandoffRecord{Term: own.Term, FaultKinds: cpuKind | slowLinksKind, Time: s.Now}
+	return record
 }
 
 // isSecondStandby selects the follower with the lowest ID among the others, because the standby may have the leader's fault too.

@@ -120,3 +120,50 @@ func TestNoStandbyTakesOverFromAHealthyLeader(t *testing.T) {
 		})
 	}
 }
+
+func checkCappedLeaderAndFollower(t *testing.T, seedCount uint64, bytesPerSecond int) {
+	const timeout = 1500 * time.Millisecond
+	for seed := range seedCount {
+		for followerIndex := range 4 {
+			runSeeded(t, seed, 5, configureTakeovers, func(s *simulation) {
+				leader := s.findLeader().host
+				follower := s.hosts[(int(leader.id)+followerIndex)%5]
+				leader.networkInterface.sendBytesPerSecond, follower.networkInterface.sendBytesPerSecond = bytesPerSecond, bytesPerSecond
+				s.runFor(timeout)
+				if current := s.findLeader(); current != nil && (current.host == leader || current.host == follower) {
+					s.fail("scenario", "a capped member leads after %v, with seed=%d and followerIndex=%d", timeout, seed, followerIndex)
+				}
+				leader.networkInterface, follower.networkInterface = networkInterface{}, networkInterface{}
+			})
+		}
+	}
+}
+
+// Bug 1090: the standby shows its cap only once it leads.
+func TestCappedSuccessorOfACappedLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
+	checkCappedLeaderAndFollower(t, 3, 60_000)
+}
+
+func TestCapOfTheLeaderCausesOneTakeoverAndCapOfAllMembersTwo(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		for maxElectionCount := 1; maxElectionCount <= 2; maxElectionCount++ {
+			runSeeded(t, seed, 5, configureTakeovers, func(s *simulation) {
+				capped := []*host{s.findLeader().host}
+				if maxElectionCount == 2 {
+					capped = s.hosts
+				}
+				s.limitElections(maxElectionCount, func() {
+					for _, h := range capped {
+						h.networkInterface.sendBytesPerSecond = 100_000
+					}
+					s.runFor(5 * time.Second)
+				})
+				for _, h := range capped {
+					h.networkInterface = networkInterface{}
+				}
+			})
+		}
+	}
+}
