@@ -34,13 +34,11 @@ func TestBackfillEndsUnderLastingPeerDelay(t *testing.T) {
 					for s.counters["import finished"] == 0 {
 						s.runFor(time.Millisecond)
 					}
+					// This ends the throttling of the watch clients, so that their replay competes with the backfill.
+					s.healFaults()
 					delayLinks(importer, delay)
 					s.waitUntil("the backfill has finished", func() bool { return s.counters["backfill finished"] > 0 })
 					importer.degradeLinks(0, 0, 0, 0)
-					// At two changes per step of backgroundLatency, the final replay of the watches alone can take progressTimeout.
-					for _, p := range s.listMembers() {
-						p.replayer.latency = 2 * time.Millisecond
-					}
 				})
 			})
 		}
