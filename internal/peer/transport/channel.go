@@ -20,8 +20,8 @@ const (
 	maxUnreportedBytes = 1 << 20
 	// minProbeInterval is the resolution of Go's timers in an idle process.
 	minProbeInterval = time.Millisecond
-	// Pings back off only after this many, because loss is the usual cause.
-	probesBeforeBackoff = 8
+	// Pings back off only after this many, because loss is the usual cause, and a burst of it can last for a number of packets.
+	probesBeforeBackoff = 64
 	// After this many unanswered pings, the acknowledgement is requested over TCP too.
 	probesBeforeTCPPing = 3
 

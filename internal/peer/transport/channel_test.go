@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // linkModel describes one simulated link, with the same conditions each way.
@@ -337,10 +336,10 @@ func TestChannelLatency(t *testing.T) {
 	}
 }
 
+// Bug 840.
 func TestBurstLossStallsNoChannel(t *testing.T) {
 	const maxP99 = 50 * time.Millisecond
 	t.Parallel()
-	knownbug.ExpectFailure(t, 840, "the channel stalled")
 	p99s, _ := measureLatency(t, burstLoss, 20000, time.Millisecond, 21)
 	if slices.Max(p99s) > maxP99 {
 		t.Errorf("the channel stalled: the seeds have the p99 latencies %v, expected at most %v", p99s, maxP99)
