@@ -259,18 +259,16 @@ func TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
 	}
 }
 
-// The first windows of each large write can overflow the queue.
-func TestBriefOutboundLossUnderSaturatingLargeWritesCausesNoHandoff(t *testing.T) {
-	for seed := range uint64(5) {
-		c := newCluster(t, seed, 5, 0)
+// TCP can keep the queue full, which drops probes and lowers no rate.
+func TestOutboundLossThatDoesNotSlowLargeWritesCausesNoHandoff(t *testing.T) {
+	for seed, losslessDuration := range []time.Duration{time.Second, 5 * time.Second, 20 * time.Second} {
+		c := newCluster(t, uint64(seed), 5, 0)
 		c.byteRate = 0
 		c.run(10 * time.Second)
-		for range 5 {
-			c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
-			c.commitLargeWrites(500*millisecond, 5*time.Second)
-			c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.5})
-			c.commitLargeWrites(500*millisecond, 1500*millisecond)
-		}
+		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
+		c.commitLargeWrites(500*millisecond, losslessDuration)
+		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.4})
+		c.commitLargeWrites(500*millisecond, 30*time.Second)
 		c.expectHandoffs(0)
 	}
 }

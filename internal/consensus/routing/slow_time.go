@@ -27,7 +27,8 @@ const (
 	// Large writes explain a queue for up to largeWriteBudget, etcd's request timeout, and
 	// in the long run for half of the time.
 	largeWriteBudget = 7 * time.Second
-	// No load explains minHeavyLoss of the probes for maxHeavyLossTime, or oneWayLossFactor times as long if only one direction has loss.
+	// No load explains minHeavyLoss of the probes for maxHeavyLossTime, if both directions have loss.
+	// Loss in one direction must last oneWayLossFactor times as long, and have slowed large writes.
 	minHeavyLoss     = 0.2
 	maxHeavyLossTime = 700 * time.Millisecond
 	oneWayLossFactor = 5
@@ -146,12 +147,13 @@ func (t *slowTime) updateLargeWrites(s *Signals, elapsed time.Duration) bool {
 }
 
 // updateHeavyLoss reports whether the links lose more probes than any load explains. Large writes
-// that fill the leader's links can drop half of the probes that it sends until its windows have shrunk, but not those that it receives.
+// that fill the leader's links can drop half of the probes that it sends, but not those that it receives.
 func (t *slowTime) updateHeavyLoss(s *Signals, elapsed time.Duration) bool {
 	status := s.CurrentHealthStatus
-	if status.GetLoss() < minHeavyLoss {
+	isOneWay := !status.Has(health.CodeSendLoss) || !status.Has(health.CodeReceiveLoss)
+	if status.GetLoss() < minHeavyLoss || isOneWay && !t.largeWriteLoad.isSlowedByLoss() {
 		elapsed = -elapsed
-	} else if !status.Has(health.CodeSendLoss) || !status.Has(health.CodeReceiveLoss) {
+	} else if isOneWay {
 		elapsed /= oneWayLossFactor
 	}
 	t.heavyLossTime = min(max(t.heavyLossTime+elapsed, 0), 2*maxHeavyLossTime)
