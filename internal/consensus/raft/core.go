@@ -111,6 +111,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.sendHeartbeatResponse()
 	}
 	if c.role != RoleLeader {
+		c.election.checkIdleDisk()
 		c.election.tickElection()
 		return
 	}

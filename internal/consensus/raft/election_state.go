@@ -34,6 +34,8 @@ type elector struct {
 	supportTime time.Duration
 	// shorterPollTime, if after leaderContactTime, is when the first poll for a shorter log than this member's arrived since then.
 	shorterPollTime time.Duration
+	// nextDiskCheckTime is the earliest time for the next sync of checkIdleDisk.
+	nextDiskCheckTime time.Duration
 	// grantedPolls has the latest granted pre-vote request of each peer.
 	grantedPolls []grantedPoll
 	// firstOwnEntry is the first entry of the latest term that this process has led, or zero.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // stallLeader lets only datagrams pass between leader and linked, and nothing between leader and the other members.
@@ -89,15 +87,32 @@ func TestLeaderWithStalledLinksIsReplacedBesideHeardVoterWithHungDisk(t *testing
 	c.expectServiceWithin(3 * time.Second)
 }
 
+// Bug 1603: no sync was pending, so the hung disk looked healthy.
 func TestLeaderWithStalledLinkBesideIdleHungDiskStays(t *testing.T) {
-	knownbug.ExpectFailure(t, 1603, "the leader has resigned")
+	for seed := range uint64(20) {
+		c, leader := newRunningCluster(t, 3, seed, Config{})
+		term, followers := leader.core.term, c.getOtherNodes(leader)
+		c.runFor(time.Second)
+		c.stallLeader(leader, followers[:1])
+		followers[1].isDiskHung = true
+		c.runWithLoad(5*time.Second, 0)
+		c.expectLeader(leader, term)
+		followers[1].isDiskHung = false
+		c.expectServiceWithin(3 * time.Second)
+	}
+}
+
+// Such a voter may still hear the leader through a relay.
+func TestVoterWithStalledLinkChecksItsIdleDisk(t *testing.T) {
 	c, leader := newRunningCluster(t, 3, 1, Config{})
-	term, followers := leader.core.term, c.getOtherNodes(leader)
+	follower := c.getOtherNodes(leader)[0]
 	c.runFor(time.Second)
-	c.stallLeader(leader, followers[:1])
-	followers[1].isDiskHung = true
-	c.runWithLoad(5*time.Second, 0)
-	if leader.core.role != RoleLeader || leader.core.term != term {
-		t.Error("the leader has resigned, expected that it stays because no other voter can be elected")
+	follower.isDiskHung = true
+	for _, isLinkStalled := range []bool{false, true} {
+		follower.core.SetLeaderLinkStalled(isLinkStalled)
+		c.runFor(1500 * time.Millisecond)
+		if isStalled := follower.core.isDiskStalled(); isStalled != isLinkStalled {
+			t.Errorf("isDiskStalled=%t with isLinkStalled=%t", isStalled, isLinkStalled)
+		}
 	}
 }
