@@ -9,3 +9,4 @@
   The ordinary load also fills 75% of the buffer, at which voters forward their calls. That is not what lasts: they keep returning to `serve`.
 - **Tried.** All four seeds pass with a log of 64 KiB, and with a buffer of 1 MiB. The later three pass if sources read from their disks. Each of these changes the schedule too.
 - **Test.** `sim.TestMembersServeAgainWithSmallUnsyncedBuffer` is the expected failure.
+- **Later.** The test's seeds passed after the fixes of bugs 671, 1090 and 1286. Nothing addressed the cause, so the schedule has probably changed.

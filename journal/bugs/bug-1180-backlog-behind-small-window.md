@@ -5,3 +5,4 @@
 - **Probable cause.** Commits do advance, from index 292 to 984, but 329 entries behind the leader's log. With a window of 2 KiB, a follower gets entries hardly faster than clients add them, and entries whose
   clients have left must still be replicated. A model read this from one trace, and varied nothing.
 - **Test.** `sim.TestWritesSucceedAgainWithSmallReplicationWindow` is the expected failure.
+- **Later.** The test's seeds passed after the fixes of bugs 671, 1090 and 1286. Nothing addressed the cause, so the schedule has probably changed.

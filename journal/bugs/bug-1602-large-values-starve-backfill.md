@@ -7,5 +7,6 @@
 - **Rejected.** A fixed share regardless of lag would take bandwidth from a log that cannot keep up.
 - **Cost.** A log that has just caught up meets the backfill again sooner. That was not measured.
 - **Changed test.** With the new schedule, one case of `sim.TestBackfillEndsUnderLastingPeerDelay` missed the final check of the watches by two revisions. Their replay advanced steadily, at about 250 revisions a second,
-  because the test slows all background tasks and its seed draws steps of two changes. The replay now has the usual latency once the backfill has ended. The fault and all limits are unchanged.
+  because the test slows all background tasks and its seed draws steps of two changes. A first replacement sped up the final replay fivefold, which was weaker. The backlog came from the simulator's throttled watch clients,
+  so the test now releases them when the delay begins, and their replay competes with the backfill. The fault, the seed, all latencies and all limits are those of the original.
 - **Test.** `replica.TestBackfillRunsBetweenShortLags`. In the tester's script the backfill ended after 20.9 s (one run), against about 15 s with small values.

@@ -46,4 +46,9 @@ The first fix let no load excuse a loss of 20% of the probes for 0.7 s. It was t
 `faults.TestLargePutsThatSaturateSlowLinksKeepTheLeader` then failed in CI, and in 3 of 8 runs on a busy machine.
 The rule now also needs loss of the probes that the leader receives. In ten simulated seeds the handoff follows within 1.8 s (`routing.TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`).
 
-**Open.** Outbound loss alone, and lighter loss, still cause no handoff under such a load. The expected failure is `routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff`.
+**Outbound loss alone.** With the fix of [bug 1411](bug-1411-channel-floods-slow-link.md), a full queue seemed to drop probes only briefly, so a model first took 3.5 s of heavy loss in one direction for a fault.
+That was wrong again: where TCP keeps the queue full, a third of the datagrams is lost for as long as the load lasts, and one run in about 20 handed off.
+Such a queue still delivers at the link's capacity, so the loss must now also have lowered the committed rate by a tenth (`isSlowedByLoss`). The rule then caused no handoff in 36 runs of the process test.
+The tests are `routing.TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff` and `routing.TestOutboundLossThatDoesNotSlowLargeWritesCausesNoHandoff`. The handoff itself was shown only in simulation.
+
+**Cost.** The averages need about 10 s. Loss below 20%, or loss that lowers no rate, keeps the leader during such a load. With the injected cap, 30% loss left the rate at 21 puts in 12 s.

@@ -35,3 +35,16 @@ No put succeeded in any of them; the passes are those in which status named the 
 A quorum needs its vote, so the remaining fix is in the transport, which must leave room for datagrams on a saturated interface.
 
 A larger comparison showed no regression. The test failed in 17 of 30 runs at the commit before the fences, and in 16 of 30 at 6bca89d5, with six processes of both running at once.
+
+**Narrowed.** A model found three more causes, with a token bucket of 4 Mbit/s on the leader's interface:
+
+| Cause | Fix | Test |
+|---|---|---|
+| The channels flooded the interface | [Bug 1411](bug-1411-channel-floods-slow-link.md) | |
+| A leader that had lost its quorum before the reboots knew no unverified voter, and refused every shorter log | It also leaves out its uncommitted entries then. `model/` already applies that rule always. | `raft.TestLeaderThatLostItsQuorumVotesWithoutItsBacklog` |
+| A voter that had only confirmed a fence, or was unheard for 200 ms, restarted the leader's wait for its backlog | Both count now | `raft.TestSlowLeaderThatHearsAnUnverifiedVoterIntermittentlyIsReplaced` |
+
+The first put then succeeded within 3.1 s in 18 of 18 runs. With only the first version of the first fix, it needed over 12 s in 4 of 9.
+
+**Still open.** The former leader can win the election itself, and must then deliver its backlog. The test with the injected cap also still fails in 8 of 12 runs. That cap charges for a whole TCP read or write at once,
+and drops every datagram for up to 210 ms, so that no quorum forms until the socket buffers have drained. The fault was left as it is.

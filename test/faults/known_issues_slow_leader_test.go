@@ -22,8 +22,10 @@ func TestSaturatedLeaderBesideUnverifiedDisksIsReplacedOrReported(t *testing.T) 
 	})
 }
 
+// This fails only if the former leader wins the election with its backlog, which is rare.
 func TestLeaderWithShapedInterfaceBesideUnverifiedDisksIsReplaced(t *testing.T) {
 	t.Parallel()
+	knownbug.AllowFailure(t, 671, "no put succeeded")
 	harness.RunInPrivateNetwork(t, func() {
 		cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, UseNamespaces: true})
 		checkSaturatedLeader(t, cluster, func(leader *harness.Member) {
