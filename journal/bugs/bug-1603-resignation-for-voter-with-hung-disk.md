@@ -8,5 +8,9 @@
 - **Rejected.** Omitting every stalled voter from the count would subtract a heard one twice, and keep a leader that three of five voters could replace.
   Omitting only those without a leader failed with real processes: the cut voter still heard the leader through a relay.
 - **Cost.** No message is added. The leader steps down for an unheard voter only once that voter's sync has ended.
-- **Remains.** A disk that hangs while no sync is pending looks healthy, also to its own member, so the tester's script still fails. Detecting that needs periodic syncs on idle voters, which delay their votes. That was not tried.
-- **Tests.** `raft.TestLeaderWithStalledLinkStaysUntilUnheardVoterSyncs` and `raft.TestLeaderWithStalledLinksIsReplacedBesideHeardVoterWithHungDisk`. `raft.TestLeaderWithStalledLinkBesideIdleHungDiskStays` is an expected failure.
+- **Idle disks** (`raft/disk_check.go`). A disk that hung while no sync was pending looked healthy. A voter now rewrites its hard state if a peer still has a leader that it has not heard for an election timeout,
+  or if its link to the leader has stalled for five. That happens at most once in 50 timeouts, and not in an ordinary election, whose votes periodic syncs would delay. Only raft's tests show the effect.
+- **Remains.** With real processes and a put at the cut voter, the routing policy hands off for a send backlog after 0.3 s, before the hang shows. The successor commits nothing, and reads failed in six of six runs, with and without that check.
+  Without that put they succeeded in both cases. The source of the backlog was not examined.
+- **Tests.** `raft.TestLeaderWithStalledLinkStaysUntilUnheardVoterSyncs`, `raft.TestLeaderWithStalledLinksIsReplacedBesideHeardVoterWithHungDisk`, `raft.TestLeaderWithStalledLinkBesideIdleHungDiskStays`
+  and `raft.TestVoterWithStalledLinkChecksItsIdleDisk`. `TestReadsSucceedBesideStalledLinkAndCutVoterWithIdleHungDisk` is the expected failure.
