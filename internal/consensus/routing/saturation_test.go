@@ -197,13 +197,19 @@ func (c *cluster) commitLargeWrites(period, duration time.Duration) {
 	}
 }
 
-func TestLinkThatSlowsDownUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
+// newSaturatedCluster returns a cluster whose leader has stayed for 20 s of saturating large writes.
+func newSaturatedCluster(t *testing.T) *cluster {
 	c := newCluster(t, 1, 5, 0)
 	c.byteRate = 0
 	c.run(time.Minute)
 	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
 	c.commitLargeWrites(500*millisecond, 20*time.Second)
 	c.expectHandoffs(0)
+	return c
+}
+
+func TestLinkThatSlowsDownUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
+	c := newSaturatedCluster(t)
 	c.commitLargeWrites(3*time.Second, 3*largeWriteBudget)
 	c.expectHandoffs(1)
 }
@@ -246,12 +252,7 @@ func TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing
 
 // Bug 602: the loss is outbound only.
 func TestLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
-	c := newCluster(t, 1, 5, 0)
-	c.byteRate = 0
-	c.run(time.Minute)
-	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond})
-	c.commitLargeWrites(500*millisecond, 20*time.Second)
-	c.expectHandoffs(0)
+	c := newSaturatedCluster(t)
 	c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.3})
 	c.commitLargeWrites(600*millisecond, 3*largeWriteBudget)
 	if c.leaderID == 1 {
