@@ -75,7 +75,6 @@ const (
 	keptRecoveriesExcludeLaterTerms
 	ancestryIgnoresLaterRecoveries
 	recoverySkipsNoRevision
-	termStartsApplyAcrossRecoveries
 
 	copiesBeyondLimit
 )
@@ -273,7 +272,6 @@ var weakenedCases = []checkCase{
 	{"an importer's vote counts by the end of the log alone", findingUnusableVote, parameters{weakened: importerVotesByLogEnd, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"an earlier leader's recovery entries prove an ancestry", findingMixedImport, parameters{weakened: ancestryIgnoresLaterRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"a recovery skips no revision", findingMixedImport, parameters{weakened: recoverySkipsNoRevision, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
-	{"an abandoned term start applies to the log of a later recovery", findingDiscardedWrite, parameters{weakened: termStartsApplyAcrossRecoveries, voters: 2, elections: 2, entries: 2, faults: 2, kinds: faultCopy, operator: restoreCopies, checksImports: true}},
 	{"a leader forgets the recovery entries that it trims", findingUndetectedImport, parameters{weakened: trimForgetsRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"a leader shows only its latest recovery entry", findingUnusableVote, parameters{weakened: onlyLatestRecovery, voters: 3, elections: 2, entries: 3, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},
 	{"an importer without a leader forgets the recovery entries", findingUndetectedImport, parameters{weakened: importerForgetsRecoveries, voters: 3, elections: 1, entries: 2, faults: 1, kinds: faultDetectedCopy, operator: acceptOld, checksImports: true, firstSteps: commitAfterCopy}},

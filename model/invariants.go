@@ -12,7 +12,6 @@ const (
 	findingBlocked          finding = "members that must recover can elect no leader"
 	findingUndetectedLoss   finding = "a member with writes that the operator gave up would import over them"
 	findingUndetectedImport finding = "an import of writes that the operator gave up would pass the comparison"
-	findingDiscardedWrite   finding = "a recorded term start would discard an acknowledged entry"
 	findingMixedImport      finding = "an import would keep versions that its later source lacks"
 	findingRejectedImport   finding = "an import of committed writes would fail the comparison"
 	findingUnusableVote     finding = "an importer would elect a log under which its import cannot end"
@@ -42,10 +41,7 @@ func (m *model) checkState(s *state) finding {
 	case m.checksRecovery && s.faultCount == m.faults && s.isEveryDiskVerified():
 		return findingRecovered
 	case m.checksImports && s.hasOperatorCommand:
-		if found := m.checkImports(s); found != findingNone {
-			return found
-		}
-		return m.checkTermStarts(s)
+		return m.checkImports(s)
 	default:
 		return findingNone
 	}

@@ -43,8 +43,6 @@ type Config struct {
 	// GetReinstatementMicros, unless nil, returns the Unix time at which an operator returned to this
 	// cluster from one that had replaced it, or 0. The revision must then jump past those of that cluster.
 	GetReinstatementMicros func() uint64
-	// TermStarts is Status.TermStarts of this cluster's last process on this machine. It may be nil.
-	TermStarts []RecoveryEntry
 	// DiskLog, unless nil, supplies the entries that have left the memory.
 	DiskLog DiskLog
 	// GetWindowLimit, unless nil, lowers MaxInflightBytes for one follower.

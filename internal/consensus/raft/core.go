@@ -44,8 +44,6 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 		c.term, c.vote = lastTerm, 0
 	}
 	c.log.disk.markHardStateChanged()
-	c.termStarts = config.TermStarts
-	c.election.discardOverwrittenEntries(c.findLostTermStart(c.log.getLastTerm()))
 
 	c.election.start()
 	return c
@@ -195,7 +193,6 @@ func (c *Core) commitTo(index uint64) {
 		return
 	}
 	c.stall.observeCommitIndex(index)
-	c.recordTermStarts(index)
 	c.log.commitIndex = index
 	for c.members.commitNext(index) {
 		c.handleConfigurationCommit()

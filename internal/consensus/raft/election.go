@@ -210,22 +210,17 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 }
 
 func (e *elector) newPreVoteResponse(request *Message, isGranted, hasLeader bool) Message {
-	response := Message{
+	return Message{
 		Type: MessagePreVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: request.Round,
 		Index: e.log.getLastIndex(), LogTerm: e.log.getLastTerm(), CommitIndex: e.log.commitIndex,
 		Extension: Extension{Recovery: e.recovery.action, RecoveryEntry: e.stall.findUnacknowledgedSuffix(), AccessDigest: e.recovery.accessDigest, ImportedEntry: e.importedEntry},
 		Flags:     FlagRejected.selectIf(!isGranted) | FlagHasLeader.selectIf(hasLeader),
 	}
-	response.Extension.EarlierRecoveries = e.findLostTermStart(request.LogTerm)
-	return response
 }
 
 func (e *elector) handlePreVoteResponse(response *Message) {
 	peer := e.findPeer(response.From)
 	if peer == nil || !e.isPolling || response.Round < max(e.firstPollID, peer.preVote.pollID) || response.Round > e.pollID {
-		return
-	}
-	if e.discardOverwrittenEntries(response.Extension.EarlierRecoveries) {
 		return
 	}
 	if response.Term > e.term {

@@ -24,7 +24,6 @@ type Extension struct {
 	// or its response, unless zero, it starts a suffix of the sender's log that holds no write.
 	RecoveryEntry RecoveryEntry
 	// EarlierRecoveries is that of the leader's configuration, in an append with FlagLogStart. It is immutable.
-	// In a pre-vote response, it has at most one element of Status.TermStarts, which the sender's log lacks.
 	EarlierRecoveries []RecoveryEntry
 	// AccessDigest is the sender's argument of SetAccessDigest, in a poll or its response.
 	AccessDigest uint64

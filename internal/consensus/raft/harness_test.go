@@ -61,8 +61,6 @@ type testNode struct {
 	isPaused     bool
 	appliedIndex uint64
 	reads        []testRead
-	// termStarts is the machine's record, which outlasts its disk.
-	termStarts []RecoveryEntry
 	// startTime, unless zero, is the wall clock at the cluster's time 0.
 	startTime time.Time
 	// addresses has the machines that get this node's messages instead of the current ones.
@@ -229,7 +227,7 @@ func (c *testCluster) startCore(node *testNode, isInitialMember bool) {
 	}
 	config := c.template
 	disk.nonce = cmp.Or(disk.nonce, c.random.Uint64()|1)
-	config.FirstGeneration, config.TermStarts = disk.nonce, node.termStarts
+	config.FirstGeneration = disk.nonce
 	config.ReadWallClock = func() time.Time { return cmp.Or(node.startTime, time.Unix(1<<30, 0)).Add(c.now) }
 	if c.holdPercent > 0 && c.random.IntN(100) < c.holdPercent {
 		config.MaxVersion = version.MinCluster
@@ -284,7 +282,7 @@ func (c *testCluster) flush(node *testNode) {
 		core.ObserveImportedEntry(LogEnd{index, c.committed[index-1].Term})
 	}
 	output := core.TakeOutput()
-	node.disk.importRecoveries, node.termStarts = core.ListImportRecoveries(), core.termStarts
+	node.disk.importRecoveries = core.ListImportRecoveries()
 	if errors.Is(core.failure, ErrCommittedConflict) && !c.hasLostWrites {
 		c.failf("member %d failed: %v", node.id, core.failure)
 	}

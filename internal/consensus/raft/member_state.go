@@ -19,8 +19,6 @@ type memberState struct {
 	term, vote uint64
 	trust      diskTrust
 	log        raftLog
-	// termStarts is Status.TermStarts.
-	termStarts []RecoveryEntry
 
 	members membership
 	peers   []*peer

@@ -94,8 +94,6 @@ type Status struct {
 	ComparedTerm uint64
 	// ComparedRecoveries is the latest list of a leader that had no conflict with the committed log or the import.
 	ComparedRecoveries RecoveryList
-	// TermStarts has the first entries of the latest committed terms, oldest first. It is immutable.
-	TermStarts []RecoveryEntry
 	// IsStopped is true once the process may exit after BeginStop.
 	IsStopped bool
 	// IsRemoved is true once this member knows that its removal is committed.
@@ -141,7 +139,7 @@ func (c *Core) Status() Status {
 
 		NeedsSnapshot: c.minSnapshotIndex != 0, MinSnapshotIndex: c.minSnapshotIndex,
 		MinSnapshotTerm: c.minSnapshotTerm, IsImporting: c.isImporting,
-		ComparedTerm: max(c.follower.comparedRecoveries.Term, c.log.getLastTerm()), ComparedRecoveries: c.follower.comparedRecoveries, TermStarts: c.termStarts,
+		ComparedTerm: max(c.follower.comparedRecoveries.Term, c.log.getLastTerm()), ComparedRecoveries: c.follower.comparedRecoveries,
 	}
 	if c.recovery.action == RecoveryAcceptUnverified {
 		status.AbsentVoters = c.recovery.absentVoters

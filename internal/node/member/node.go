@@ -102,7 +102,6 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 			ReadRevisionClock: n.revisionClock.readTime, RevisionRecord: n.revisionClock, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: n.logger,
 			HeartbeatInterval: m.config.HeartbeatInterval, ElectionTimeout: m.config.ElectionTimeout,
 			MaxUnsyncedBytes: m.config.MaxUnsyncedBytes, MaxLogBytes: m.config.MaxLogBytes, DiskLog: store.GetDiskLog(),
-			TermStarts: m.hostRecords.readTermStarts(identity.ClusterID),
 		},
 		Name: m.config.Name, Zone: m.config.Zone, ClientURLs: m.config.ClientURLs, MaxBatchDelay: maxBatchDelay, Log: store, Machine: n.machine, Network: n.network,
 		MaxLearners: m.config.MaxLearners, EnableLeaseCheckpoints: m.config.EnableLeaseCheckpoints, RecordPeerIncarnation: n.incarnations.recordIncarnation,
@@ -132,7 +131,7 @@ func (n *node) run() {
 		n.runConsensus, n.runApplier, n.runLogWriter, n.runDispatcher, n.runReplay, n.runMaintenance,
 		n.runCatchUp, n.runLogReader, n.serveCatchUp, n.serveHistory, n.serveValues, n.runHousekeeping, n.quota.run, n.quota.servePeers, n.detectMismatchedDirectory, n.reportCongestion,
 		n.recordPeerURLHistory, n.recordImportRecoveries, n.collectMaxVersions, n.updateHostRecords, n.runningClock.Run, n.guardMemory, n.location.monitorLocation,
-		n.recordRevisions, termRecorder{n}.run, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues, keyFile.run,
+		n.recordRevisions, n.saveIncarnations, scrubber.run, scrubber.verifySkippedValues, keyFile.run,
 	} {
 		workers.Go(func() {
 			if err := work(n.ctx); err != nil && n.ctx.Err() == nil {

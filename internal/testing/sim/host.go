@@ -50,8 +50,6 @@ type host struct {
 	// backup is an earlier copy of disk, or nil.
 	backup *vfs.Memory
 	synced syncedState
-	// termStarts is the machine's record, which outlasts disk.
-	termStarts []raft.RecoveryEntry
 	// otherMarker is on the machine to which injectVolumeMove moves the disk.
 	otherMarker storage.MarkerValue
 	// replaced is the member's former machine, or nil.

@@ -92,7 +92,7 @@ func (h *host) startProcess(initialMembers *raft.Configuration) error {
 	raftConfig.ID, raftConfig.Incarnation, raftConfig.InitialConfiguration, raftConfig.IsInitialMember = h.id, p.incarnation, initial, initialMembers != nil
 	raftConfig.Random, raftConfig.Logger = rand.New(rand.NewPCG(h.random.Uint64(), 0)), h.logger.With("member", h.id)
 	raftConfig.FirstGeneration, raftConfig.ReadWallClock = readNonce(store), p.readWallClock
-	raftConfig.DiskLog, raftConfig.TermStarts = store.GetDiskLog(), h.termStarts
+	raftConfig.DiskLog = store.GetDiskLog()
 	if h.drawBool(h.parameters.holdProbability) {
 		raftConfig.MaxVersion = version.MinCluster
 	}
@@ -153,7 +153,6 @@ func (p *process) stepConsensus() bool {
 	p.replica.Step(p.readStepClock())
 	previous := p.status
 	p.status = p.replica.GetRaftStatus()
-	p.termStarts = p.status.TermStarts
 	p.observeStatus(previous)
 	p.observeDiskStatus(previous)
 	p.observeSource(previous)
