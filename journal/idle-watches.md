@@ -39,7 +39,7 @@ Members share their records. A watch that starts in such an interval is served f
 whether the watch is resumed or new, which no server can tell. A missing record gives etcd's answer. `watch/resume/records.go` has the invariants.
 
 - A relay tells each member since when its watch has been idle. The records thus outlast moves, and a kill of the proxy, which still stores nothing.
-  A member cannot verify that start, so the key of a record includes the user.
+  A member cannot verify that start, so the key of a record includes the user. A record from before `auth enable` has no user, and serves all.
 - Up to five voters, the holders, keep all records. They fetch twice a second, when a peer announces records, and when they lack one. A stopping member announces and waits, for at most 500 ms.
   A member that lacks a record asks the holders, and gets the 256 around it too. Those are mostly of the same stream, whose watches clientv3 resumes one by one.
 - Each member saves its records after they change, at a mean of at most 2 MiB/s, and at a graceful stop. It saves imported ones too, because a watch can resume before its former member has started.
@@ -49,7 +49,7 @@ whether the watch is resumed or new, which no server can tell. A missing record 
 
 The costs:
 
-- A new watch of clientv3 from a compacted revision is served if the same user had an idle watch of that range across it. It gets the right events, where etcd fails.
+- A new watch of clientv3 from a compacted revision is served if the same user, or a client without auth, had an idle watch of that range across it. It gets the right events, where etcd fails.
 - Recording 300,000 watches of distinct keys took 0.51 s (`BenchmarkRecordIdleWatches`, one run on a busy machine). A pause of 20 times that duration, at most 5 s, follows.
   A record is about 17 bytes on the wire, and the records take at most an eighth of the watches' memory budget in addition.
 - A moved idle watch replays from its last event or the compaction, as after a kill, instead of starting at the current revision. That was not measured.

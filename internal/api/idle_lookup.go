@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,12 +18,12 @@ func (w *watchSession) lookUpIdleRecord(request *pb.WatchCreateRequest) {
 	if !isMemberCall || w.failedLookupDuration >= idleExchangeTimeout {
 		return
 	}
-	lookup, isMissing := w.stream.FindMissingIdleRecord(request)
+	lookups, isMissing := w.stream.FindMissingIdleRecord(request)
 	if !isMissing {
 		return
 	}
 	startTime := time.Now()
-	if !c.server.idleExchange.findRecord(c.ctx, lookup) {
+	if !slices.ContainsFunc(lookups, func(lookup resume.Lookup) bool { return c.server.idleExchange.findRecord(c.ctx, lookup) }) {
 		w.failedLookupDuration += time.Since(startTime)
 	}
 }

@@ -50,8 +50,11 @@ func checkMassCancellation(t *testing.T, cluster *harness.Cluster, endpoint *har
 	time.Sleep(time.Second)
 	putUntilSuccess(t, writer, "remaining")
 	select {
-	case response := <-remaining:
+	case response, isOpen := <-remaining:
 		harness.RequireNoError(t, response.Err())
+		if len(response.Events) == 0 {
+			t.Errorf("the remaining watch has no event, and isOpen=%t", isOpen)
+		}
 	case <-time.After(timeout):
 		t.Errorf("the remaining watch has no event after %v", timeout)
 	}

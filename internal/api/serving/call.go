@@ -102,17 +102,19 @@ func IsClientV3(ctx context.Context) bool {
 // that of the caller in ctx, whose own may have characters that gRPC refuses to send.
 func GetForwardedClientVersion(ctx context.Context) string {
 	if ResumesAfterProgress(ctx) {
-		return "3.6"
+		return "3.7"
 	}
 	return "3.5"
 }
 
-// ResumesAfterProgress reports whether the caller in ctx is clientv3 3.6 or later, which resumes a watch after
-// a progress revision. Releases up to 3.5.7 resume at it, and the API version has no patch number.
+// ResumesAfterProgress reports whether the caller in ctx is clientv3 3.7 or later, which resumes a watch after a progress revision.
+// Releases up to 3.5.7 and 3.6.0-alpha.0 resume at it. They send the version of etcd's api module, and compile with that up to 3.6.
+// A version with a patch number is that of a member up to 0.5.0, which forwards every clientv3 as "3.7.0".
 func ResumesAfterProgress(ctx context.Context) bool {
 	var major, minor int
-	_, err := fmt.Sscanf(grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataClientAPIVersionKey), "%d.%d", &major, &minor)
-	return err == nil && (major > 3 || major == 3 && minor >= 6)
+	// The newline rejects any text after the minor number.
+	_, err := fmt.Sscanf(grpcserver.GetMetadata(ctx).Get(rpctypes.MetadataClientAPIVersionKey), "%d.%d\n", &major, &minor)
+	return err == nil && (major > 3 || major == 3 && minor >= 7)
 }
 
 // RequiresLeader reports whether the call of ctx must fail while the cluster has no leader.

@@ -106,7 +106,7 @@ func (c *resumingClient) resumeWatches(t *testing.T) {
 			continued.compactedStart = w.nextRevision
 		}
 		resumed.creating = append(resumed.creating, continued)
-		resumed.stream.Create(request)
+		resumed.sendCreation(continued)
 	}
 	resumed.checkComplete(t)
 	for _, w := range resumed.watches {

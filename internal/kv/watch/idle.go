@@ -44,12 +44,12 @@ func (s *Stream) SetUser(name string) {
 }
 
 // findFirstRevision returns the revision from which to serve request. That is its start revision, unless an idle record
-// covers a compacted one. isCompacted means that the watch must end, and lookup, unless zero, is the record that would prevent it.
-// recorded is the part of the found record from the start of lookup on, or zero.
-func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted bool, lookup resume.Lookup, recorded resume.Interval) {
+// covers a compacted one. isCompacted means that the watch must end, and the record of any of lookups would prevent it.
+// recorded is the part of the found record from the start of its lookup on, or zero.
+func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int64, isCompacted bool, lookups []resume.Lookup, recorded resume.Interval) {
 	revision, compactRevision := request.StartRevision, s.hub.config.Source.CompactRevision()
 	if revision <= 0 || revision >= compactRevision {
-		return revision, false, lookup, recorded
+		return revision, false, nil, recorded
 	}
 	// A watch that continues an earlier one may read compacted history, as that one could.
 	isResumed := resume.IsMarked(request)
@@ -59,21 +59,28 @@ func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int
 	s.mutex.Unlock()
 	if acceptsRecord {
 		filter := newEventFilter(request)
-		lookup.Key = resume.ComputeKey(user, GetRange(request), filter.skipsPuts, filter.skipsDeletes)
 		// A relay resumes one revision early, which may be that of the last event.
-		lookup.Interval = resume.Interval{From: max(revision, idleRevision), Through: compactRevision - 1}
-		if throughRevision, isFound := s.hub.idleRecords.Find(lookup.Key, lookup.Interval.From); isFound {
-			revision, isResumed = min(throughRevision, compactRevision-1)+1, true
-			recorded = resume.Interval{From: lookup.Interval.From, Through: throughRevision}
+		interval := resume.Interval{From: max(revision, idleRevision), Through: compactRevision - 1}
+		// A watch that was created before auth was enabled has its record under the empty name.
+		for _, owner := range slices.Compact([]string{user, ""}) {
+			key := resume.ComputeKey(owner, GetRange(request), filter.skipsPuts, filter.skipsDeletes)
+			if throughRevision, isFound := s.hub.idleRecords.Find(key, interval.From); isFound && throughRevision > recorded.Through {
+				revision, isResumed = min(throughRevision, interval.Through)+1, true
+				recorded = resume.Interval{From: interval.From, Through: throughRevision}
+			}
+			if revision >= compactRevision {
+				break
+			}
+			lookups = append(lookups, resume.Lookup{Key: key, Interval: interval})
 		}
 	}
-	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), lookup, recorded
+	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), lookups, recorded
 }
 
-// FindMissingIdleRecord returns the record of a peer without which the watch of request would end as compacted.
-func (s *Stream) FindMissingIdleRecord(request *pb.WatchCreateRequest) (lookup resume.Lookup, isMissing bool) {
-	_, isCompacted, lookup, _ := s.findFirstRevision(request)
-	return lookup, isCompacted && lookup != resume.Lookup{}
+// FindMissingIdleRecord returns the records of peers without one of which the watch of request would end as compacted.
+func (s *Stream) FindMissingIdleRecord(request *pb.WatchCreateRequest) (lookups []resume.Lookup, isMissing bool) {
+	_, isCompacted, lookups, _ := s.findFirstRevision(request)
+	return lookups, isCompacted && len(lookups) > 0
 }
 
 // beginIdleInterval sets the idleState of the new watcher w, whose "created" response has createdRevision. recorded is from findFirstRevision,
@@ -84,6 +91,9 @@ func (s *Stream) beginIdleInterval(w *watcher, request *pb.WatchCreateRequest, c
 	case !isRelayed && !s.progress.isClientV3:
 	case w.startRevision != 0:
 		w.idleRevision = cmp.Or(max(idleRevision, 0), w.startRevision)
+		if latest.permitsResumptionBefore(w.startRevision) {
+			w.idleRevision = min(w.idleRevision, latest.revision)
+		}
 		// The holders have this record, and need not exchange and save it again.
 		if recorded.From <= w.idleRevision {
 			w.recordedRevision = recorded.Through

@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/kv/watch/resume"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func newClientV3StreamOf(hub *Hub) *Stream {
@@ -192,4 +193,28 @@ func TestMovedWatchResumesAfterACompactionThatFollowsTheMove(t *testing.T) {
 			expectResponses(t, resumed, test.expected...)
 		})
 	}
+}
+
+func TestIdleRecordFromBeforeAuthEnableCoversEveryUser(t *testing.T) {
+	source, anonymous := newTestStream(Config{})
+	anonymous.MarkClientV3()
+	anonymous.Create(newRequest("a", 2))
+	for range 3 {
+		source.write(testValue, "b")
+	}
+	receiveAll(t, anonymous)
+	source.compact(4)
+	anonymous.hub.RecordIdleWatches()
+	resumed := newClientV3StreamOf(anonymous.hub)
+	resumed.SetUser("owner")
+	resumed.Create(newRequest("a", 2))
+	expectResponses(t, resumed, "0@4 created")
+}
+
+func TestWatchResumesFromTheIdleRecordOfItsUserAfterAuthDisable(t *testing.T) {
+	knownbug.ExpectFailure(t, 2150, "compacted=5")
+	_, hub := recordIdleWatch(t, newRequest("a", 0))
+	resumed := newClientV3StreamOf(hub)
+	resumed.Create(newRequest("a", 3))
+	expectResponses(t, resumed, "0@6 created", "0@6 PUT:a@6")
 }

@@ -25,6 +25,8 @@ type modelWatch struct {
 	// compactedStart is the start revision if that was the compact revision at creation.
 	compactedStart int64
 	isHeld         bool
+	// acceptsProgressBeforeStart is true if progress just before the start revision cannot cause an earlier event.
+	acceptsProgressBeforeStart bool
 }
 
 func (w *modelWatch) scanHistory(source *fakeSource, to int64) []*mvccpb.Event {
@@ -107,7 +109,16 @@ func (c *modelClient) createRandom(random *rand.Rand) {
 	if request.StartRevision == c.source.CompactRevision() {
 		w.compactedStart = request.StartRevision
 	}
-	c.stream.Create(request)
+	c.sendCreation(w)
+}
+
+func (c *modelClient) sendCreation(w *modelWatch) {
+	// A member examines only the revision that is current at the creation, and ignores filters.
+	revision := c.source.Revision()
+	unfiltered := &modelWatch{request: &pb.WatchCreateRequest{Key: w.request.Key, RangeEnd: w.request.RangeEnd}, nextRevision: revision}
+	w.acceptsProgressBeforeStart = c.stream.progress.resumesAfterProgress ||
+		c.stream.progress.isClientV3 && w.request.StartRevision == revision+1 && len(unfiltered.scanHistory(c.source, revision)) == 0
+	c.stream.Create(w.request)
 }
 
 // sendRandom sends one random request.
@@ -215,23 +226,23 @@ func (c *modelClient) checkComplete(t *testing.T) {
 	// A call that only drops discarded responses returns none, but makes room and thereby schedules a replay.
 	for runSteps(t, c.stream.hub); c.receive(t) || c.stream.hub.replays.hasStreams(); runSteps(t, c.stream.hub) {
 	}
-	revision, activeCount, hasFutureStart, mustDrop := c.source.Revision(), 0, false, false
+	revision, activeCount, hasFutureStart, hasExemptStart := c.source.Revision(), 0, false, false
 	for _, w := range c.watches {
 		if w.isCompacted {
 			continue
 		}
 		activeCount++
-		hasFutureStart = hasFutureStart || w.request.StartRevision > revision
-		// No release of clientv3 gets an event before its start if it resumes at revision.
-		canResume := c.stream.progress.isClientV3 && len((&modelWatch{request: w.request, nextRevision: revision}).scanHistory(c.source, revision)) == 0
-		mustDrop = mustDrop || w.request.StartRevision > revision+1 || w.request.StartRevision == revision+1 && !canResume
+		isExempt := w.request.StartRevision == revision+1 && w.acceptsProgressBeforeStart
+		hasFutureStart, hasExemptStart = hasFutureStart || w.request.StartRevision > revision && !isExempt, hasExemptStart || isExempt
 		if missing := w.scanHistory(c.source, revision); len(missing) > 0 {
 			t.Errorf("watch %v misses %v", w.request, missing)
 		}
 	}
 	c.stream.RequestProgress()
-	if hasResponse := c.receive(t); hasResponse && (activeCount == 0 || mustDrop) || !hasResponse && activeCount > 0 && !hasFutureStart {
-		t.Errorf("progress answered=%t with activeCount=%d, hasFutureStart=%t and mustDrop=%t", hasResponse, activeCount, hasFutureStart, mustDrop)
+	if hasResponse, expected := c.receive(t), activeCount > 0 && !hasFutureStart; hasResponse != expected {
+		t.Errorf("progress answered=%t, expected %t", hasResponse, expected)
+	} else if hasResponse && hasExemptStart {
+		c.counts["progress before a start"]++
 	}
 }
 
@@ -422,6 +433,26 @@ func TestConcurrentOperationsMatchLinearScan(t *testing.T) {
 		checkEmpty(t, hub)
 		if t.Failed() {
 			t.Fatalf("seed=%d", seed)
+		}
+	}
+}
+
+func TestProgressBeforeAStartMatchesTheModel(t *testing.T) {
+	for name, markStream := range map[string]func(*Stream){"3.5": (*Stream).MarkClientV3, "3.7": (*Stream).MarkResumptionAfterProgress} {
+		counts := map[string]int{}
+		for seed := range uint64(500) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			source, stream := newTestStream(Config{})
+			markStream(stream)
+			client := &modelClient{source: source, stream: stream, watches: map[int64]*modelWatch{}, counts: counts}
+			for range 4 {
+				writeRandom(random, source)
+				client.createRandom(random)
+				client.checkComplete(t)
+			}
+		}
+		if counts["progress before a start"] == 0 {
+			t.Errorf("%s: no seed has progress before a start", name)
 		}
 	}
 }

@@ -20,6 +20,11 @@ type revisionCheck struct {
 	isUnchanged bool
 }
 
+// permitsResumptionBefore reports whether a watch from startRevision gets the same events if it resumes one revision earlier.
+func (c revisionCheck) permitsResumptionBefore(startRevision int64) bool {
+	return c.isUnchanged && c.revision == startRevision-1
+}
+
 // checkLatestRevision checks the current revision if request is a watch of clientv3 that starts just after it.
 // The caller holds no lock, because the revision can have millions of changes.
 func (s *Stream) checkLatestRevision(request *pb.WatchCreateRequest) revisionCheck {

@@ -46,8 +46,8 @@ func TestProgressPrecedesAStartOnlyIfTheClientCannotResumeAtAnEarlierEvent(t *te
 		startRevision int64
 		isAnswered    bool
 	}{
-		"3.6":                  {(*Stream).MarkResumptionAfterProgress, "written", 3, true},
-		"3.6, later start":     {(*Stream).MarkResumptionAfterProgress, "idle", 4, false},
+		"3.7":                  {(*Stream).MarkResumptionAfterProgress, "written", 3, true},
+		"3.7, later start":     {(*Stream).MarkResumptionAfterProgress, "idle", 4, false},
 		"3.5, unchanged key":   {(*Stream).MarkClientV3, "idle", 3, true},
 		"3.5, later start":     {(*Stream).MarkClientV3, "idle", 4, false},
 		"other kind of client": {func(*Stream) {}, "idle", 3, false},
@@ -64,4 +64,21 @@ func TestClient35GetsProgressAfterAMoveThatFollowsItsEvent(t *testing.T) {
 	if !isProgressAnswered(t, (*Stream).MarkClientV3, "written", 3) {
 		t.Error("the stream has no progress")
 	}
+}
+
+func TestClient357ResumesAtProgressBeforeItsStartAfterACompaction(t *testing.T) {
+	source, stream := newTestStream(Config{})
+	stream.MarkClientV3()
+	source.write(testValue, "other")
+	stream.Create(newRequest("idle", 3))
+	stream.RequestProgress()
+	expectResponses(t, stream, "0@2 created", "-1@2")
+	source.write(testValue, "other")
+	source.write(testValue, "other")
+	receiveAll(t, stream)
+	source.compact(4)
+	stream.hub.RecordIdleWatches()
+	resumed := newClientV3StreamOf(stream.hub)
+	resumed.Create(newRequest("idle", 2))
+	expectResponses(t, resumed, "0@4 created")
 }

@@ -36,7 +36,13 @@ func TestRevokeReplacesEventsOfEveryWatchByOneCancellation(t *testing.T) {
 			source.compact(4)
 			source.trimRevision = 4
 		}},
-		"followed by progress": {
+		// A stream without a watch gets no progress, as on etcd.
+		"followed by progress": {prepare: func(_ *fakeSource, stream *Stream) {
+			stream.NotifyIdle()
+			stream.NotifyIdle()
+			stream.RequestProgress()
+		}},
+		"followed by progress, with a permitted watch": {
 			func(_ *fakeSource, stream *Stream) {
 				stream.NotifyIdle()
 				stream.NotifyIdle()

@@ -166,7 +166,7 @@ func (s *Stream) TryCreate(request *pb.WatchCreateRequest) (isHandled bool) {
 	s.addWatcherBytes(getWatcherBytes(keys), usesReserve)
 	h.watcherCount.Add(1)
 	isIdleCreation := s.beginIdleInterval(w, request, revision, recorded, latest)
-	w.acceptsProgressBeforeStart = s.progress.resumesAfterProgress || latest.isUnchanged && latest.revision == w.startRevision-1
+	w.acceptsProgressBeforeStart = s.progress.resumesAfterProgress || latest.permitsResumptionBefore(w.startRevision)
 	s.enqueueControl(queuedResponse{kind: kindCreated, watchID: w.id, revision: revision, isIdleCreation: isIdleCreation})
 	s.progress.observeCreation(w, revision)
 

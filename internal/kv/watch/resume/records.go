@@ -17,7 +17,8 @@ import (
 //   - A record is a fact about history. It holds for every watch with its Key, resumed or new, and never
 //     becomes false. A missing record only ends a watch as compacted.
 //   - A relay supplies the start of a record, which the member cannot verify. The Key includes
-//     the user, so a false start affects only watches of the user who sent it.
+//     the user, so a false start affects only watches of the user who sent it. The empty name applies
+//     to every user, because its watches were created while auth was disabled.
 //   - A record ends at a revision that the member has applied, so a later compaction expires it.
 //   - A key has one entry, which changes in place. So memory does not depend on the rate of compactions.
 
