@@ -32,7 +32,7 @@ func TestAddedMemberWithTheNameOfAnotherDirectoryDoesNotTakeItsID(t *testing.T) 
 	added.Name, added.InitialClusterState = old.Name, "existing"
 	added.InitialCluster = localcluster.FormatInitialCluster(cluster.ListOthers(old))
 	startWithoutWaiting(t, added)
-	for deadline := time.Now().Add(10 * time.Second); added.IsRunning() && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(harness.Timeout); added.IsRunning() && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		if status := cluster.ReadStatus(added); status.Phase == "running" && status.ID == oldID {
 			t.Fatal("the added member runs with the old member's ID")
 		}

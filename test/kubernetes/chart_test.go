@@ -336,6 +336,10 @@ func TestChartGrowsFromZeroOntoTheClaimsOfRemovedMembers(t *testing.T) {
 			r.waitForPods(0)
 		}
 		r.scaleWithKubectl(2)
+		time.Sleep(10 * time.Second) // A start takes 2 s.
+		if len(r.listReadyAddresses()) == 0 {
+			t.Fatal("no pod is ready")
+		}
 		r.requireCluster(2)
 	})
 }

@@ -6,8 +6,12 @@ import (
 	"net/http"
 )
 
-// formationAnnotation is on the ConfigMap with the StatefulSet's name once a pod has served. It outlasts the volumes, but not the release.
-const formationAnnotation = "steadykv/has-formed"
+const (
+	// formationRecordSuffix follows the StatefulSet's name in that of the ConfigMap.
+	formationRecordSuffix = "-formation"
+	// formationAnnotation is on that ConfigMap once a pod has served. It outlasts the volumes, but not the release.
+	formationAnnotation = "steadykv/has-formed"
+)
 
 // readFormationRecord returns false for a release without that ConfigMap, such as one of chart 0.5.0.
 func (r *scaleReader) readFormationRecord(ctx context.Context) (hasFormed bool, err error) {
@@ -20,6 +24,10 @@ func (r *scaleReader) readFormationRecord(ctx context.Context) (hasFormed bool, 
 	return false, nil
 }
 
+// writeFormationRecord sends no patch if the annotation exists.
 func (r *scaleReader) writeFormationRecord(ctx context.Context) error {
+	if hasFormed, err := r.readFormationRecord(ctx); hasFormed || err != nil {
+		return err
+	}
 	return r.requestJSON(ctx, http.MethodPatch, r.recordURL, `{"metadata":{"annotations":{"`+formationAnnotation+`":"true"}}}`, &struct{}{})
 }

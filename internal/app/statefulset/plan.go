@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"steadykv.example/steadykv/internal/base/vfs"
+	"steadykv.example/steadykv/internal/storage"
 )
 
 // startPlan has what Kubernetes contributes to the flags of an empty pod.
@@ -24,8 +27,9 @@ func (p *pod) readStartPlan(ctx context.Context) (plan startPlan, err error) {
 	claims, err := p.scale.listClaims(ctx)
 	plan.excessClaim = findExcessClaim(claims, plan.replicaCount)
 	hasFormed, recordErr := p.scale.readFormationRecord(ctx)
-	if hasFormed {
-		plan.formationRecord = p.setName
+	// A restored directory has no identity either, but forms no empty cluster.
+	if hasFormed && !storage.HasCheckpoint(vfs.OS{}, p.Settings.DataDirectory) {
+		plan.formationRecord = p.setName + formationRecordSuffix
 	}
 	return plan, errors.Join(err, recordErr)
 }

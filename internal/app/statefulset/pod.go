@@ -179,16 +179,18 @@ func (p *pod) runMember(ctx context.Context) error {
 	return err
 }
 
-// recordFormation returns once the record is written, or ctx ends. The member serves meanwhile, because it must not depend on the Kubernetes API.
+// recordFormation writes the record whenever it is missing, as after a replacement of the ConfigMap, until ctx ends.
+// The member serves meanwhile, because it must not depend on the Kubernetes API.
 func (p *pod) recordFormation(ctx context.Context) {
-	for isLogged := false; ; isLogged = true {
+	for isLogged := false; ; {
 		err := p.scale.writeFormationRecord(ctx)
-		if err == nil || wait.Sleep(ctx, scaleInterval) != nil {
+		if wait.Sleep(ctx, scaleInterval) != nil {
 			return
 		}
-		if !isLogged {
+		if err != nil && !isLogged {
 			p.Logger.Warn("cannot record that this release has a cluster, so pods that lose all volumes would form an empty one", "error", err)
 		}
+		isLogged = err != nil
 	}
 }
 

@@ -50,7 +50,7 @@ func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
 		setName:   setName,
 		setURL:    fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s", host, namespacePath, setName),
 		claimsURL: fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
-		recordURL: fmt.Sprintf("https://%s/api/v1/%s/configmaps/%s", host, namespacePath, setName),
+		recordURL: fmt.Sprintf("https://%s/api/v1/%s/configmaps/%s", host, namespacePath, setName+formationRecordSuffix),
 		tokenPath: filepath.Join(accountDirectory, "token"),
 	}, nil
 }

@@ -7,7 +7,8 @@ import (
 	"syscall"
 )
 
-const defaultMarkerDirectory = "/dev/shm/steadykv"
+// defaultMarkerDirectory is a variable for tests, which must not touch that of the machine.
+var defaultMarkerDirectory = "/dev/shm/steadykv"
 
 // selectMarkerDirectory returns shared, or a sibling for userID if a member of another user has created shared.
 // A sibling stays in use until the next reboot, because the markers in the other directory would be outdated.

@@ -30,3 +30,13 @@ func TestUserGetsOwnMarkerDirectoryBesideThatOfAnotherUser(t *testing.T) {
 	require.NoError(t, os.Remove(shared))
 	requireDirectory("only the sibling remains", userID, sibling)
 }
+
+func TestLoadSelectsMarkerDirectoryOnlyForTheDefault(t *testing.T) {
+	defer func(original string) { defaultMarkerDirectory = original }(defaultMarkerDirectory)
+	defaultMarkerDirectory = filepath.Join(t.TempDir(), "steadykv")
+	explicit, suffix := filepath.Join(t.TempDir(), "markers"), fmt.Sprint("-", os.Geteuid())
+	require.NoError(t, os.Mkdir(defaultMarkerDirectory+suffix, 0o700))
+	require.NoError(t, os.Mkdir(explicit+suffix, 0o700))
+	assertEqual(t, "the default MarkerDirectory", load(t, "").MarkerDirectory, defaultMarkerDirectory+suffix)
+	assertEqual(t, "an explicit MarkerDirectory", load(t, "--marker-dir="+explicit).MarkerDirectory, explicit)
+}

@@ -2,4 +2,6 @@
 apiVersion: v1
 kind: ConfigMap
 metadata:
-  {{- include "steadykv.metadata" . | nindent 2 }}
+  name: {{ include "steadykv.name" . }}-formation
+  namespace: {{ .Release.Namespace | quote }}
+  labels: {{ include "steadykv.labels" . }}

@@ -19,7 +19,7 @@ rules:
     verbs: [list]
   - apiGroups: [""]
     resources: [configmaps]
-    resourceNames: [{{ include "steadykv.name" . }}]
+    resourceNames: [{{ include "steadykv.name" . }}-formation]
     verbs: [get, patch]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
