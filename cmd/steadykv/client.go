@@ -105,6 +105,8 @@ type endpointStatus struct {
 	Error    string         `json:"error,omitempty"`
 	// isUnreachable means that no process serves the endpoint. isRejected and isOtherProgram mean that the error is errRejected or errOtherProgram.
 	isUnreachable, isRejected, isOtherProgram bool
+	// isSilent means that the host has neither accepted nor refused the connection, so a process may run there.
+	isSilent bool
 }
 
 // errRejected is the response of a member whose present state forbids the request.
@@ -132,6 +134,7 @@ func (f *clientFlags) requestAll(ctx context.Context, client *http.Client, metho
 				responses[i].Error, responses[i].isRejected, responses[i].isOtherProgram = err.Error(), errors.Is(err, errRejected), errors.Is(err, errOtherProgram)
 				// A TCP proxy accepts the connection to a stopped member, and then closes it.
 				responses[i].isUnreachable = !isConnected.Load() || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+				responses[i].isSilent = !isConnected.Load() && !errors.Is(err, syscall.ECONNREFUSED)
 			}
 		})
 	}

@@ -36,6 +36,7 @@ Start every member that you can, and list them in --endpoints. If a data directo
 replaced by an older one, acknowledged writes that no running voter has are lost. The command
 fails while a running member's log is unknown, or the member with the longest log cannot lead,
 as a replica cannot. It asks the members outside --endpoints at their advertised client URLs.
+A voter whose machine does not answer may still run, so name it in --ignore-members.
 A recovery skips revisions. Watches that have seen lost writes end as compacted, and in
 cluster version 3 all others do too.`,
 		Args: cobra.NoArgs,
@@ -46,7 +47,7 @@ cluster version 3 all others do too.`,
 	flags.register(accept)
 	flags.registerCredentials(accept)
 	accept.Flags().DurationVar(&flags.leaderTimeout, "leader-timeout", 15*time.Second, "how long to wait for a leader")
-	accept.Flags().StringSliceVar(&flags.ignoredMembers, "ignore-members", nil, "names of members outside --endpoints that count as stopped, which gives up the writes that only they have")
+	accept.Flags().StringSliceVar(&flags.ignoredMembers, "ignore-members", nil, "names of unreachable members or members outside --endpoints that count as stopped, which gives up the writes that only they have")
 	command := &cobra.Command{
 		Use:   "member",
 		Short: "Maintenance and recovery (use etcdctl to add, list and remove members)",
@@ -123,8 +124,10 @@ func sendAcceptance(ctx context.Context, flags *acceptOptions, client *http.Clie
 	if err := checkSingleCluster(responses); err != nil {
 		return nil, err
 	}
-	running := slices.Concat(responses, flags.findUnlistedMembers(ctx, client, responses))
+	running, unlisted := flags.findUnlistedMembers(ctx, client, responses)
+	running = slices.Concat(responses, running)
 	longest, err := findLongestLog(running, *minLog)
+	err = cmp.Or(err, flags.checkSilentVoters(running, slices.Concat(responses, unlisted)))
 	if err != nil && hasQuorum(responses) {
 		return responses, nil
 	} else if err != nil {

@@ -65,10 +65,31 @@ func hasStatusOf(responses []endpointStatus, id uint64) bool {
 	return slices.ContainsFunc(responses, func(response endpointStatus) bool { return response.Status != nil && response.Status.ID == id })
 }
 
-// findUnlistedMembers asks the members that are missing from responses at their advertised client URLs. It returns the responses
-// of those that may be running. A paused process is one of them: its kernel accepts the connection, and the request times out.
+// checkSilentVoters fails for the voters without a status in running whose host is silent in probes, unless --ignore-members has their names.
+// An isolated machine sends the same packets as a destroyed one, so only the operator can give up its writes.
+func (o *acceptOptions) checkSilentVoters(running, probes []endpointStatus) error {
+	var names []string
+	for _, known := range listKnownMembers(running) {
+		isSilent := slices.ContainsFunc(probes, func(probe endpointStatus) bool {
+			return probe.isSilent && slices.Contains(known.ClientURLs, probe.Endpoint)
+		})
+		if isSilent && known.Role != "learner" && !hasStatusOf(running, known.ID) && !slices.Contains(o.ignoredMembers, known.Name) {
+			names = append(names, known.Name)
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	slices.Sort(names)
+	list := strings.Join(slices.Compact(names), ",")
+	return fmt.Errorf("the voters %s neither accept nor refuse connections, so they may be running with writes that only they have; "+
+		"restore the links or list them in --endpoints, or give up those writes with --ignore-members=%s", escapeText(list), escapeText(shell.Quote(list)))
+}
+
+// findUnlistedMembers asks the members that are missing from responses at their advertised client URLs. It returns all responses as unlisted,
+// and those of members that may be running as running. A paused process is one of them: its kernel accepts the connection, and the request times out.
 // The running disks can be older copies, so a learner may be a voter by now.
-func (o *acceptOptions) findUnlistedMembers(ctx context.Context, client *http.Client, responses []endpointStatus) (running []endpointStatus) {
+func (o *acceptOptions) findUnlistedMembers(ctx context.Context, client *http.Client, responses []endpointStatus) (running, unlisted []endpointStatus) {
 	// The members choose these URLs, so they get no password.
 	peers := clientFlags{wasRejected: o.wasRejected}
 	members := map[string]member.MemberStatus{}
@@ -88,7 +109,7 @@ func (o *acceptOptions) findUnlistedMembers(ctx context.Context, client *http.Cl
 			}
 		}
 	}
-	unlisted := peers.requestAll(ctx, client, http.MethodGet, api.StatusPath)
+	unlisted = peers.requestAll(ctx, client, http.MethodGet, api.StatusPath)
 	for _, response := range unlisted {
 		// Any other answer comes from a program that has taken over the address. A failed TLS handshake does not show that.
 		known, status := members[response.Endpoint], response.Status
@@ -98,7 +119,7 @@ func (o *acceptOptions) findUnlistedMembers(ctx context.Context, client *http.Cl
 			running = append(running, response)
 		}
 	}
-	return running
+	return running, unlisted
 }
 
 // reportAbsentMembers prints the members without a status in responses, unless it has printed the same ones before.

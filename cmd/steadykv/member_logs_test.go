@@ -34,7 +34,7 @@ func TestOnlyAnUnlistedVoterOfTheClusterCounts(t *testing.T) {
 	} {
 		server := httptest.NewServer(test.handler)
 		responses := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Role: test.role, ClientURLs: []string{server.URL}}}}}}
-		unlisted := new(acceptOptions).findUnlistedMembers(t.Context(), server.Client(), responses)
+		unlisted, _ := new(acceptOptions).findUnlistedMembers(t.Context(), server.Client(), responses)
 		server.Close()
 		// A learner's log never becomes the longest. If no voter has its end, it forbids the recovery.
 		longest, err := findLongestLog(unlisted, voterLog{})
@@ -56,7 +56,8 @@ func TestLogOfUnlistedVoterWithRejectedCertificateIsUnknown(t *testing.T) {
 	server := httptest.NewTLSServer(newStatusHandler(member.Status{ID: 2, ClusterID: 7}))
 	defer server.Close()
 	responses := []endpointStatus{{Status: &member.Status{ID: 1, ClusterID: 7, Members: []member.MemberStatus{{ID: 2, Name: "m2", ClientURLs: []string{server.URL}}}}}}
-	_, err := findLongestLog(new(acceptOptions).findUnlistedMembers(t.Context(), new(http.Client), responses), voterLog{})
+	unlisted, _ := new(acceptOptions).findUnlistedMembers(t.Context(), new(http.Client), responses)
+	_, err := findLongestLog(unlisted, voterLog{})
 	if err == nil || !strings.Contains(err.Error(), "--ignore-members=m2") {
 		t.Errorf("the error is %v, expected one that names m2", err)
 	}

@@ -9,6 +9,8 @@
 - **What remains.** A stopped member does not know whether its recovery entry was committed, which would commit the entries before it. So if the two logs end in different
   terms without those entries, each member can wait for the other. The operator then stops one. After a restart, `steadykv status` counts the entry too.
   Any later entry, also one without a write, makes the recovery count as completed.
-- **Why no rule breaks that tie.** If the recovery entry was committed, clients may have read the entries before it. If it was not, the other log may have acknowledged writes. The two disks are equal in both cases,
+- **Why no rule on today's disks breaks that tie.** If the recovery entry was committed, clients may have read the entries before it. If it was not, the other log may have acknowledged writes. The two disks are equal in both cases,
   so either choice can lose data that a running member has. Each message names the other log, and what its stop loses.
+- **Left to try.** That argument assumes today's protocol, in which the commit of a recovery entry leaves no trace. If a recovered cluster served nothing until a second entry was committed,
+  a log that ends in a recovery entry would prove that its member saw no completed recovery. That needs a new cluster version, and a check in `model/` of what the other members may have seen.
 - **Test.** Four cases of `formation.TestRecoveryEntriesHideNoWritesFromForcedMember` fail without the fix.

@@ -8,8 +8,13 @@
 - **Test:** `raft.TestRecoveryWaitsForLongestLogOnHungDisk`, `sim.TestOperatorLosesNoWriteOfMemberWithHungDisk`, `faults.TestRecoveryFailsWhileLogOfRunningMemberIsUnknown`,
   `faults.TestRecoveryProceedsWithoutIgnoredMember`, `TestOnlyAnUnlistedVoterOfTheClusterCounts`, `TestTimeoutOnReusedConnectionIsNoStoppedMember`.
 - **Cost:** There is no leader until that voter is repaired, stopped or named in `--ignore-members`.
-- **Limit:** A voter that neither its peers nor the command can connect to counts as stopped. A suspended or isolated machine and a destroyed one send the same packets, none,
-  and the command exists to recover from the second.
-  Any rule that lets the command succeed beside a destroyed voter therefore succeeds beside an isolated one. The command prints the members that count as stopped.
-  A failed TLS handshake shows a running process, so the command refuses beside an unlisted voter whose certificate it rejects.
+- **Silent voters:** An isolated machine and a destroyed one send the same packets, none, so no rule can detect which it is. The command used to count both as stopped.
+  It now refuses until `--ignore-members` names each voter whose client URL neither accepts nor refuses the connection, or does not resolve. Its error has that flag with all such names.
+  A recovery is still one command, but a script of 0.5.0 needs the flag when a machine is off. The test is `TestRecoveryNeedsConsentForASilentVoter`.
+- **Open:** A running voter still counts as stopped if its advertised client URL refuses or resets the connection, as behind a rejecting firewall, a TCP proxy or a loopback URL.
+  So does a silent one that the running disks list as a replica, or not at all. The HTTP request alone checks nothing. The command prints the members that count as stopped.
+  `faults.TestRecoveryGivesUpNoWriteOfARunningVoterThatIsUnreachable` is the expected failure.
+- **Left to try:** Require the name of every absent voter, also after a refused connection. That breaks every recovery script of 0.5.0 beside a stopped voter.
+  Keep the log of a voter that returns with given-up writes, so that they can be exported. A proof that excludes detection excludes neither.
+- **TLS:** A failed TLS handshake shows a running process, so the command refuses beside an unlisted voter whose certificate it rejects.
 - **Scripts:** Three scripts of bugs 101 and 103 leave a cut-off, running voter out of `--endpoints`. The command now refuses that, so they end in their set-up. With `--ignore-members` added, all three hold.

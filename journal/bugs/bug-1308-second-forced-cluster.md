@@ -10,3 +10,5 @@
 - **Scripts.** The testers' scripts follow the former procedure, so they still fail. Their controls, which have the restart, hold.
 - **Open.** Acting again after a graceful stop without a quorum is unsafe too. A member with a leftover flag that is restarted while it is cut off has that history, and would split a cluster that has a quorum.
   `backup.TestSecondForceActsWithoutStartWithoutFlagInBetween` is the expected failure.
+- **Left to try.** Those arguments cover only the bare flag. A flag whose value names the cluster to replace would tell a new decision from a leftover one, because each forced cluster has a new ID.
+  A second start with etcd's bare flag would still do nothing.

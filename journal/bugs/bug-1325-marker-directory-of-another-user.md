@@ -7,5 +7,5 @@
   A mounted directory is not replaced, because a container's own `/dev/shm` ends with it. Status still reports that case.
 - **Rejected.** A sticky, world-writable directory helps only if root creates it, and lets any user occupy the names of the records.
   A directory for each user in every case would lose the markers at an upgrade, and bypass the documented mounts.
-- **Test.** `config.TestUserGetsOwnMarkerDirectoryBesideThatOfAnotherUser`. It replaces an expected failure that gave `storage` one fixed directory for both users.
+- **Tests.** `config.TestUserGetsOwnMarkerDirectoryBesideThatOfAnotherUser` and `TestLoadSelectsMarkerDirectoryOnlyForTheDefault`. They replace an expected failure that gave `storage` one fixed directory for both users.
   With real processes, the second user's status had the error before the fix, and has none with it.

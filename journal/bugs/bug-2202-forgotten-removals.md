@@ -7,4 +7,4 @@
 - **Fix.** If the list is full, a member that it lacks counts as removed if its log is shorter, and lacks the removal in the middle of the list. A member that joined after an old copy has a longer log, or that removal.
   A member without a leader asks its voters every 5 s, and exits by the same rule. Sessions end whenever the list differs.
 - **Limit.** An old copy that has served, has outgrown the witness's log and differs from its history by over 500 removals is not stopped by that witness.
-- **Test.** `formation.TestLongRemovedMemberIsNoEvidenceOfAnOldCopy`. The tester's script, with real processes, shows the exit and the sessions.
+- **Test.** `formation.TestLongRemovedMemberIsNoEvidenceOfAnOldCopy`. `faults.TestRemovalsTakeEffectAfterTheListOfRemovedMembersIsFull` shows the exit and the sessions with real processes.

@@ -29,14 +29,15 @@ func TestReplacedClusterDoesNotServeWhileItReachesNoRestoredMember(t *testing.T)
 	}
 }
 
-// Each member is down while the other is forced, and the first returns while the second is paused.
+// Each member is down while the other is forced, and the first returns while the peer traffic of the second is dropped.
 func TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, 1501, "both forced members have acknowledged writes")
-	cluster, first, second := forceTwoMembersInTurn(t)
-	defer pauseMembers(t, second)()
-	startMembers(t, first)
-	if acceptsWrite(t, cluster, first) {
-		t.Error("both forced members have acknowledged writes")
-	}
+	knownbug.ExpectFailure(t, 1501, "both forced members acknowledge writes")
+	harness.RunInPrivateNetwork(t, func() {
+		cluster, first, second := forceTwoMembersInTurn(t, true)
+		cluster.SetFault(second, harness.NewIsolation())
+		startMembers(t, first)
+		if acceptsWrite(t, cluster, first) && acceptsWrite(t, cluster, second) {
+			t.Error("both forced members acknowledge writes")
+		}
+	})
 }

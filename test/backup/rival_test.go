@@ -10,8 +10,8 @@ import (
 const rivalText = "was forced or restored from the same cluster"
 
 // forceTwoMembersInTurn returns while first is down, and second has acknowledged a write.
-func forceTwoMembersInTurn(t *testing.T) (cluster *harness.Cluster, first, second *harness.Member) {
-	cluster = harness.StartCluster(t, harness.Options{MemberCount: 3})
+func forceTwoMembersInTurn(t *testing.T, useNamespaces bool) (cluster *harness.Cluster, first, second *harness.Member) {
+	cluster = harness.StartCluster(t, harness.Options{MemberCount: 3, UseNamespaces: useNamespaces})
 	first, second = cluster.Members[0], cluster.Members[1]
 	putOnAll(t, cluster, "kept")
 	cluster.Kill()
@@ -25,7 +25,7 @@ func forceTwoMembersInTurn(t *testing.T) (cluster *harness.Cluster, first, secon
 
 func TestEarlierForcedMemberDoesNotStartBesideALaterOne(t *testing.T) {
 	t.Parallel()
-	cluster, first, second := forceTwoMembersInTurn(t)
+	cluster, first, second := forceTwoMembersInTurn(t, false)
 	requireRejectedStart(t, cluster, rivalText, first)
 	requireServing(t, cluster, second)
 
@@ -39,7 +39,7 @@ func TestEarlierForcedMemberDoesNotStartBesideALaterOne(t *testing.T) {
 
 func TestEarlierForcedMemberStopsOnceItReachesALaterOne(t *testing.T) {
 	t.Parallel()
-	cluster, first, second := forceTwoMembersInTurn(t)
+	cluster, first, second := forceTwoMembersInTurn(t, false)
 	resume := pauseMembers(t, second)
 	cluster.StartMembers(first)
 	resume()

@@ -51,7 +51,7 @@ func TestMachineImageOfSingleVoterDoesNotServeWhileItsPromotedLearnersAreDown(t 
 	requireKeyOrRejectionAfterReinstallation(t, cluster, initialMember, "new")
 }
 
-// The voter with the key "lost" runs in a network namespace of its own, which nobody else reaches.
+// The voter with the key "lost" runs in a network namespace of its own, which nobody else reaches. Its address refuses connections, like that of a stopped member.
 func TestRecoveryGivesUpNoWriteOfARunningVoterThatIsUnreachable(t *testing.T) {
 	knownbug.ExpectFailure(t, 102, `has lost the acknowledged key "lost"`)
 	isolationPrefix := []string{"unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}

@@ -316,12 +316,17 @@ func testLossOfFirstVolume(t *testing.T, loseVolume func(*release)) {
 func (r *release) acceptUnverifiedDisks() {
 	harness.WaitUntil(r.t, "accept-unverified-disks succeeds", func() bool {
 		r.mutex.Lock()
-		address := r.addresses[releaseName+"-1."+memberDomain]
+		var endpoints []string // The pods' names do not resolve here.
+		for _, address := range r.addresses {
+			if address != "" {
+				endpoints = append(endpoints, address+":2379")
+			}
+		}
 		r.mutex.Unlock()
-		if address == "" {
+		if len(endpoints) == 0 {
 			return false
 		}
-		return exec.CommandContext(r.t.Context(), r.program, "member", "accept-unverified-disks", "--endpoints="+address+":2379").Run() == nil
+		return exec.CommandContext(r.t.Context(), r.program, "member", "accept-unverified-disks", "--endpoints="+strings.Join(endpoints, ",")).Run() == nil
 	})
 }
 
