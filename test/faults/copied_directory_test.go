@@ -329,3 +329,24 @@ func TestRunningSingleVoterRewritesTheMarkerOfItsCopy(t *testing.T) {
 	cluster.StartMembers(original)
 	requireKey(t, cluster, "kept", original)
 }
+
+// Bug 1440: the copy has found the original serving, and writes after that has stopped.
+func TestCopyThatFoundItsSingleVoterServingLeavesTheMarker(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	original := cluster.Members[0]
+	putKey(t, cluster, "kept", original)
+	harness.RequireNoError(t, original.Pause())
+	copied := copyMember(t, cluster, original)
+	copied.Arguments = original.Arguments
+	harness.RequireNoError(t, original.Resume())
+	cluster.StartMembers(copied)
+	time.Sleep(4 * time.Second)
+	original.Kill()
+	for range 10 {
+		putKey(t, cluster, "other", copied)
+	}
+	copied.Kill()
+	cluster.StartMembers(original)
+	requireKey(t, cluster, "kept", original)
+}
