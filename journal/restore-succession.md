@@ -54,6 +54,10 @@ and a restored member stops when a voter with such a period dials it. The two co
 | Which one is the restored cluster? | The one whose backup has a voter of the other. A description lists those voters. If neither or both have one, the epochs decide, and the listed member must have started, so that a mistyped `member add` stops no stranger. |
 | Only one restored member is dialed. | It repeats the dial to the other voters. They also query the backup's voters while an initial member is unconnected. |
 | Why not always stop the restored side? | Lost machines that boot again would stop every real restore of this kind, and serve its clients older data. |
+| The backup has the common URL, but no restored member runs there. | The old cluster cannot find the restored one, so that stops once its query finds the old one established ([bug 2300](bugs/bug-2300-return-without-conflict-file.md)). |
+| The old cluster runs 0.5.0, which lacks the survey. | A restored member that it dials in its first 4 s of serving lists the displaced ID, for which that release stops ([bug 2301](bugs/bug-2301-old-release-stops-restore.md)). |
+| A drill is confirmed by mistake. | It stops again if the other cluster has served since before the confirmation ([bug 2302](bugs/bug-2302-confirmed-drill-stops-production.md)). |
+| The source lists a clone's URL later. | A member that has found its source serving without a common URL forgets the source ([bug 2303](bugs/bug-2303-source-stops-clone.md)). |
 | Why believe a dial? | A firewall often keeps a drill from reaching production. If the drill ran on, production's next outage would stop production. A forged dial needs a certificate that peers accept ([bug 212](bugs/bug-212-client-certificate-as-peer.md)). |
 
 The price is that an old cluster that was cut off, or that returned while the restored member at its URL was down, stops a real restore. Both keep their data, and the error names the step that confirms the restore.
@@ -68,7 +72,7 @@ A restored member listens for 600 ms, and waits up to 2 s for unreachable machin
 
 ## What no server can tell
 
-1. **An old majority that reaches no restored member serves.** It has the files and messages of a majority whose other members are down, which must serve. It stops at the first answer.
+1. **An old majority that exchanges no message with a restored member serves.** It has the files and messages of a majority whose other members are down, which must serve. One of the two stops once they meet.
 2. **A restore in which no peer URL is reused stops nothing.** Old members have the messages of a cluster beside a drill, and restored ones those of the drill.
 3. **A drill's dials stop a production that has only founders and has restarted since the drill formed** ([bug 851](bugs/bug-851-drill-stops-restarted-founders.md)), if they come from half as many members as it has, all with IDs that it lacks.
    It then has the files and messages of a machine that returned to an image from before a real restore.

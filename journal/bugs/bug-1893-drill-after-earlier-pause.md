@@ -13,5 +13,6 @@
   The model and the simulator have no formation.
 - **Second fix.** With [the rule of the first meeting](../restore-succession.md#the-first-meeting-decides), no outage before the first contact counts, and the drill stops. The test is `backup.TestDrillDoesNotStopProductionThatHadAnOutageAfterItFormed`.
 - **What remains.** Production stops if the drill already answers when an outage ends. `backup.TestDrillThatAppearsInOutageDoesNotStopProduction` is the expected failure.
-  Production then has the files and messages of the old cluster in [bug 1204](bug-1204-old-cluster-outlives-restore.md), and the drill those of the real restore. Any rule gives both histories one result: both serve, which loses writes,
-  or the returning machines stop the real restore and serve its clients older data, or production stops and keeps its data. Only an input from the operator, such as a flag for drills, could separate them.
+  If the two have exchanged no message before, production has the files and messages of the old cluster in [bug 1204](bug-1204-old-cluster-outlives-restore.md), and the drill those of the real restore. Any rule gives those two histories one result: both serve, which loses writes,
+  or the returning machines stop the real restore and serve its clients older data, or production stops and keeps its data. Only another input, such as a flag for drills, could separate them.
+  The argument does not show that the third result is the best one, and does not cover a drill that had reached production earlier.

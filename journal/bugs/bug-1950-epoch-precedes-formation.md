@@ -9,4 +9,5 @@
 - **Rejected.** A second age: it must outlast a restart, and 0.5.0 rejects a lineage file with another field. A later epoch: every proposal must be public before the cluster ID.
 - **Limit.** Release 0.5.0 inherits no age, so its descriptions keep the earlier rule ([bug 1990](bug-1990-listings-by-wall-clocks.md)). After an upgrade, such a member takes the age from its peers ([bug 2020](bug-2020-upgrade-keeps-late-adoption-time.md)).
 - **Tests.** `backup.TestRestoreStopsClusterThatPausedBetweenItsStartAndItsFormation` and `TestDrillDoesNotStopProductionThatResumedBetweenItsStartAndItsFormation`. The model and the simulator have no formation.
-- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted this code and its tests.
+- **Later.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) deleted this code. Both sequences remain as `backup.TestRestoreStopsBesideClusterThatPausedBetweenItsStartAndItsFormation`
+  and `TestDrillDoesNotStopProductionThatResumedBetweenItsStartAndItsFormation`, which require that the restored members stop and the old cluster serves.

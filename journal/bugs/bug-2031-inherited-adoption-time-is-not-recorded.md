@@ -5,4 +5,4 @@
 - **Cause.** Only the survey at a start records the correction, and it had reached no peer. `inheritServingPeriod` corrects the time in memory.
 - **Not tried.** Writing the lineage file there. That loop must not wait for the disk, because a pause in it counts as an outage, so the write needs another goroutine.
 - **Test.** `member.TestServingMemberRecordsAnInheritedAdoptionTime` is an expected failure.
-- **Fix.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) needs no time of the formation, so its inheritance and that test are deleted. `backup.TestUpgradedRestoreWithLateMemberStopsReturningCluster` runs the sequence with release 0.5.0.
+- **Fix.** [The rule of the first meeting](../restore-succession.md#the-first-meeting-decides) needs no time of the formation, so its inheritance and that test are deleted. `backup.TestOnlyOneClusterServesAfterUpgradeOfRestoreWithLateMember` runs the sequence with release 0.5.0.

@@ -22,5 +22,9 @@ The [record in the marker directory](bug-112-wiped-founders.md) shows which clus
 
 **Third fix.** The [replaced cluster stops](../restore-succession.md) instead (`TestReturningQuorumStopsBeforeItServes`), and the record of an empty survivor outlasts a reboot (`TestRebootedEmptyRemainingMemberDoesNotJoinFormerCluster`).
 
-**What remains** is an old majority that reaches no restored member. It has the files and messages of a majority whose other members are down, which must serve.
-[Stopping the restored side](../restore-succession.md#the-first-meeting-decides) needs a message between the two as well. With no common peer URL, the restored members could query the old ones, but would learn what a drill learns of production.
+**Fourth fix.** Restored members that reach the serving old cluster stop, if it cannot find them ([bug 2300](bug-2300-return-without-conflict-file.md)).
+
+**What remains** is an old majority that exchanges no message with a restored member. It has the files and messages of a majority whose other members are down, which must serve,
+and the restored members have those of a restore whose old cluster is down. That argument covers no case in which a message passes. These stay open without a proof:
+a running restored member at a reused URL that can query the old cluster but cannot be reached by it, and members that have no backup's voters to query.
+With no common peer URL, the restored members learn only what a drill learns of production.

@@ -127,9 +127,64 @@ func TestOnlyOneClusterServesAfterRestoreInBriefPause(t *testing.T) {
 	resume := pauseMembers(t, earlier.Members...)
 	restored.StartMembers(restored.Members...)
 	resume()
-	harness.WaitUntil(t, "one of the clusters has stopped", func() bool {
-		return !restored.Members[0].IsRunning() || len(slices.DeleteFunc(slices.Clone(earlier.Members), (*harness.Member).IsRunning)) >= 2
+	requireOneServingCluster(t, earlier, restored)
+}
+
+// requireOneServingCluster waits until most members of one cluster have exited, and requires that all of the other serve.
+func requireOneServingCluster(t *testing.T, clusters ...*harness.Cluster) {
+	t.Helper()
+	stoppedIndex := -1
+	harness.WaitUntil(t, "one of the two clusters has stopped", func() bool {
+		stoppedIndex = slices.IndexFunc(clusters, func(cluster *harness.Cluster) bool {
+			return 2*len(slices.DeleteFunc(slices.Clone(cluster.Members), (*harness.Member).IsRunning)) > len(cluster.Members)
+		})
+		return stoppedIndex >= 0
 	})
+	requireServing(t, clusters[1-stoppedIndex], clusters[1-stoppedIndex].Members...)
+}
+
+// startLastMember starts the first member of restored, whose other members have exited, and requires that only earlier serves.
+func startLastMember(t *testing.T, earlier, restored *harness.Cluster) {
+	t.Helper()
+	startMembers(t, restored.Members[0])
+	requireServing(t, earlier, earlier.Members...)
+	if restored.CountInLog(restored.Members[0], "ready to serve client requests") > 0 {
+		t.Fatal("the last restored member has served")
+	}
+}
+
+// startUnformedMajority starts all members of restored but the first, which form no cluster until the call of formCluster.
+func startUnformedMajority(t *testing.T, restored *harness.Cluster) (formCluster func()) {
+	t.Helper()
+	startMembers(t, restored.Members[1])
+	time.Sleep(time.Second)
+	resume := pauseMembers(t, restored.Members[1])
+	startMembers(t, restored.Members[2])
+	time.Sleep(time.Second)
+	return resume
+}
+
+// Bug 1950: the restored processes start while the earlier cluster serves, and form their cluster in its pause.
+func TestRestoreStopsBesideClusterThatPausedBetweenItsStartAndItsFormation(t *testing.T) {
+	earlier, restored := startClusterWithLaterURL(t, 3)
+	formCluster := startUnformedMajority(t, restored)
+	interruptCluster(t, earlier, "pause", func() {
+		formCluster()
+		restored.WaitForMembers(restored.Members[1:]...)
+	})
+	waitForExit(t, restored, mistakeText, restored.Members[1:]...)
+	startLastMember(t, earlier, restored)
+}
+
+// Bug 1950.
+func TestDrillDoesNotStopProductionThatResumedBetweenItsStartAndItsFormation(t *testing.T) {
+	production, drill := startClusterWithLaterURL(t, 3)
+	var formCluster func()
+	interruptCluster(t, production, "pause", func() { formCluster = startUnformedMajority(t, drill) })
+	time.Sleep(time.Second)
+	formCluster()
+	waitForExit(t, drill, mistakeText, drill.Members[1:]...)
+	startLastMember(t, production, drill)
 }
 
 // Bug 1204. The earlier members have the files and messages of a production that is cut off from a drill.
@@ -160,8 +215,9 @@ func TestRestoredMajorityStopsBesideClusterThatResumesBeforeTheLastMemberStarts(
 			earlier, restored := startClusterWithLaterURL(t, 3)
 			interruptCluster(t, earlier, outage, func() { restored.StartMembers(restored.Members[1:]...) })
 			waitForExit(t, restored, mistakeText, restored.Members[1:]...)
-			requireServing(t, earlier, earlier.Members...)
+			startLastMember(t, earlier, restored)
 
+			restored.Kill()
 			earlier.Kill()
 			for _, member := range restored.Members[1:] {
 				deleteConflictFile(t, member)
@@ -219,7 +275,7 @@ func TestAllMembersOfGrownDrillStopAfterOneIsDialed(t *testing.T) {
 	requireServing(t, production, remaining...)
 }
 
-// Bug 2031: release 0.5.0 forms the restored cluster, which one member joins late. It is upgraded before the earlier cluster returns.
+// Release 0.5.0 forms the restored cluster, which one member joins late. It is upgraded before the earlier cluster returns.
 func TestUpgradedRestoreWithLateMemberStopsReturningCluster(t *testing.T) {
 	t.Parallel()
 	earlier := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=4"}})
@@ -228,10 +284,7 @@ func TestUpgradedRestoreWithLateMemberStopsReturningCluster(t *testing.T) {
 	addAbsentLearner(t, earlier, earlier.Members[0], late.PeerURL)
 	putOnAll(t, earlier, "lost")
 	earlier.Kill()
-	for _, member := range restored.Members {
-		member.Binary = harness.LatestRelease.Build(t)
-		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--name", member.Name, "--initial-cluster", member.InitialCluster))
-	}
+	restoreWithLatestRelease(t, path, restored)
 	restored.StartMembers(restored.Members[1:]...)
 	restored.StartMembers(late)
 	for range 2 {
@@ -245,4 +298,40 @@ func TestUpgradedRestoreWithLateMemberStopsReturningCluster(t *testing.T) {
 	}
 	requireRejectedStart(t, earlier, replacedText, earlier.Members...)
 	requireServing(t, restored, restored.Members...)
+}
+
+func restoreWithLatestRelease(t *testing.T, path string, restored *harness.Cluster) {
+	t.Helper()
+	for _, member := range restored.Members {
+		member.Binary = harness.LatestRelease.Build(t)
+		harness.RunCommand(t, exec.Command(member.Binary, "snapshot", "restore", path, "--data-dir", member.DataDirectory, "--name", member.Name, "--initial-cluster", member.InitialCluster))
+	}
+}
+
+// Bug 2031: the earlier cluster has resumed between the formation and the late member's start. After the upgrade and a crash, it reaches that member first.
+func TestOnlyOneClusterServesAfterUpgradeOfRestoreWithLateMember(t *testing.T) {
+	t.Parallel()
+	earlier := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=4"}})
+	restored := harness.NewCluster(t, harness.Options{MemberCount: 3})
+	restoreWithLatestRelease(t, saveSnapshot(t, earlier), restored)
+	late := restored.Members[0]
+	addAbsentLearner(t, earlier, earlier.Members[0], late.PeerURL)
+	unblock := blockLearner(t, earlier)
+	interruptCluster(t, earlier, "pause", func() { restored.StartMembers(restored.Members[1:]...) })
+	time.Sleep(outageDuration)
+	restored.StartMembers(late)
+	for _, isCrash := range []bool{false, true} {
+		restored.Kill()
+		for _, member := range restored.Members {
+			member.Binary = harness.BuildSteadykv(t)
+		}
+		startMembers(t, late)
+		if isCrash {
+			unblock()
+		}
+		time.Sleep(2 * time.Second)
+		startMembers(t, restored.Members[1:]...)
+		time.Sleep(2 * time.Second)
+	}
+	requireOneServingCluster(t, earlier, restored)
 }

@@ -18,10 +18,32 @@ const descriptionVersion = 2
 //	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64 |
 //	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64 |
 //	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name | connected peers |
-//	may-have-reported-other-ID byte | report recipients
+//	may-have-reported-other-ID byte | report recipients | cluster version bytes of the two configurations
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
+	return appendDescription(destination, identity, version.MaxCluster)
+}
+
+// AppendCompatibleDescription is AppendDescription for a reader that may run release 0.5.0, and must stop for a cluster of a later version.
+// It encodes the configurations in cluster version 4 at most, which has the same fields. DecodeDescription restores their versions.
+func AppendCompatibleDescription(destination []byte, identity Identity) []byte {
+	return appendDescription(destination, identity, version.Cluster4)
+}
+
+// limitVersion returns configuration, or a copy of it with maxVersion if that is lower.
+func limitVersion(configuration *raft.Configuration, maxVersion version.Cluster) *raft.Configuration {
+	if configuration.GetVersion() <= maxVersion {
+		return configuration
+	}
+	limited := *configuration
+	limited.Version = maxVersion
+	return &limited
+}
+
+func appendDescription(destination []byte, identity Identity, maxVersion version.Cluster) []byte {
+	versions := []byte{byte(identity.Position.Configuration.GetVersion()), byte(identity.FirstConfiguration.GetVersion())}
+	identity.Position.Configuration, identity.FirstConfiguration = limitVersion(identity.Position.Configuration, maxVersion), limitVersion(identity.FirstConfiguration, maxVersion)
 	destination = appendUint64s(append(destination, descriptionVersion, byte(identity.MaxVersion)), identity.CommitIndex)
 	destination = wire.AppendString(destination, string(AppendIdentity(nil, identity)))
 	destination = wire.AppendString(destination, string(raft.AppendConfiguration(nil, identity.FirstConfiguration)))
@@ -32,9 +54,12 @@ func AppendDescription(destination []byte, identity Identity) []byte {
 	}
 	destination = appendUint64s(appendSuccession(destination, identity.Succession), uint64(identity.SuccessionAge), uint64(identity.ServingDuration))
 	destination = appendUint64s(append(destination, byte(identity.InitialCopyLimit)), identity.WriteEnd.Index, identity.WriteEnd.Term)
+	if identity.LacksReturnSurvey {
+		return destination
+	}
 	destination = appendUint64s(appendMembers(destination, identity.SourceVoters), identity.ServingPredecessor.ClusterID)
 	destination = appendMembers(wire.AppendString(destination, identity.ServingPredecessor.MemberName), identity.ConnectedPeers)
-	return appendMembers(wire.AppendBool(destination, identity.MayHaveReportedOtherID), identity.ReportRecipients)
+	return append(appendMembers(wire.AppendBool(destination, identity.MayHaveReportedOtherID), identity.ReportRecipients), versions...)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -57,6 +82,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 		identity.SuccessionAge, identity.ServingDuration = time.Duration(reader.Uint64()), time.Duration(reader.Uint64())
 		identity.InitialCopyLimit = raft.CopyLimit(reader.Byte())
 		identity.WriteEnd = raft.LogEnd{Index: reader.Uint64(), Term: reader.Uint64()}
+		identity.LacksReturnSurvey = reader.Remaining() == 0
 	}
 	if reader.Remaining() > 0 {
 		identity.SourceVoters = readMembers(reader)
@@ -71,6 +97,10 @@ func DecodeDescription(data []byte) (Identity, error) {
 	if reader.Remaining() > 0 {
 		identity.MayHaveReportedOtherID, identity.ReportRecipients = reader.Bool(), readMembers(reader)
 	}
+	var versions [2]byte
+	if reader.Remaining() > 0 {
+		versions = [2]byte{reader.Version("cluster", byte(version.MaxCluster)), reader.Version("cluster", byte(version.MaxCluster))}
+	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}
@@ -79,6 +109,11 @@ func DecodeDescription(data []byte) (Identity, error) {
 	}
 	if identity.FirstConfiguration, err = raft.DecodeConfiguration([]byte(encodedConfiguration)); err != nil {
 		return Identity{}, err
+	}
+	for i, configuration := range []*raft.Configuration{identity.Position.Configuration, identity.FirstConfiguration} {
+		if configuration.Version == version.Cluster4 {
+			configuration.Version = max(configuration.Version, version.Cluster(versions[i]))
+		}
 	}
 	identity.MaxVersion, identity.CommitIndex, identity.IsServing = version.Cluster(maxVersion), commitIndex, isServing
 	identity.HasUnconfirmedAddition, identity.TokenDigest = hasUnconfirmedAddition, tokenDigest

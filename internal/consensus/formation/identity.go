@@ -53,7 +53,9 @@ type Identity struct {
 	InitialCopyLimit raft.CopyLimit
 	// WriteEnd is that of raft.Core.GetDurableWriteEnd. It is zero during an import, and until the log is loaded.
 	WriteEnd raft.LogEnd
-	// SourceVoters has the voters in the backup from which this directory was restored. It is nil for one that etcd wrote, and up to release 0.5.0.
+	// LacksReturnSurvey is true for release 0.5.0, which reports none of the following fields, and a ServingDuration without a survey before it.
+	LacksReturnSurvey bool
+	// SourceVoters has the voters in the backup from which this directory was restored. It is nil for one that etcd wrote, in a clone, and up to release 0.5.0.
 	SourceVoters []ReplacedMember
 	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
 	ServingPredecessor ServingPredecessor

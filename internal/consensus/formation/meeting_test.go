@@ -1,10 +1,13 @@
 package formation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"steadykv.example/steadykv/internal/base/version"
 )
 
 // createRestore returns the descriptions of a cluster that is restored from a backup of source at peers, on machines without a host record.
@@ -156,5 +159,49 @@ func TestWhichDialersOverrideRestoredCluster(t *testing.T) {
 		if isOverridden := own.IsOverriddenBy(describeInPhase(test.dialer, phaseEstablished)); isOverridden != test.expected {
 			t.Errorf("%s: the restored cluster stops: %t, expected %t", name, isOverridden, test.expected)
 		}
+	}
+}
+
+func TestRestoredClusterStopsOnlyIfItsSourceCannotFindIt(t *testing.T) {
+	peers := listPeers(5)
+	source := createCluster(t, peers[:3], 1, false, nil, formationTime)
+	restored := createRestore(t, source[0], peers[2:], 2, formationTime.Add(time.Hour))
+	relaying := restored[2]
+	relaying.ConnectedPeers = []ReplacedMember{{ID: restored[0].ID}}
+	for name, test := range map[string]struct {
+		own, other Identity
+		expected   bool
+	}{
+		"no member runs at the common URL":  {restored[1].MergePeerResponses(restored[2:]), source[0], true},
+		"this member is at it":              {restored[0], source[0], false},
+		"a peer at it has responded":        {restored[1].MergePeerResponses(restored[:1]), source[0], false},
+		"a peer has a session with it":      {restored[1].MergePeerResponses([]Identity{relaying}), source[0], false},
+		"only the old member at it answers": {restored[1], source[2], false},
+	} {
+		if isOverridden := test.own.IsOverriddenBy(describeInPhase(test.other, phaseEstablished)); isOverridden != test.expected {
+			t.Errorf("%s: the restored cluster stops: %t, expected %t", name, isOverridden, test.expected)
+		}
+	}
+}
+
+func TestOnlyReturningClusterOfRelease050IsReplacedByID(t *testing.T) {
+	peers := listPeers(4)
+	source := createCluster(t, peers[:3], 1, false, nil, formationTime)[0]
+	own, dialer := createRestore(t, source, peers[3:], 2, formationTime.Add(time.Hour))[0], addPeer(source, peers[3])
+	own.IsServing, own.ServingDuration, dialer.IsServing, dialer.LacksReturnSurvey = true, 24*time.Hour, true, true
+	for duration, isReturning := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		dialer.ServingDuration = duration
+		if own.MustReplaceByID(dialer) != isReturning || own.IsOverriddenBy(dialer) == isReturning {
+			t.Errorf("ServingDuration=%v: MustReplaceByID is %t and IsOverriddenBy %t", duration, own.MustReplaceByID(dialer), own.IsOverriddenBy(dialer))
+		}
+	}
+}
+
+func TestCompatibleDescriptionKeepsClusterVersion(t *testing.T) {
+	own := createCluster(t, listPeers(3), 1, false, nil, formationTime)[0]
+	own.Position.Configuration.Version = version.MaxCluster
+	decoded, err := DecodeDescription(AppendCompatibleDescription(nil, own))
+	if err != nil || !bytes.Equal(AppendDescription(nil, decoded), AppendDescription(nil, own)) {
+		t.Errorf("the decoded description is %+v, %v; expected %+v", decoded, err, own)
 	}
 }

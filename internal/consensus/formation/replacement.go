@@ -23,7 +23,8 @@ import (
 //	does not serve             answers, or is in a host record  the earlier
 //	serves                     does not serve                   neither
 //	serves                     serves                           the earlier
-//	served since before it     has one member                   the later
+//	served since before it     has one member, or is confirmed  the later
+//	is established             runs at none of its peer URLs    the later (IsOverriddenBy)
 //
 // A restore cannot check a cluster whose common peer URL its backup lacks, so it does not replace that one, and may be a drill
 // (IsRestoredAtListedURL). When the two meet, no time before the meeting counts:
@@ -32,12 +33,19 @@ import (
 //	starts, or resumes after a pause   the earlier (FindReplacement)
 //	is established                     the restored one (IsOverriddenBy)
 //
+// Release 0.5.0 lacks the first row, so the restored member applies it (MustReplaceByID).
+// A restored cluster that has found its source serving without a common peer URL is a clone, and forgets the source (IsCloneOf).
+//
 // Invariants:
 //
-//   - Replaces is antisymmetric, so two clusters never stop each other.
+//   - Replaces is antisymmetric.
 //   - Only a response from a member's own peer URL, at which that member no longer runs, stops the earlier cluster. A dial never does.
 //   - A cluster that stays up becomes established, so of two that reach each other at most one keeps serving.
 //   - A stop changes no data, and lasts until an operator reinstates the member, which reverses the order.
+
+// legacyReturnDuration is the serving period after which a member with LacksReturnSurvey is established.
+// Until then, a restored member at one of its peer URLs gets several dials, and answers the next survey.
+const legacyReturnDuration = 4 * time.Second
 
 // Replaces reports whether i's cluster took the peer URL of a member of other's, and is the later one.
 func (i Identity) Replaces(other Identity) bool {
@@ -75,8 +83,28 @@ func (i Identity) IsRestoredAtListedURL(other Identity) bool {
 	if isSource := i.isRestoredFrom(other); isSource != other.isRestoredFrom(i) {
 		return isSource && len(shared) > 0
 	}
-	// The clusters may be unrelated, and a mistyped `member add` in one must not stop the other.
-	return i.isLaterThan(other) && slices.ContainsFunc(shared, hasStarted)
+	// The clusters may be unrelated. A mistyped `member add` in one must not stop the other, and neither must the reuse of a dead member's machine.
+	return i.isLaterThan(other) && slices.ContainsFunc(shared, hasStarted) && !i.listsPeerURLOf(other)
+}
+
+// listsPeerURLOf reports whether the member that other describes is at a peer URL of i's cluster.
+func (i Identity) listsPeerURLOf(other Identity) bool {
+	return FindByPeerURLs(i.Position.Configuration, other.getPeerURLs()) != nil
+}
+
+// IsCloneOf reports whether responses show that the source of i's backup serves, and that i's cluster took none of its peer URLs.
+// A URL that the source lists later is therefore no sign of a restore.
+func (i Identity) IsCloneOf(responses []Identity) bool {
+	sources := slices.DeleteFunc(slices.Clone(responses), func(other Identity) bool { return !i.isOtherCluster(other) || !i.isRestoredFrom(other) })
+	hasCommonURL := func(source Identity) bool { return len(source.listMembersAtInitialURLs(i)) > 0 }
+	return !i.continuesVoterOf(i) && slices.ContainsFunc(sources, Identity.isEstablished) && !slices.ContainsFunc(sources, hasCommonURL)
+}
+
+// MustReplaceByID reports whether dialer, of release 0.5.0, has just returned and found i serving at a peer URL that i's backup lacks.
+// That release stops only if i's Succession lists the member of that URL.
+func (i Identity) MustReplaceByID(dialer Identity) bool {
+	hasReturned := dialer.LacksReturnSurvey && dialer.isServingVoter() && !dialer.isEstablished() && dialer.ServingDuration < i.ServingDuration
+	return hasReturned && dialer.listsPeerURLOf(i) && i.IsRestoredAtListedURL(dialer)
 }
 
 // isRestoredFrom reports whether other's cluster has, or has removed, a voter of i's backup.
@@ -96,8 +124,12 @@ func (i Identity) listMembersAtInitialURLs(other Identity) []raft.Member {
 }
 
 // isEstablished reports whether i serves, and the survey before its serving period has not stopped it. Release 0.4.0 has neither.
-// It excludes a learner, which reports that it serves for a while after its voters are lost.
 func (i Identity) isEstablished() bool {
+	return i.isServingVoter() && (!i.LacksReturnSurvey || i.ServingDuration > legacyReturnDuration)
+}
+
+// isServingVoter excludes a learner, which reports that it serves for a while after its voters are lost.
+func (i Identity) isServingVoter() bool {
 	return i.IsServing && (i.ServingDuration > 0 || !i.StopsIfReplaced) && i.Position.Configuration.IsVoter(i.ID)
 }
 
@@ -107,16 +139,22 @@ func (i Identity) knowsGeneration(other Identity) bool {
 	})
 }
 
-// YieldsTo reports whether i is a single member that was restored by mistake while it could not reach earlier's cluster.
+// YieldsTo reports whether i could not reach earlier's serving cluster, and was meanwhile restored as a single member, or confirmed by the deletion of its conflict file.
 func (i Identity) YieldsTo(earlier Identity) bool {
 	hasOutlasted := earlier.ServingDuration > i.SuccessionAge || !earlier.StopsIfReplaced
-	return i.Replaces(earlier) && len(i.Position.Configuration.Members) == 1 && earlier.IsServing && hasOutlasted
+	// If earlier descends from i, the deletion was a return, and IsUndoneBy stops earlier.
+	isConfirmed := i.Succession.IsReinstated && i.StateDigest != 0 && !earlier.descendsFrom(i)
+	return i.Replaces(earlier) && (len(i.Position.Configuration.Members) == 1 || isConfirmed) && earlier.IsServing && hasOutlasted
+}
+
+func (i Identity) descendsFrom(other Identity) bool {
+	return i.knowsGeneration(other) || i.isRestoredFrom(other)
 }
 
 // IsUndoneBy reports whether an operator has returned from i's cluster to earlier's, which serves. i may have none of its members
 // as a peer, so it asks those of its backup. No drill can cause that, because production was not restored from it.
 func (i Identity) IsUndoneBy(earlier Identity) bool {
-	return earlier.IsServing && earlier.Succession.IsReinstated && earlier.Replaces(i) && (i.knowsGeneration(earlier) || i.isRestoredFrom(earlier))
+	return earlier.IsServing && earlier.Succession.IsReinstated && earlier.Replaces(i) && i.descendsFrom(earlier)
 }
 
 // IsOverriddenBy reports whether i's restored cluster must stop for other's, which serves and will not stop for it.
@@ -124,15 +162,35 @@ func (i Identity) IsOverriddenBy(other Identity) bool {
 	if i.IsUndoneBy(other) {
 		return true
 	}
-	return other.isEstablished() && (i.IsRestoredAtListedURL(other) || i.mayHaveLateEpoch(other))
+	return other.isEstablished() && (i.IsRestoredAtListedURL(other) || i.mayHaveLateEpoch(other) || i.isHiddenFrom(other))
+}
+
+// isHiddenFrom reports whether i's cluster replaces other's, which cannot find it: neither i nor one of its ConnectedPeers is at a peer URL that other lists.
+// It ignores a member at a peer URL of i, which may be one machine that has returned to an image, or the production behind a drill's host name.
+func (i Identity) isHiddenFrom(other Identity) bool {
+	isRunning := func(member raft.Member) bool {
+		return member.ID == i.ID || slices.ContainsFunc(i.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == member.ID })
+	}
+	return i.Replaces(other) && i.descendsFrom(other) && !i.listsPeerURLOf(other) &&
+		!slices.ContainsFunc(listSharedMembers(i.Position.Configuration, other.Position.Configuration), isRunning)
+}
+
+// MergePeerResponses returns i with the successions and sessions in the responses from its cluster. Their senders count as connected.
+func (i Identity) MergePeerResponses(responses []Identity) Identity {
+	i.Succession = i.MergeSuccessions(responses)
+	for _, response := range responses {
+		if response.ClusterID == i.ClusterID {
+			i.ConnectedPeers = slices.Concat(i.ConnectedPeers, response.ConnectedPeers, []ReplacedMember{{ID: response.ID}})
+		}
+	}
+	return i
 }
 
 // mayHaveLateEpoch reports whether only the clocks keep i's restored cluster from replacing other's, and other is at no peer URL of i,
 // where FindReplacement would find it. A restore of another file is excluded, because it may be a drill whose host names resolve to i's cluster.
 func (i Identity) mayHaveLateEpoch(other Identity) bool {
 	mayBeEarlier := i.StateDigest != 0 && i.isOtherCluster(other) && (other.StateDigest == 0 || other.StateDigest == i.StateDigest)
-	return mayBeEarlier && i.listsMemberOf(other) && !i.Replaces(other) && len(other.listMembersAtInitialURLs(i)) > 0 &&
-		FindByPeerURLs(i.Position.Configuration, other.getPeerURLs()) == nil
+	return mayBeEarlier && i.listsMemberOf(other) && !i.Replaces(other) && len(other.listMembersAtInitialURLs(i)) > 0 && !i.listsPeerURLOf(other)
 }
 
 // getPeerURLs returns those of the member that i describes.

@@ -149,9 +149,7 @@ func AppendLineage(destination []byte, lineage Lineage) []byte {
 	var source []byte
 	if lineage.Source != nil {
 		// The new cluster may be held at version 4, and release 0.5.0 must then read this. Only the members matter.
-		limited := *lineage.Source
-		limited.Version = min(limited.Version, version.Cluster4)
-		source = raft.AppendConfiguration(nil, &limited)
+		source = raft.AppendConfiguration(nil, limitVersion(lineage.Source, version.Cluster4))
 	}
 	forced := lineage.Forced
 	return appendUint64s(wire.AppendBytes(destination, source), forced.ClusterID, forced.LogEnd.Index, forced.LogEnd.Term, forced.WriteEnd.Index, forced.WriteEnd.Term)

@@ -177,13 +177,17 @@ func (m *Member) respondToDiscovery() []byte { return m.encodeIdentity(formation
 
 func (m *Member) describeIdentity() []byte {
 	return m.encodeIdentity(func(destination []byte, identity formation.Identity) []byte {
-		for _, member := range identity.Position.Configuration.Members {
-			if m.transport.GetLinkStats(member.ID).Mode != transport.ModeDown {
-				identity.ConnectedPeers = append(identity.ConnectedPeers, formation.ReplacedMember{ID: member.ID, Generation: member.Generation})
-			}
-		}
-		return formation.AppendDescription(destination, identity)
+		return formation.AppendCompatibleDescription(destination, m.addConnectedPeers(identity))
 	})
+}
+
+func (m *Member) addConnectedPeers(identity formation.Identity) formation.Identity {
+	for _, member := range identity.Position.Configuration.Members {
+		if m.transport.GetLinkStats(member.ID).Mode != transport.ModeDown {
+			identity.ConnectedPeers = append(identity.ConnectedPeers, formation.ReplacedMember{ID: member.ID, Generation: member.Generation})
+		}
+	}
+	return identity
 }
 
 func (m *Member) newUnrepairableError(store *storage.Storage) error {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,8 @@ type lineageState struct {
 	config *Config
 	// current is nil until the data directory is open.
 	current atomic.Pointer[formation.Lineage]
+	// writeMutex serializes updateLineage.
+	writeMutex sync.Mutex
 }
 
 func (l *lineageState) getSuccession() formation.Succession {
@@ -62,6 +65,16 @@ func (l *lineageState) publishSuccession(succession formation.Succession) format
 
 func (l *lineageState) adoptSuccession(store *storage.Storage, succession formation.Succession) error {
 	return store.WriteLineage(formation.AppendLineage(nil, l.publishSuccession(succession)))
+}
+
+// updateLineage publishes and records the result of update. It is safe for concurrent use once the member has started.
+func (l *lineageState) updateLineage(store *storage.Storage, update func(*formation.Lineage)) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	lineage := *l.current.Load()
+	update(&lineage)
+	l.current.Store(&lineage)
+	return store.WriteLineage(formation.AppendLineage(nil, lineage))
 }
 
 func (l *lineageState) newConflictError(store *storage.Storage, reason string) error {

@@ -24,17 +24,17 @@ func (g overrideGuard) listSourcePeers() []formation.Peer {
 
 // detectOverride queries the source peers while an initial member is unconnected. A connected one would get their dials. A rival sends none.
 func (g overrideGuard) detectOverride(ctx context.Context) error {
-	if g.node.lineage.current.Load().Source == nil {
-		return nil
-	}
 	isUnconnected := func(member raft.Member) bool {
 		return member.ID != g.node.identity.ID && g.node.transport.GetLinkStats(member.ID).Mode == transport.ModeDown
 	}
-	for wait.Sleep(ctx, directoryCheckInterval) == nil {
-		if own := g.node.member.describeSelf(); !own.MayHaveRival() && !slices.ContainsFunc(own.ListInitialMembers(), isUnconnected) {
+	for g.node.lineage.current.Load().Source != nil && wait.Sleep(ctx, directoryCheckInterval) == nil {
+		own, peers := g.node.member.describeSelf(), g.listSourcePeers()
+		if len(peers) == 0 || !own.MayHaveRival() && !slices.ContainsFunc(own.ListInitialMembers(), isUnconnected) {
 			continue
 		}
-		responses, _ := g.node.querier.queryPeers(ctx, g.listSourcePeers())
+		// A peer that runs can lack a session, as after a pause.
+		unconnected, _ := g.node.listUnconnectedPeers()
+		responses, _ := g.node.querier.queryPeers(ctx, append(peers, unconnected...))
 		if err := g.checkOverride(responses); err != nil {
 			return err
 		}
@@ -48,7 +48,15 @@ func (g overrideGuard) checkRestoreMistake(other formation.Identity) error {
 	if !own.YieldsTo(other) {
 		return nil
 	}
+	defer g.reportOverride(own, other)
 	return g.stopAsYielded(own, other)
+}
+
+// updateLineage only logs a failure, because the change holds in memory.
+func (g overrideGuard) updateLineage(update func(*formation.Lineage)) {
+	if err := g.node.lineage.updateLineage(g.node.storage, update); err != nil {
+		g.node.logger.Warn("cannot record how this cluster relates to the source of its backup", "error", err)
+	}
 }
 
 func (g overrideGuard) stopAsYielded(own, other formation.Identity) error {
@@ -59,8 +67,15 @@ func (g overrideGuard) stopAsYielded(own, other formation.Identity) error {
 // checkDialOfPredecessor is checkRestoreMistake and checkOverride for a dialer. A dial never stops the earlier cluster, so a dialer that
 // may be the later one must also respond: at its own peer URL, or, for a reinstatement, at one in the backup.
 func (g overrideGuard) checkDialOfPredecessor(dialer formation.Identity) error {
-	own := *g.node.member.describeSelf()
-	if !own.IsOverriddenBy(dialer) {
+	own := g.node.member.addConnectedPeers(*g.node.member.describeSelf())
+	if own.MustReplaceByID(dialer) {
+		// AdoptedAt stays, or a single member would yield to the dialer's short period.
+		g.updateLineage(func(lineage *formation.Lineage) {
+			lineage.Succession = lineage.Succession.Succeed(own.Position.Configuration, dialer)
+		})
+		return nil
+	}
+	if own.YieldsTo(dialer) || !own.IsOverriddenBy(dialer) {
 		return g.checkRestoreMistake(dialer)
 	}
 	if own.IsRestoredAtListedURL(dialer) {
@@ -70,15 +85,20 @@ func (g overrideGuard) checkDialOfPredecessor(dialer formation.Identity) error {
 	if !own.IsUndoneBy(dialer) {
 		peers = append(peers, formation.Peer{Name: dialer.Name, PeerURLs: dialer.Position.Configuration.FindMember(dialer.ID).PeerURLs})
 	}
-	responses, _ := splitResults(g.node.querier.queryEach(g.node.ctx, peers, own.IsOverriddenBy))
+	isDecisive := own.IsOverriddenBy
+	if own.Replaces(dialer) {
+		// The result depends on which peers run.
+		unconnected, _ := g.node.listUnconnectedPeers()
+		peers, isDecisive = append(peers, unconnected...), nil
+	}
+	responses, _ := splitResults(g.node.querier.queryEach(g.node.ctx, peers, isDecisive))
 	return g.checkOverride(responses)
 }
 
 // checkOverride stops this member, and then its peers, if the cluster of one of descriptions overrides its own.
 func (g overrideGuard) checkOverride(descriptions []formation.Identity) error {
-	own := *g.node.member.describeSelf()
-	// A member that was down can lack a reinstatement.
-	own.Succession = own.MergeSuccessions(descriptions)
+	// A member that was down can lack a reinstatement and sessions.
+	own := g.node.member.addConnectedPeers(*g.node.member.describeSelf()).MergePeerResponses(descriptions)
 	if index := slices.IndexFunc(descriptions, own.YieldsToRival); index >= 0 {
 		rival := descriptions[index]
 		reason := fmt.Sprintf("member %q was forced or restored from the same cluster, and runs cluster %x; each may have writes that the other lacks", rival.Name, rival.ClusterID)
@@ -86,6 +106,9 @@ func (g overrideGuard) checkOverride(descriptions []formation.Identity) error {
 	}
 	index := slices.IndexFunc(descriptions, own.IsOverriddenBy)
 	if index < 0 {
+		if own.IsCloneOf(descriptions) {
+			g.updateLineage(func(lineage *formation.Lineage) { lineage.Source = nil })
+		}
 		return nil
 	}
 	other := descriptions[index]

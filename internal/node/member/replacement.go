@@ -51,12 +51,10 @@ func (m *Member) recordConflict(store *storage.Storage, reason string, reinstate
 	cause := m.lineage.newConflictError(store, reason)
 	// Serving ends now, however slow the disk is.
 	m.cancel(cause)
-	lineage := *m.lineage.current.Load()
-	lineage.Reinstatement = reinstatement
 	// In the other order, a crash would look like the deletion of the file.
 	err := store.MarkConflict(reason)
 	if err == nil {
-		err = store.WriteLineage(formation.AppendLineage(nil, lineage))
+		err = m.lineage.updateLineage(store, func(lineage *formation.Lineage) { lineage.Reinstatement = reinstatement })
 	}
 	if err != nil {
 		m.config.Logger.Error("cannot record the conflict with another cluster; do not start this member on the same data directory", "error", err)
