@@ -309,13 +309,7 @@ func TestCopyThatReachesItselfAtTheListedURLGetsNoSession(t *testing.T) {
 
 // Bug 1440.
 func TestRunningSingleVoterRewritesTheMarkerOfItsCopy(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
-	original := cluster.Members[0]
-	putKey(t, cluster, "kept", original)
-	harness.RequireNoError(t, original.Pause())
-	copied := copyMember(t, cluster, original)
-	copied.Arguments = original.Arguments
+	cluster, original, copied := copyPausedSingleVoter(t)
 	cluster.StartMembers(copied)
 	harness.RequireNoError(t, original.Resume())
 	requireKey(t, cluster, "kept", original)
@@ -332,13 +326,7 @@ func TestRunningSingleVoterRewritesTheMarkerOfItsCopy(t *testing.T) {
 
 // Bug 1440: the copy has found the original serving, and writes after that has stopped.
 func TestCopyThatFoundItsSingleVoterServingLeavesTheMarker(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{})
-	original := cluster.Members[0]
-	putKey(t, cluster, "kept", original)
-	harness.RequireNoError(t, original.Pause())
-	copied := copyMember(t, cluster, original)
-	copied.Arguments = original.Arguments
+	cluster, original, copied := copyPausedSingleVoter(t)
 	harness.RequireNoError(t, original.Resume())
 	cluster.StartMembers(copied)
 	time.Sleep(4 * time.Second)
@@ -349,4 +337,16 @@ func TestCopyThatFoundItsSingleVoterServingLeavesTheMarker(t *testing.T) {
 	copied.Kill()
 	cluster.StartMembers(original)
 	requireKey(t, cluster, "kept", original)
+}
+
+// copyPausedSingleVoter returns a paused single voter with the key "kept", and its stopped copy with the same marker directory.
+func copyPausedSingleVoter(t *testing.T) (cluster *harness.Cluster, original, copied *harness.Member) {
+	t.Parallel()
+	cluster = harness.StartCluster(t, harness.Options{})
+	original = cluster.Members[0]
+	putKey(t, cluster, "kept", original)
+	harness.RequireNoError(t, original.Pause())
+	copied = copyMember(t, cluster, original)
+	copied.Arguments = original.Arguments
+	return cluster, original, copied
 }
