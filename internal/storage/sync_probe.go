@@ -18,3 +18,12 @@ func (s *Storage) ProbeSync() error {
 	}
 	return errors.Join(err, file.Close(), s.config.FS.Remove(path))
 }
+
+// ProbeOpen opens and closes an existing file. That needs no write, so it fails only if the whole file system does.
+func (s *Storage) ProbeOpen() error {
+	file, err := s.config.FS.Open(s.directory.getPath(formatName), 0)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,17 +14,29 @@ import (
 	"steadykv.example/steadykv/test/workload"
 )
 
+// shutDownFault stands for a file system that has shut down.
+var shutDownFault = vfs.DiskFault{SyncError: true, OpenErrno: syscall.EIO, ReadErrno: syscall.EIO, WriteErrno: syscall.EIO}
+
+// waitForRestartDuringFault requires that member has closed its storage, and names the error that keeps it from loading.
+func waitForRestartDuringFault(t *testing.T, cluster *harness.Cluster, member *harness.Member) {
+	harness.WaitUntil(t, member.Name+" has restarted and names the error", func() bool {
+		status := cluster.ReadStatus(member)
+		return status.Phase == "loading" && strings.Contains(strings.Join(status.Errors, ""), "input/output error")
+	})
+}
+
 // recoverFromFailedSync requires that members, whose syncs fail, restart by themselves
 // and keep their data once the fault is cleared.
 func recoverFromFailedSync(t *testing.T, cluster *harness.Cluster, members ...*harness.Member) {
 	const openMessage = "opened the data directory"
 	openCounts := map[*harness.Member]int{}
 	for _, member := range members {
+		// A member postpones its restart only while another one leads.
+		if len(members) == len(cluster.Members) {
+			waitForRestartDuringFault(t, cluster, member)
+		}
 		harness.WaitUntil(t, member.Name+" names the error", func() bool {
-			status := cluster.ReadStatus(member)
-			// A member postpones its restart only while another one leads.
-			isWaiting := status.Phase == "loading" || len(members) < len(cluster.Members)
-			return isWaiting && strings.Contains(strings.Join(status.Errors, ""), "input/output error")
+			return strings.Contains(strings.Join(cluster.ReadStatus(member).Errors, ""), "input/output error")
 		})
 		openCounts[member] = cluster.CountInLog(member, openMessage)
 	}
@@ -43,11 +56,30 @@ func recoverFromFailedSync(t *testing.T, cluster *harness.Cluster, members ...*h
 }
 
 func TestMemberRestartsOnItsDataAfterFailedSync(t *testing.T) {
+	failSyncsOfLeaderAndFollower(t, func(*harness.Cluster, *harness.Member) {})
+}
+
+// Bug 2320: a file system can be mounted again only after the member has closed its files.
+func TestMemberRestartsWhileItsFileSystemIsShutDown(t *testing.T) {
+	failSyncsOfLeaderAndFollower(t, func(cluster *harness.Cluster, member *harness.Member) {
+		cluster.SetFault(member, harness.Fault{Disk: shutDownFault})
+		harness.WaitUntil(t, member.Name+" restarts", func() bool { return cluster.CountInLog(member, "restarting the member") > 0 })
+		waitForRestartDuringFault(t, cluster, member)
+		// The member must not load while only its syncs fail, either.
+		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncError: true}})
+		time.Sleep(2 * time.Second)
+		waitForRestartDuringFault(t, cluster, member)
+	})
+}
+
+// failSyncsOfLeaderAndFollower fails the syncs of each in turn under load, and calls duringFault before the recovery.
+func failSyncsOfLeaderAndFollower(t *testing.T, duringFault func(*harness.Cluster, *harness.Member)) {
 	cluster, load := startLoadedCluster(t, 3, workload.Options{}, largeLogFlag)
 	leader := cluster.WaitForLeader()
 	for _, member := range []*harness.Member{leader, cluster.ListOthers(leader)[0]} {
 		cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncError: true}})
 		load.WaitForWrites(progressWrites)
+		duringFault(cluster, member)
 		recoverFromFailedSync(t, cluster, member)
 	}
 	load.Finish()

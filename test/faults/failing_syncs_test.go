@@ -35,3 +35,16 @@ func TestMemberWhoseSyncsKeepFailingForwardsWrites(t *testing.T) {
 	}
 	recoverFromFailedSync(t, cluster, failing)
 }
+
+func TestFollowerOfThreeWhoseSyncsKeepFailingForwardsWrites(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+	leader := cluster.WaitForLeader()
+	failing := cluster.ListOthers(leader)[0]
+	cluster.SetFault(failing, harness.Fault{Disk: vfs.DiskFault{SyncError: true}})
+	putKey(t, cluster, "key", leader)
+	harness.WaitUntil(t, "the sync has failed", func() bool { return cluster.CountInLog(failing, "the disk failed") > 0 })
+	if _, err := cluster.NewClient(failing).Put(harness.NewContext(t), "key", ""); err != nil {
+		t.Fatalf("the put was not forwarded: %v", err)
+	}
+}

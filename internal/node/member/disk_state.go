@@ -80,7 +80,7 @@ func (d *diskState) setRetriedError(err error) {
 func (d *diskState) describeErrors() []string {
 	switch retried := d.retriedError.Load(); {
 	case d.ctx.Err() != nil:
-		return []string{fmt.Sprintf("a write or sync failed, so the member stores nothing until it has restarted by itself: %v; repair the device", context.Cause(d.ctx))}
+		return []string{fmt.Sprintf("a write or sync failed, so the member stores nothing until it has restarted by itself: %v; repair the device, and stop the process first if that needs an unmount", context.Cause(d.ctx))}
 	case retried == nil:
 		return nil
 	case vfs.IsDeviceFailure(*retried):

@@ -13,6 +13,7 @@ const maxLeaderlessDuration = 5 * time.Second
 
 // PostponeRestart follows DiskFailed. A restart needs a sync, and a member forwards nothing during it. So this waits,
 // as a member with a hung disk does, until a sync stops failing, no other member leads, the member fails or ctx ends.
+// It also returns if no file opens: a file system that has shut down can be mounted again only after its files are closed.
 func (m *Member) PostponeRestart(ctx context.Context) {
 	n := m.node.Load()
 	if n == nil {
@@ -24,7 +25,7 @@ func (m *Member) PostponeRestart(ctx context.Context) {
 	// A probe can hang.
 	go func() {
 		defer cancel()
-		for err := n.storage.ProbeSync(); vfs.IsDeviceFailure(err) && IsRecoverable(err); err = n.storage.ProbeSync() {
+		for err := n.storage.ProbeSync(); vfs.IsDeviceFailure(err) && IsRecoverable(err) && n.storage.ProbeOpen() == nil; err = n.storage.ProbeSync() {
 			if wait.Sleep(ctx, openRetryInterval) != nil {
 				return
 			}
