@@ -54,7 +54,9 @@ func newTestOptions() (options Options) {
 
 func TestSeeds(t *testing.T) {
 	totals, failureCount := map[string]int{}, 0
-	runSeeds(*firstSeed, *seedCount, newTestOptions(), func(seed uint64, result Result) bool {
+	options := newTestOptions()
+	options.addsCompareHints = true
+	runSeeds(*firstSeed, *seedCount, options, func(seed uint64, result Result) bool {
 		for name, count := range result.Counters {
 			totals[name] += count
 		}
