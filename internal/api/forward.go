@@ -95,9 +95,13 @@ func (f *forwarder) getPeer(isForWatches bool) (uint64, *grpc.ClientConn, error)
 	if id == 0 {
 		return 0, nil, apierror.ErrRedirect
 	}
+	peer, err := f.getConnection(peerKey{id, isForWatches})
+	return id, peer, err
+}
+
+func (f *forwarder) getConnection(key peerKey) (*grpc.ClientConn, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	key := peerKey{id, isForWatches}
 	if f.peers[key] == nil {
 		options := []grpc.DialOption{
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: peerPingInterval, Timeout: peerConnectTimeout}),
@@ -106,16 +110,16 @@ func (f *forwarder) getPeer(isForWatches bool) (uint64, *grpc.ClientConn, error)
 				Backoff:           backoff.Config{BaseDelay: peerRedialDelay, MaxDelay: peerRedialDelay, Multiplier: 1},
 			}),
 		}
-		if isForWatches {
+		if key.isForWatches {
 			options = append(options, grpc.WithStaticStreamWindowSize(gateway.WindowBytes))
 		}
-		peer, err := serving.NewInternalClient(codec{}, func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, id) }, options...)
+		peer, err := serving.NewInternalClient(codec{}, func(ctx context.Context, _ string) (net.Conn, error) { return f.member.DialForward(ctx, key.id) }, options...)
 		if err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 		f.peers[key] = peer
 	}
-	return id, f.peers[key], nil
+	return f.peers[key], nil
 }
 
 func (f *forwarder) close() {

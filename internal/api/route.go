@@ -150,6 +150,8 @@ func (c *call) response(mode routing.Mode) (err error) {
 	switch err = c.serveLocally(); {
 	case errors.Is(err, errNeedsPeer):
 		return explainForwardError(c.forward(), err)
+	case err != nil && c.isIncrementRejected(err):
+		return c.forwardIncrement(err)
 	case errors.Is(err, apierror.ErrRedirect) && c.method.routing == routeBestEffort:
 		return c.forward()
 	}

@@ -112,3 +112,23 @@ func (s *snapshotSender) Write(data []byte) (int, error) {
 	}
 	return len(data), nil
 }
+
+// isIncrementRejected reports whether err means that this member cannot continue the continuous backup of its client.
+func (c *call) isIncrementRejected(err error) bool {
+	return c.method.fullName == pb.Maintenance_Snapshot_FullMethodName && status.Code(err) == backup.CodeDiscontinuity && !c.isForwarded()
+}
+
+// forwardIncrement tries each reachable peer, and returns rejection if none sends the increment. Only the members that a
+// writer has used keep its compacted changes, and it cannot select one behind a proxy or a load balancer.
+func (c *call) forwardIncrement(rejection error) error {
+	for _, id := range c.server.member.ListGossipPeers() {
+		peer, err := c.server.forwarder.getConnection(peerKey{id: id})
+		if err == nil {
+			err = c.forwardEncoded(id, peer)
+		}
+		if c.sentBytes.Load() > 0 || c.ctx.Err() != nil {
+			return err
+		}
+	}
+	return rejection
+}

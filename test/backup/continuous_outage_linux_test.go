@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/base/wait"
@@ -27,8 +28,8 @@ func TestChangesThatAreCompactedWhileTheWriterIsDownCanBeRestored(t *testing.T) 
 	compactRevision := putKey(t, client, "key")
 	_, err = client.Compact(harness.NewContext(t), compactRevision)
 	harness.RequireNoError(t, err)
-	// The outage lasts until the member has freed the changes, or beyond the hold after each request if it keeps them.
-	_ = wait.Until(t.Context(), backup.ChangeHoldDuration+5*time.Second, "the member frees the compacted changes", func() bool {
+	// The outage lasts until the member has freed the changes, or for harness.Timeout if it keeps them.
+	_ = wait.Until(t.Context(), harness.Timeout, "the member frees the compacted changes", func() bool {
 		_, err := requestIncrement(t, client, saved)
 		return status.Code(err) == backup.CodeDiscontinuity
 	})
@@ -59,4 +60,31 @@ func TestChangesForAStoppedWriterCauseNoAlarm(t *testing.T) {
 		response, err := client.Status(harness.NewContext(t), client.Endpoints()[0])
 		return err == nil && response.DbSizeInUse <= quotaBytes
 	})
+}
+
+// Bug 2321. Behind a proxy or a load balancer, the writer's only endpoint leads to another member after the outage.
+func TestWriterContinuesThroughAMemberThatHasFreedTheChanges(t *testing.T) {
+	t.Parallel()
+	source, backups := harness.StartCluster(t, harness.Options{MemberCount: 3}), newDirectoryLocation(t)
+	holder, other := source.Members[2], source.Members[0]
+	startWriter := func(member *harness.Member) *process {
+		return startProcess(t, backups.newCommand("run", "--interval=100ms", "--listen-metrics=127.0.0.1:0", "--endpoints="+member.ClientURL))
+	}
+	client, writer := source.NewClient(holder), startWriter(holder)
+	writer.waitForOutput("wrote and verified a full backup")
+	backups.waitForRevision(putKey(t, client, "saved"))
+	writer.kill()
+	missedRevision := putKey(t, client, "key")
+	putKey(t, client, "key")
+	compactRevision := putKey(t, client, "key")
+	_, err := client.Compact(harness.NewContext(t), compactRevision, clientv3.WithCompactPhysical())
+	harness.RequireNoError(t, err)
+	_, err = source.NewClient(other).Get(harness.NewContext(t), "key")
+	harness.RequireNoError(t, err)
+	// The member frees the changes in the background.
+	time.Sleep(2 * time.Second)
+	startWriter(other)
+	if timelines := backups.waitForRevision(compactRevision); len(timelines) != 1 || !backups.canRestore(fmt.Sprint("--at-revision=", missedRevision)) {
+		t.Errorf("timelines are %+v, expected one that restores revision %d", timelines, missedRevision)
+	}
 }
