@@ -32,6 +32,8 @@ type ReadOnly struct {
 
 	log  *wal.Log
 	lock io.Closer
+	// isFromLogAlone means that no checkpoint preceded the replay.
+	isFromLogAlone bool
 }
 
 // Close releases the machine, the files and the directory's lock.
@@ -115,6 +117,10 @@ func readFiles(files *readOnlyFiles, options ReadOnlyOptions) (*ReadOnly, error)
 		opened.Close()
 		if opened, err = r.salvageLog(); err == nil && !opened.hasState() {
 			opened.Losses = earlierLosses
+		}
+	} else if err == nil && opened.isFromLogAlone && len(opened.Losses) > 0 && !opened.Machine.IsImporting() {
+		if err = r.addSalvagedKeys(opened); err != nil {
+			opened.Close()
 		}
 	}
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/base/wire"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/storage/wal"
 )
@@ -15,6 +16,8 @@ import (
 type logSalvage struct {
 	opened   *ReadOnly
 	salvager *state.LogSalvager
+	// salvaged is nil, or the result of an earlier replay, whose keys this one adds to the state in opened.
+	salvaged *mvcc.Store
 	// unconfirmed has the entries that a later one may still overwrite.
 	unconfirmed logSuffix[loadedEntry]
 	// firstIndex and lastIndex are those of the salvaged entries, which are consecutive.
@@ -23,21 +26,12 @@ type logSalvage struct {
 
 // salvageLog returns the keys whose last write is an unconditional put in the remaining log.
 func (r *directoryReader) salvageLog() (*ReadOnly, error) {
-	start, err := wal.FindStart(r.logConfig)
+	s := logSalvage{opened: &ReadOnly{log: wal.New(r.logConfig)}}
+	cause, err := s.replayLog(r)
 	if err != nil {
+		s.opened.Close()
 		return nil, err
 	}
-	s := logSalvage{opened: &ReadOnly{log: wal.New(r.logConfig)}}
-	s.discardKeys()
-	_, cause := s.opened.log.Recover(start, s.visitRecord)
-	if cause == nil && !r.options.IsCommittedOnly {
-		cause = s.salvageThrough(^uint64(0))
-	}
-	if vfs.IsTransient(cause) {
-		s.opened.Close()
-		return nil, cause
-	}
-	s.salvager.Finish()
 	s.opened.Losses = []string{
 		fmt.Sprintf("all keys except those whose last write in log entries %d to %d is a put without a compare or a lease, because the checkpoint is lost; "+
 			"the cluster may have rejected such a put, or changed its key later", s.firstIndex, s.lastIndex),
@@ -49,9 +43,44 @@ func (r *directoryReader) salvageLog() (*ReadOnly, error) {
 	return s.opened, nil
 }
 
+// addSalvagedKeys adds the keys of salvageLog to opened, which is a replay of the log's first segments that ended at a reused one.
+func (r *directoryReader) addSalvagedKeys(opened *ReadOnly) error {
+	first := logSalvage{opened: &ReadOnly{log: wal.New(r.logConfig)}}
+	defer first.opened.Close()
+	appliedIndex := opened.Machine.Applied().Index
+	if _, err := first.replayLog(r); err != nil || first.firstIndex <= appliedIndex || !first.opened.hasState() {
+		return err
+	}
+	opened.Losses = append(opened.Losses, fmt.Sprintf("all history and one consistent revision, because the checkpoint is lost: the keys whose last write in log entries %d to %d "+
+		"is a put without a compare or a lease have that value, although the cluster may have rejected the put, and all else is as at log entry %d", first.firstIndex, first.lastIndex, appliedIndex))
+	second := logSalvage{opened: opened, salvaged: first.opened.Machine.Store()}
+	_, err := second.replayLog(r)
+	return err
+}
+
+// replayLog returns the corruption at which the replay has ended as cause, and any other failure as err.
+func (s *logSalvage) replayLog(r *directoryReader) (cause, err error) {
+	s.discardKeys()
+	start, err := wal.FindStart(r.logConfig)
+	if err != nil {
+		return nil, err
+	}
+	_, cause = s.opened.log.Recover(start, s.visitRecord)
+	if cause == nil && !r.options.IsCommittedOnly {
+		cause = s.salvageThrough(^uint64(0))
+	}
+	if vfs.IsTransient(cause) {
+		return nil, cause
+	}
+	s.salvager.Finish()
+	return cause, nil
+}
+
 func (s *logSalvage) discardKeys() {
-	s.opened.resetMachine()
-	s.salvager = s.opened.Machine.NewLogSalvager()
+	if s.salvaged == nil {
+		s.opened.resetMachine()
+	}
+	s.salvager = s.opened.Machine.NewLogSalvager(s.salvaged)
 }
 
 func (s *logSalvage) visitRecord(record wal.Record) error {

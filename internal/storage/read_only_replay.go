@@ -47,6 +47,7 @@ func (r *directoryReader) recoverState(load func(*ReadOnly) (replayPlan, error))
 		opened.Close()
 		return nil, err
 	}
+	opened.isFromLogAlone = plan.start.FrameAddress == 0
 	t := &tolerantReplay{
 		replay: replay{machine: opened.Machine, log: opened.log, manifest: plan.manifest, config: r.config, consensus: plan.manifest.consensus},
 		plan:   plan, loaded: opened.Machine.Applied(), end: plan.start.FrameAddress,

@@ -31,7 +31,7 @@ func FuzzApplyTxn(f *testing.F) {
 		} else if store.Revision() != revision || store.liveHash != hash || store.pendingChanges != 0 {
 			t.Fatalf("a transaction that failed with %q changed the store", err)
 		}
-		if salvageErr := store.SalvageTxn(encoded, 0); err == nil && salvageErr != nil {
+		if salvageErr := store.SalvageTxn(encoded, 0, nil); err == nil && salvageErr != nil {
 			t.Fatalf("the salvage of a valid transaction failed: %v", salvageErr)
 		}
 	})

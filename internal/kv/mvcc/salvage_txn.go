@@ -1,15 +1,25 @@
 package mvcc
 
-import "steadykv.example/steadykv/internal/base/wire"
+import (
+	"slices"
+
+	"steadykv.example/steadykv/internal/base/wire"
+)
 
 // SalvageTxn is ApplyTxn for an offline store that lacks the earlier state. It applies the puts that depend on no
 // compare, lease or earlier version, and removes every other key that encoded may have changed.
-func (s *Store) SalvageTxn(encoded []byte, address uint64) error {
+// If salvaged, the result of such a replay, is not nil, it applies only the puts of the keys in salvaged, and removes nothing.
+func (s *Store) SalvageTxn(encoded []byte, address uint64, salvaged *Store) error {
 	t := transaction{session: session{Store: s, mode: modeApply}, address: address}
 	t.lock()
 	defer t.end()
 	reader := readTxnVersion(wire.NewReader(encoded))
 	t.planSalvage(reader, true, 0)
+	if salvaged != nil {
+		t.steps = slices.DeleteFunc(t.steps, func(step operation) bool {
+			return step.kind != kindPut || salvaged.findLiveVersion(salvaged.findKey(step.query.keys.Key), latestRevision) == nil
+		})
+	}
 	err := reader.Finish()
 	if err == nil {
 		err = t.captureBase()

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -51,5 +53,43 @@ func TestExportSalvagesTheLogOfADirectoryWithoutItsCheckpoint(t *testing.T) {
 	}
 	if expected := map[string]string{"kept": "new", "last": "new"}; !maps.Equal(values, expected) || report.Position.Index != 0 || !containsText(report.Losses, "the checkpoint is lost") {
 		t.Errorf("the export has %v with the report %+v, expected %v at index 0", values, report, expected)
+	}
+}
+
+// Bug 2322. The first segment has survived, because its values never change.
+func TestExportAddsTheEndOfTheLogToAReplayOfItsFirstSegments(t *testing.T) {
+	t.Parallel()
+	f, expected := newExportFixture(t), map[string]string{}
+	putValue := func(key string) {
+		value := make([]byte, 2000)
+		_, _ = rand.Read(value)
+		expected[key] = string(value)
+		f.commit(state.NewPutCommand(&pb.PutRequest{Key: []byte(key), Value: value}))
+		f.syncAndMaintain()
+	}
+	putValue("changed")
+	for index := range 15 {
+		putValue(fmt.Sprint("static", index))
+	}
+	for f.storage.Stats().CheckpointCount < 8 {
+		putValue("filler")
+		f.commit(state.NewCompactCommand(f.storage.Machine().Store().Revision()))
+	}
+	putValue("changed")
+	putValue("recent")
+	require.NoError(t, errors.Join(f.storage.Close(), os.Remove(filepath.Join(f.directory, "member", "checkpoint"))))
+
+	machine, report := f.exportMachine()
+	values := map[string]string{}
+	for _, kv := range listKeys(t, machine) {
+		values[string(kv.Key)] = string(kv.Value)
+	}
+	for _, key := range []string{"static0", "changed", "filler", "recent"} {
+		if values[key] != expected[key] {
+			t.Errorf("the export lacks the last value of %q", key)
+		}
+	}
+	if !containsText(report.Losses, "one consistent revision") {
+		t.Errorf("the losses are %q, expected one consistent revision", report.Losses)
 	}
 }
