@@ -6,19 +6,17 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/testing/knownbug"
-	"steadykv.example/steadykv/internal/testing/require"
 )
 
-// The store's revision is one of the counters that no checksum covers.
-func TestInvertedBitInRevisionCounterIsNotServed(t *testing.T) {
-	knownbug.ExpectFailure(t, 129, "a range returned the revision")
+// The compact revision is one of the counters that no checksum covers.
+func TestInvertedBitInCompactRevisionIsNotServed(t *testing.T) {
+	knownbug.ExpectFailure(t, 129, "a read of a retained revision returned")
 	store := newTestStore(t, Config{})
 	store.mustApply(t, makePut("a", "value"))
-	expected := store.Revision()
-	store.appliedRevision ^= 1 << 20
-	var response *pb.RangeResponse
-	isDetected := detectsCorruption(func() { response = require.Value(store.Range(&pb.RangeRequest{Key: []byte("a")})) })
-	if !isDetected && response.Header.Revision != expected {
-		t.Errorf("a range returned the revision %d, expected %d", response.Header.Revision, expected)
+	store.compactRevision.Store(store.CompactRevision() ^ -1<<63)
+	var err error
+	isDetected := detectsCorruption(func() { _, err = store.Range(&pb.RangeRequest{Key: []byte("a"), Revision: store.Revision()}) })
+	if !isDetected && err != nil {
+		t.Errorf("a read of a retained revision returned %v", err)
 	}
 }

@@ -82,7 +82,7 @@ func (s *Store) beginSession(mode sessionMode) (session, error) {
 }
 
 func (x *session) captureBase() error {
-	x.baseRevision, x.baseCompactRevision, x.baseEpoch = x.appliedRevision, x.CompactRevision(), x.epoch
+	x.baseRevision, x.baseCompactRevision, x.baseEpoch = x.GetAppliedRevision(), x.CompactRevision(), x.epoch
 	return x.checkStore()
 }
 

@@ -146,7 +146,9 @@ type Store struct {
 	publishedHash  uint64
 	// appliedRevision exceeds revision only while the applier holds mutex. Only the store's writer changes it.
 	appliedRevision int64
-	existenceLog    existenceLog
+	// revisionChecksum is the complement of appliedRevision.
+	revisionChecksum int64
+	existenceLog     existenceLog
 	// epoch changes when the content is replaced, which fails ongoing reads.
 	epoch    uint64
 	isClosed bool
@@ -206,7 +208,12 @@ func (s *Store) Close() {
 func (s *Store) Revision() int64 { return s.revision.Load() }
 
 // GetAppliedRevision is Revision for the goroutine that applies transactions. It includes those that have kept the lock.
-func (s *Store) GetAppliedRevision() int64 { return s.appliedRevision }
+func (s *Store) GetAppliedRevision() int64 {
+	if s.appliedRevision != ^s.revisionChecksum {
+		panic("mvcc: the revision is damaged in memory")
+	}
+	return s.appliedRevision
+}
 
 // CompactRevision returns the revision of the last Compact, or -1. It does not lock.
 func (s *Store) CompactRevision() int64 { return s.compactRevision.Load() }
@@ -268,7 +275,7 @@ func (s *Store) publish(revision int64) {
 // finishRevision is publish for the applier's own reads. publishApplied must precede the release of the lock.
 func (s *Store) finishRevision(revision int64) {
 	s.changeRing.Load().endRevision(s.pendingChanges)
-	s.pendingChanges, s.publishedHash, s.appliedRevision = 0, s.liveHash, revision
+	s.pendingChanges, s.publishedHash, s.appliedRevision, s.revisionChecksum = 0, s.liveHash, revision, ^revision
 }
 
 // publishApplied runs once for a series of transactions, because an atomic store waits for the cache misses of all earlier stores.
@@ -276,6 +283,6 @@ func (s *Store) publishApplied() {
 	if s.appliedRevision != s.Revision() {
 		s.changeRing.Load().publishEntries()
 		s.versionCount.Store(s.stats.Versions)
-		s.revision.Store(s.appliedRevision)
+		s.revision.Store(s.GetAppliedRevision())
 	}
 }
