@@ -21,6 +21,9 @@ import (
 // A member without a quorum cannot know who may read its data, so only its files give a backup.
 const lostQuorumAdvice = "if `steadykv status` shows that the quorum is lost for good, stop the remaining members and run `steadykv snapshot export` on each"
 
+// maxLostValueRetries bounds the downloads after one that has ended at a lost value.
+const maxLostValueRetries = 8
+
 func newSnapshotSaveCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
@@ -45,6 +48,11 @@ func newSnapshotSaveCommand() *cobra.Command {
 				fmt.Fprintf(command.ErrOrStderr(), "trying another member after: %v\n", err)
 				omission, err = downloadToFile(command, client, arguments[0])
 			}
+		}
+		// A member omits only the lost values that it has already tried to read.
+		for retryCount := 0; retryCount < maxLostValueRetries && status.Code(err) == codes.DataLoss; retryCount++ {
+			fmt.Fprintf(command.ErrOrStderr(), "trying again without a lost value after: %v\n", err)
+			omission, err = downloadToFile(command, client, arguments[0])
 		}
 		if err == nil && omission != nil {
 			return moveIncompleteBackup(arguments[0], omission)

@@ -10,7 +10,10 @@ Found in the project's records.
 `steadykv snapshot save` verifies the file, keeps it as `FILE.incomplete`, and exits with an error. Earlier clients see only the error.
 
 **Limit.** `etcdctl snapshot save` keeps no file after an error. A continuous backup goes on with increments, and takes its next full backup once the key is put or deleted.
-A value that no member has read since its damage fails one backup without a file.
+
+**The first failure.** A member omits only the values that it has already tried to read, so a value that was evicted from memory failed one backup without a file.
+`snapshot save` now repeats a download that ends so, up to 8 times. `TestBackupThatDiscoversALostValueKeepsTheOtherKeys` produces that first error with a relay, because a test member evicts nothing.
+Left to try: a member could go on reading after the first lost value, so that one repetition covers any number.
 
 **Not reproduced.** At 0.2.0 a backup from a backfilling member with 40,000 leases failed. It was repeated with three members, 40,000 leases of one key
 each and 150 MiB of history, through a wiped member that backfilled over 24 Mbit/s. Both runs of `etcdctl snapshot save` succeeded, and
