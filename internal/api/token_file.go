@@ -1,6 +1,8 @@
 package api
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"steadykv.example/steadykv/internal/kv/auth"
@@ -13,14 +15,46 @@ import (
 // tokenSaveTimeout bounds the time for which a hung disk delays a stop.
 const tokenSaveTimeout = time.Second
 
-// runTokenFile loads the file, and saves it for each of saveRequests. It is the only goroutine that waits for that file.
+// The delay after an append is minTokenAppendDelay plus what limits the appends to maxTokenAppendRate bytes a second.
+const minTokenAppendDelay, maxTokenAppendRate = 20 * time.Millisecond, 256 << 10
+
+// tokenFile is the state of the file as runTokenFile has written it.
+type tokenFile struct {
+	tokens *auth.Tokens
+	// saveTime is the time in the file's header, or zero if this process has written none.
+	saveTime      time.Time
+	appendedBytes int
+	// appendTime is the earliest time of the next append.
+	appendTime time.Time
+}
+
+// runTokenFile loads the file, saves it for each of saveRequests, and appends the uses in between. It is the only goroutine that waits for that file.
 func (s *Server) runTokenFile(saveRequests <-chan struct{}) {
 	if err := s.member.AccessStateFile(storage.TokenUsesName, s.authorizer.loadTokenFile); err != nil {
 		s.logger.Warn("cannot load the uses of tokens", "error", err)
 	}
 	s.authorizer.hasLoadedTokenFile.Store(true)
-	for range saveRequests {
-		if err := s.member.AccessStateFile(storage.TokenUsesName, s.authorizer.saveTokenFile); err != nil {
+	file, hasFailed := tokenFile{tokens: s.authorizer.tokens}, false
+	for {
+		write, useSignal := file.saveUses, file.tokens.GetUseSignal()
+		var delay <-chan time.Time
+		if hasFailed {
+			useSignal = nil
+		} else if remaining := time.Until(file.appendTime); remaining > 0 {
+			useSignal, delay = nil, time.After(remaining)
+		}
+		select {
+		case _, isOpen := <-saveRequests:
+			if !isOpen {
+				return
+			}
+		case <-useSignal:
+			write = file.appendUses
+		case <-delay:
+			continue
+		}
+		err := s.member.AccessStateFile(storage.TokenUsesName, write)
+		if hasFailed = err != nil; hasFailed {
 			s.logger.Warn("cannot save the uses of tokens", "error", err)
 		}
 	}
@@ -43,13 +77,32 @@ func (s *Server) startTokenFile() (_ chan<- struct{}, stop func()) {
 }
 
 func (a *authorizer) loadTokenFile(path string) error {
-	saved, err := readOptionalFile(path, auth.MaxSavedExtensionBytes)
+	saved, err := readOptionalFile(path, 2*auth.MaxSavedExtensionBytes)
 	if saved == nil || err != nil {
 		return err
 	}
 	return a.tokens.LoadExtensions(saved, time.Now())
 }
 
-func (a *authorizer) saveTokenFile(path string) error {
-	return writeOptionalFile(path, a.tokens.SaveExtensions(time.Now()))
+func (f *tokenFile) saveUses(path string) error {
+	f.saveTime, f.appendedBytes = time.Now(), 0
+	saved := f.tokens.SaveExtensions(f.saveTime)
+	if saved == nil {
+		f.saveTime = time.Time{}
+	}
+	return writeOptionalFile(path, saved)
+}
+
+func (f *tokenFile) appendUses(path string) error {
+	suffix := f.tokens.TakeUnsavedExtensions(f.saveTime)
+	f.appendTime = time.Now().Add(minTokenAppendDelay + time.Duration(len(suffix))*time.Second/maxTokenAppendRate)
+	if f.appendedBytes += len(suffix); f.saveTime.IsZero() || f.appendedBytes > auth.MaxSavedExtensionBytes {
+		return f.saveUses(path)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(suffix)
+	return errors.Join(err, file.Close())
 }

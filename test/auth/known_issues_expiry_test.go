@@ -13,12 +13,21 @@ import (
 	"steadykv.example/steadykv/test/harness"
 )
 
-// A member saves the uses of tokens four times per TTL, so the last one is probably unsaved.
+// A member saves a use of a token in the background, so a crash just after it can lose it.
 func TestTokenGetsItsTTLFromItsLastUseBeforeAllMembersCrash(t *testing.T) {
 	t.Parallel()
 	knownbug.AllowFailure(t, 403, "the token has expired early")
-	const ttl, margin = 8 * time.Second, time.Second
-	cluster := startCluster(t, harness.Options{Arguments: []string{"--auth-token-ttl=8"}})
+	crashAfterTokenUse(t, 8*time.Second, 0)
+}
+
+func TestTokenUseIsSavedBeforeThePeriodicSave(t *testing.T) {
+	t.Parallel()
+	crashAfterTokenUse(t, 24*time.Second, time.Second)
+}
+
+func crashAfterTokenUse(t *testing.T, ttl, crashDelay time.Duration) {
+	const margin = time.Second
+	cluster := startCluster(t, harness.Options{Arguments: []string{fmt.Sprint("--auth-token-ttl=", ttl.Seconds())}})
 	conn := connect(t, cluster, 0)
 	ctx := logIn(t, conn, "root")
 	time.Sleep(3 * margin)
@@ -26,6 +35,7 @@ func TestTokenGetsItsTTLFromItsLastUseBeforeAllMembersCrash(t *testing.T) {
 	if err := invoke(ctx, conn, "KV/Range", readSecret); err != nil {
 		t.Skipf("the machine is too slow for ttl=%v: %v", ttl, err)
 	}
+	time.Sleep(crashDelay)
 	cluster.Kill()
 	cluster.StartMembers(cluster.Members...)
 	conn = connect(t, cluster, 0)

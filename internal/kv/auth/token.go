@@ -72,6 +72,9 @@ type Tokens struct {
 	current, previous map[string]*verifiedToken
 	rotationTime      time.Time
 	extensions        extensionList
+	// unsaved has the tokens with isUnsaved, at most maxCachedTokens. useSignal is notified when it gets one.
+	unsaved   []*verifiedToken
+	useSignal chan struct{}
 
 	proofs    digestTable
 	proofKeys ProofKeys
@@ -87,6 +90,8 @@ type verifiedToken struct {
 	// sharedExpiry is the expiry that the peers know. isDeferred is set while a later one awaits PublishExtensions.
 	sharedExpiry time.Time
 	isDeferred   bool
+	// isUnsaved is set from a use to the next TakeUnsavedExtensions.
+	isUnsaved bool
 }
 
 // NewTokens parses options, the value of --auth-token: "simple", or "jwt" with
@@ -103,9 +108,9 @@ func NewTokens(options string, simpleTTL time.Duration) (*Tokens, error) {
 	case options != "simple" && options != "":
 		return nil, fmt.Errorf(`--auth-token=%q: expected "simple", or "jwt" with options`, options)
 	case simpleTTL <= 0:
-		return &Tokens{ttl: DefaultTokenTTL}, nil
+		return &Tokens{ttl: DefaultTokenTTL, useSignal: make(chan struct{}, 1)}, nil
 	default:
-		return &Tokens{ttl: simpleTTL}, nil
+		return &Tokens{ttl: simpleTTL, useSignal: make(chan struct{}, 1)}, nil
 	}
 }
 
@@ -220,6 +225,7 @@ func (t *Tokens) use(state *State, verified *verifiedToken, now time.Time) bool 
 	}
 	verified.expiry = now.Add(t.ttl)
 	t.recordExtension(verified, now)
+	t.markUnsaved(verified)
 	return true
 }
 

@@ -142,11 +142,15 @@ func (t *Tokens) copyExtensions(cursor *ExtensionCursor) []extension {
 // ImportExtensions takes a peer's response to a request that was sent at requestTime, so that a delay
 // prolongs no token. It returns the next cursor. A token's signature is still verified at its first use.
 func (t *Tokens) ImportExtensions(response []byte, requestTime time.Time) (ExtensionCursor, error) {
+	return t.importResponse(response, requestTime, t.ttl)
+}
+
+func (t *Tokens) importResponse(response []byte, requestTime time.Time, maxRemaining time.Duration) (ExtensionCursor, error) {
 	reader := wire.NewReader(response)
 	cursor := readExtensionCursor(reader)
 	for reader.Err() == nil && reader.Remaining() > 0 {
 		if token, milliseconds := reader.Text(), reader.Uvarint(); reader.Err() == nil {
-			t.importExtension(token, requestTime.Add(time.Duration(min(milliseconds, uint64(t.ttl.Milliseconds())))*time.Millisecond), requestTime)
+			t.importExtension(token, requestTime.Add(time.Duration(min(milliseconds, uint64(maxRemaining.Milliseconds())))*time.Millisecond), requestTime)
 		}
 	}
 	return cursor, reader.Finish()

@@ -75,6 +75,23 @@ func TestSavedExtensionEndsOneTTLAfterTheLastUse(t *testing.T) {
 	}
 }
 
+// Bug 403.
+func TestAppendedExtensionEndsOneTTLAfterTheLastUse(t *testing.T) {
+	const ttl, saveTime, useTime = 100 * time.Second, 70 * time.Second, 90 * time.Second
+	state, source := newEnabledStore(t).Load(), require.Value(NewTokens("", ttl))
+	token := issueToken(source, state)
+	isAccepted(source, state, token, saveTime)
+	saved := source.SaveExtensions(startTime.Add(saveTime))
+	isAccepted(source, state, token, useTime)
+	saved = append(saved, source.TakeUnsavedExtensions(startTime.Add(saveTime))...)
+	for elapsed, expected := range map[time.Duration]bool{useTime + ttl - time.Second: true, useTime + ttl: false} {
+		restarted := require.Value(NewTokens("", ttl))
+		if err := restarted.LoadExtensions(saved, startTime.Add(elapsed)); err != nil || isAccepted(restarted, state, token, elapsed) != expected {
+			t.Errorf("after %v: err=%v, expected acceptance=%t", elapsed, err, expected)
+		}
+	}
+}
+
 func FuzzExtensionsValidateNoToken(f *testing.F) {
 	state := newEnabledStore(f).Load()
 	f.Add([]byte("\x01\x01\x00\x06forged\xff\x7f"))
