@@ -33,4 +33,11 @@ and trimming them 1.91 instead of 1.54 s. A read of one key took 5.1 instead of 
 
 **Test.** `TestInvertedBitInIndexChangesNoResponse` damages each of 28 fields in turn, and compares the answers of reads, writes, a revocation and a checkpoint with an intact store's.
 
+## The revision
+
+The store keeps the complement of its applied revision, and compares the two when a read or a transaction begins and when it publishes a revision (`TestInvertedBitInRevisionCounterIsNotServed`).
+
+**Left to try.** The same for the compact revision (`TestInvertedBitInCompactRevisionIsNotServed` is expected to fail), the published copy of the revision, lease deadlines and the auth state.
+The first two are read without a lock, so their parity must share their word.
+
 **Limit.** No check in software covers all memory, because the checker's code, stack, counters and buffers are memory too; that needs ECC.

@@ -15,4 +15,6 @@
 - Charging the applier's budget: a member that has lost a value may not know its length, so members would diverge.
 - Reserving 1.5 MiB for every such put: a Txn of 128 small keys would need 192 MiB, and fail on small quotas.
 
-**Not tried.** The command could carry the revision of its measurement, and fail for a retry if a kept key's value was put since. That needs a new command format, and a retry that contention cannot starve.
+**Left to try.** The command could carry the revision of its measurement, and fail for a retry if a kept key's value was put since. That needs a new command format, and a retry that contention cannot starve.
+A byte limit avoids the starvation: the command carries the bytes that its proposer has reserved, and fails for a retry with a doubled reservation if the kept values are longer.
+Every member must then know the length of a lost value, or take it from a hint, as in [bug 120](bug-120-compare-of-lost-value.md).
