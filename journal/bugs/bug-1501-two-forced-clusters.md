@@ -6,14 +6,16 @@
 
 **Cause.** A forced member asked the old cluster's members only before it formed its cluster, and one that is unreachable counts as lost. Afterwards the two share no peer URL.
 
-**Fix** (`formation/rival.go`). A single voter that has taken the peer URL of a voter in its source asks the others at its start, and then each second.
-If one of them has continued the same source, which the random generations show, one cluster stops and keeps its directory. The order is that of other restores:
+**Fix** (`formation/rival.go`). A forced single voter that has taken the peer URL of a voter in its source asks the others at its start, and then each second.
+If one of them was forced from the same source, which the random generations show, one cluster stops and keeps its directory. The order is that of other restores:
 the earlier stops, unless it has served since before the later one formed. A single voter also stops for a cluster that has grown. Deleting the conflict file reverses the order.
 
-**Cost.** Such a single voter sends those queries until it has a second voter. A drill from an older backup at a lost voter's peer URL is such a cluster too.
+**Cost.** Such a single voter sends those queries until it has a second voter. A volume snapshot that is forced at a lost voter's peer URL is such a cluster too. A restored backup [is not](bug-2330-drill-stops-forced-member.md).
 
 **Limit.** While they cannot reach each other, both serve. No rule can prevent that: each has the files, flags and messages of the only survivor, for which the flag exists.
 Two clusters that have both grown to several voters by then ask nobody, and keep serving.
 
+**Left to try.** The forced member of a grown cluster could keep asking, and stop its peers too. That needs an order for two grown clusters that no drill can win.
+
 **Tests.** `backup.TestEarlierForcedMemberDoesNotStartBesideALaterOne`, `TestEarlierForcedMemberStopsOnceItReachesALaterOne` and `formation.TestOnlyOneOfTwoRivalsStops`.
-`backup.TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster` is the expected failure for the limit.
+`backup.TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster` is the expected failure for the limit. It drops the peer traffic between the two, and both acknowledge a write.

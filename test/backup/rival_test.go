@@ -1,13 +1,14 @@
 package backup_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"steadykv.example/steadykv/test/harness"
 )
 
-const rivalText = "was forced or restored from the same cluster"
+const rivalText = "was forced from the same cluster"
 
 // forceTwoMembersInTurn returns while first is down, and second has acknowledged a write.
 func forceTwoMembersInTurn(t *testing.T, useNamespaces bool) (cluster *harness.Cluster, first, second *harness.Member) {
@@ -49,4 +50,29 @@ func TestEarlierForcedMemberStopsOnceItReachesALaterOne(t *testing.T) {
 		t.Fatal("both forced members keep serving")
 	}
 	requireServing(t, cluster, second)
+}
+
+// This is a test of bug 2330. Production no longer lists the peer URL of the drill's first member.
+func TestDrillAtALostVotersPeerURLDoesNotStopForcedMember(t *testing.T) {
+	t.Parallel()
+	for _, drillCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(drillCount), func(t *testing.T) {
+			t.Parallel()
+			cluster, path := startAndSave(t, 3)
+			production, drill := cluster.Members[0], []*harness.Member{cluster.Members[1]}
+			addForceFlag(production)
+			cluster.StartMembers(production)
+			production.Kill()
+			for len(drill) < drillCount {
+				added, err := cluster.NewMember()
+				harness.RequireNoError(t, err)
+				drill = append(drill, added)
+			}
+			restoreAsCluster(t, path, drill...)
+			cluster.StartMembers(drill...)
+			cluster.StartMembers(production)
+			requireServing(t, cluster, production)
+			requireServing(t, cluster, drill...)
+		})
+	}
 }

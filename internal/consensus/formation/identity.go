@@ -65,6 +65,8 @@ type Identity struct {
 	MayHaveReportedOtherID bool
 	// ReportRecipients has the initial members that ran when ServingPredecessor was found, with their nonces as generations.
 	ReportRecipients []ReplacedMember
+	// IsForced is true if --force-new-cluster made this directory. It is false up to release 0.5.0.
+	IsForced bool
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -11,7 +11,7 @@ import (
 func createRival(id uint64, age, servingDuration time.Duration) Identity {
 	voters := []ReplacedMember{{1, 11}, {2, 12}, {3, 13}}
 	return Identity{
-		ID: id, ClusterID: 100 + id, IsFormed: true, StateDigest: id, IsServing: true, StopsIfReplaced: true, SuccessionAge: age, ServingDuration: servingDuration,
+		ID: id, ClusterID: 100 + id, IsFormed: true, IsForced: true, StateDigest: id, IsServing: true, StopsIfReplaced: true, SuccessionAge: age, ServingDuration: servingDuration,
 		Position: raft.Position{Configuration: raft.NewConfiguration([]raft.Member{{ID: id}})}, SourceVoters: voters, Succession: Succession{Epoch: id, Replaced: voters[id-1 : id]},
 	}
 }
@@ -32,7 +32,9 @@ func TestOnlyOneOfTwoRivalsStops(t *testing.T) {
 		"both start": {change: func(earlier, later *Identity) {
 			earlier.IsServing, earlier.ServingDuration, later.IsServing, later.ServingDuration = false, 0, false, 0
 		}, stopsEarlier: true},
-		"the later is a drill": {change: func(_, later *Identity) { later.Succession.Replaced = nil }},
+		"the later is a drill":     {change: func(_, later *Identity) { later.Succession.Replaced = nil }},
+		"the later was restored":   {change: func(_, later *Identity) { later.IsForced = false }},
+		"the earlier was restored": {change: func(earlier, _ *Identity) { earlier.IsForced = false }},
 		"the sources are unrelated": {change: func(_, later *Identity) {
 			later.SourceVoters = []ReplacedMember{{1, 21}, {2, 22}}
 			later.Succession.Replaced = later.SourceVoters[1:]

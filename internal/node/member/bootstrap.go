@@ -146,6 +146,7 @@ func (m *Member) describeSelf() *formation.Identity {
 	now := time.Now()
 	identity.SuccessionAge, identity.ServingDuration = max(now.Sub(lineage.AdoptedAt), 0), m.guard.serving.getDuration(now)
 	identity.SourceVoters, _ = lineage.ListSourceVoters()
+	identity.IsForced = lineage.Forced.ClusterID != 0
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		current := n.replica.GetStatus()
 		status := current.Raft

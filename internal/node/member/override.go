@@ -101,7 +101,7 @@ func (g overrideGuard) checkOverride(descriptions []formation.Identity) error {
 	own := g.node.member.addConnectedPeers(*g.node.member.describeSelf()).MergePeerResponses(descriptions)
 	if index := slices.IndexFunc(descriptions, own.YieldsToRival); index >= 0 {
 		rival := descriptions[index]
-		reason := fmt.Sprintf("member %q was forced or restored from the same cluster, and runs cluster %x; each may have writes that the other lacks", rival.Name, rival.ClusterID)
+		reason := fmt.Sprintf("member %q was forced from the same cluster, and runs cluster %x; each may have writes that the other lacks", rival.Name, rival.ClusterID)
 		return g.node.member.recordConflict(g.node.storage, reason, own.PlanReinstatement(rival))
 	}
 	index := slices.IndexFunc(descriptions, own.IsOverriddenBy)
