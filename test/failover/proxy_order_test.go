@@ -11,8 +11,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/failover"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
@@ -190,23 +193,65 @@ func TestPutCanceledBehindABalancerOfConnectionsDoesNotOvertake(t *testing.T) {
 func TestPutCanceledBehindABalancerOfCallsDoesNotOvertake(t *testing.T) {
 	t.Parallel()
 	checkOrderAfterProxyFailure(t, proxyFailure{connect: func(config clientv3.Config) (*clientv3.Client, error) {
-		urls, protocols := config.Endpoints, new(http.Protocols)
-		protocols.SetUnencryptedHTTP2(true)
-		balancer := httptest.NewUnstartedServer(&httputil.ReverseProxy{
-			Rewrite: func(request *httputil.ProxyRequest) {
-				request.Out.URL.Scheme, request.Out.URL.Host = "http", getAddress(urls[0])
-			},
-			Transport: &http.Transport{
-				Protocols: protocols, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dialFirstAvailable(ctx, urls) },
-			},
-			ErrorLog: log.New(io.Discard, "", 0),
-		})
-		balancer.Config.Protocols = protocols
-		balancer.Start()
-		t.Cleanup(balancer.Close)
-		config.Endpoints, config.DialOptions = []string{balancer.URL}, nil
+		config.Endpoints, config.DialOptions = []string{startCallBalancer(t, config.Endpoints, func(*http.Request) bool { return false })}, nil
 		return connectWithPackage(config)
 	}})
+}
+
+// startCallBalancer returns the URL of an HTTP/2 server that forwards calls to the first available of urls. It never answers those for which isLost holds.
+func startCallBalancer(t *testing.T, urls []string, isLost func(*http.Request) bool) string {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	forwarder := &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			request.Out.URL.Scheme, request.Out.URL.Host = "http", getAddress(urls[0])
+		},
+		Transport: &http.Transport{
+			Protocols: protocols, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dialFirstAvailable(ctx, urls) },
+		},
+		ErrorLog: log.New(io.Discard, "", 0),
+	}
+	balancer := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if isLost(request) {
+			<-request.Context().Done()
+			return
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	balancer.Config.Protocols = protocols
+	balancer.Start()
+	t.Cleanup(balancer.Close)
+	return balancer.URL
+}
+
+// Bug 2342. The balancer sends the first call of a method to a frozen proxy.
+func TestLostCallAtABalancerBlocksNoWrite(t *testing.T) {
+	t.Parallel()
+	for _, method := range []string{requestid.ClientOpenMethod, requestid.RetireMethod} {
+		t.Run(path.Base(method), func(t *testing.T) {
+			t.Parallel()
+			cluster, ctx := harness.StartCluster(t, harness.Options{}), harness.NewContext(t)
+			canceledCtx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			var hasLostCall atomic.Bool
+			url := startCallBalancer(t, []string{cluster.StartProxy().ClientURL}, func(request *http.Request) bool {
+				if request.URL.Path == pb.KV_DeleteRange_FullMethodName {
+					cancel()
+					return true
+				}
+				return request.URL.Path == method && !hasLostCall.Swap(true)
+			})
+			client := newClient(t, cluster, clientv3.Config{Endpoints: []string{url}})
+			require.Value(client.Put(ctx, "key", "first"))
+			if _, err := client.Delete(canceledCtx, "key"); err == nil {
+				t.Fatal("a delete has succeeded without reaching the proxy")
+			}
+			require.Value(client.Put(ctx, "key", "later"))
+			if !hasLostCall.Load() {
+				t.Errorf("the client has not called %s", method)
+			}
+		})
+	}
 }
 
 // That proxy passes on nothing by which the cluster could recognize the write.

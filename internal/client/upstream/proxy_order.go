@@ -19,8 +19,12 @@ import (
 // This file has the client's side of requestid.ClientIDKey. A proxy's fence orders the writes of one connection,
 // so a write waits only for the retirement of those that were abandoned on another one, or at a balancer of calls.
 
-// maxRetirementBatch bounds the calls of one retirement.
-const maxRetirementBatch = 256
+const (
+	// maxRetirementBatch bounds the calls of one retirement.
+	maxRetirementBatch = 256
+	// These are the first timeouts of retryAfterTimeouts. Each repeated Open may leave an unused session.
+	minRetirementTimeout, minOpenTimeout = 250 * time.Millisecond, 2 * time.Second
+)
 
 // abandonedWrites has the writes without a known outcome at a proxy. The cluster's mutex guards it.
 type abandonedWrites struct {
@@ -149,8 +153,9 @@ func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool) error {
 	var calls errgroup.Group
 	for _, id := range batch {
 		calls.Go(func() error {
+			err := retryAfterTimeouts(c.ctx, minRetirementTimeout, func(ctx context.Context) error { return c.retireID(ctx, id, requiresLeader) })
 			// Any other error shows that the write was applied or has lost its session, or that no retirement is possible.
-			if err := c.retireID(c.ctx, id, requiresLeader); isTransient(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			if isTransient(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 				return err
 			}
 			c.update(func(time.Time) { c.sessions.abandoned.removeWrites(id) })
@@ -158,6 +163,19 @@ func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool) error {
 		})
 	}
 	return calls.Wait()
+}
+
+// retryAfterTimeouts repeats call while it times out, and doubles timeout up to defaultTimeout. It is for the calls that all
+// writes wait for. A balancer may send one to a frozen proxy while others answer the pings, so nothing else ends it.
+func retryAfterTimeouts(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	for ; ; timeout = min(2*timeout, defaultTimeout) {
+		callCtx, cancel := context.WithTimeout(ctx, timeout)
+		err := call(callCtx)
+		cancel()
+		if !isOwnTimeout(callCtx, err) || isOwnTimeout(ctx, err) {
+			return err
+		}
+	}
 }
 
 // retireID returns nil if the write with id has not been applied, and never will be.

@@ -208,17 +208,28 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	c.unlock()
 	// Each copy opens a session of its own. An unused one is the first to be evicted.
 	request := Request{Method: requestid.OpenMethod, Metadata: caller, Body: requestid.AppendOpenRequest(nil, open)}
-	response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	var response *pool.Buffer
+	sendOnce := func(ctx context.Context) (err error) {
+		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+		return err
+	}
+	sendRequest := func() error {
+		if mayChangeProxy {
+			return retryAfterTimeouts(ctx, minOpenTimeout, sendOnce)
+		}
+		return sendOnce(ctx)
+	}
+	err := sendRequest()
 	if errors.Is(err, requestid.ErrMalformedRequest) {
 		open.Proxy = requestid.Proxy{}
 		request.Body = requestid.AppendOpenRequest(nil, open)
-		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+		err = sendRequest()
 	}
 	var askedProxy *hedging.Member
 	if mayChangeProxy && status.Code(err) == codes.Unimplemented {
 		c.update(func(time.Time) { askedProxy = c.policy.SelectMember() })
 		request.Method = requestid.ClientOpenMethod
-		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+		err = sendRequest()
 	}
 	defer response.Release()
 	c.mutex.Lock()
