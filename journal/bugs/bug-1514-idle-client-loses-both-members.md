@@ -10,4 +10,4 @@ A client without a watch dials at once if both of its members have reported it. 
 **Open.** In a larger fleet, behind proxies and with etcd or 0.5.0, it waits as before. Nothing was tried for those.
 
 **Tests.** `hedging.TestIdleClientDialsSoonIfItsCallAndBothPingsAreLate` has the fix, and the large fleet as an expected failure.
-With `upstream.TestIdentityHasWhetherTheMemberHasFewClients` and `upstream_test.TestMemberReportsWhetherItHasFewClients`, it replaces a test of the same limit on real processes, which a busy machine would fail.
+`upstream.TestIdentityHasWhetherTheMemberHasFewClients` and `upstream_test.TestMemberReportsWhetherItHasFewClients` cover the flag. `failover_test.TestQuietClientMasksTheFreezeOfBothItsMembers` has the same limit on real processes.

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os/exec"
+	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
@@ -28,10 +31,7 @@ func TestRangeStreamsFinishOnASaturatedClientLink(t *testing.T) {
 			})
 		}
 		require.Value(client.Get(harness.NewContext(t), "other"))
-		harness.RunCommand(t, exec.Command("sh", "-ec", `ip link add downlink up type ifb
-			tc qdisc add dev downlink root tbf rate 20mbit burst 64kb latency 200ms
-			tc qdisc add dev br-client ingress
-			tc filter add dev br-client ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev downlink`))
+		cluster.LimitClientDownlink(20, 200*time.Millisecond)
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		var streams errgroup.Group
@@ -70,4 +70,36 @@ func TestWatchLeavesAnEtcdMemberThatIsCutOff(t *testing.T) {
 			t.Errorf("the watch has no event after %v", timeout)
 		}
 	})
+}
+
+// Bug 1514.
+func TestQuietClientMasksTheFreezeOfBothItsMembers(t *testing.T) {
+	const maxLatency = 500 * time.Millisecond
+	cluster := startCluster(t, harness.Options{MemberCount: 5})
+	connectionCounts := make([]atomic.Int32, len(cluster.Members))
+	client := newClient(t, cluster, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		count := &connectionCounts[slices.Index(cluster.Endpoints(), "http://"+address)]
+		count.Add(1)
+		return countedConnection{conn, count}, nil
+	})}})
+	require.Value(client.Get(harness.NewContext(t), "key"))
+	time.Sleep(3 * time.Second) // The client becomes quiet.
+	var connected []*harness.Member
+	harness.WaitUntil(t, "the client has at most two members", func() bool {
+		connected = slices.DeleteFunc(slices.Clone(cluster.Members), func(member *harness.Member) bool { return connectionCounts[member.Index].Load() == 0 })
+		return len(connected) <= 2
+	})
+	for _, member := range connected {
+		harness.RequireNoError(t, member.Pause())
+	}
+	cluster.WaitForLeader(cluster.ListOthers(connected...)...)
+	startTime := time.Now()
+	require.Value(client.Get(harness.NewContext(t), "key"))
+	if latency := time.Since(startTime); latency > maxLatency {
+		t.Errorf("the read took %v, expected at most %v", latency, maxLatency)
+	}
 }

@@ -57,7 +57,7 @@ type responseSizes [responseSizeCount]responseSize
 // findSize returns the entry of the scans with the same prefix as key, and the same limit as request.
 func (s *responseSizes) findSize(fullMethodName string, key, request []byte) *responseSize {
 	var limit uint64
-	if fullMethodName == pb.KV_Range_FullMethodName || fullMethodName == pb.KV_RangeStream_FullMethodName {
+	if fullMethodName == pb.KV_Range_FullMethodName {
 		limit = wire.FindField(request, rangeLimitField).Varint
 	}
 	prefixHash := maphash.Bytes(responseSizeSeed, fairness.GetPrefix(key, fairness.PrefixDepth))
@@ -113,15 +113,6 @@ func (c *call) callScanInTurn(gated *fairness.Call, request []byte) (*pool.Buffe
 	if predictedBytes <= maxShortScanBytes {
 		return c.callBehindGate(gated, request, callAndRecord)
 	}
-	if err := c.reserveScan(gated); err != nil {
-		return nil, err
-	}
-	defer c.scan.release()
-	return callAndRecord(request)
-}
-
-// reserveScan sets c.scan once gated.Cost fits into the budget.
-func (c *call) reserveScan(gated *fairness.Call) (err error) {
 	turn := fairness.Turn{
 		Connection: c.account.GetID(), Cost: gated.Cost, RejectionTime: fairness.GetRejectionTime(c.Context(), time.Now()),
 		GetFlow: func() fairness.Flow {
@@ -129,8 +120,10 @@ func (c *call) reserveScan(gated *fairness.Call) (err error) {
 			return c.gate.GetFlow(gated.Class)
 		},
 	}
+	var err error
 	if c.scan, err = c.scans.reserve(c.Context(), turn); err != nil {
-		return c.countRejection(err)
+		return nil, c.countRejection(err)
 	}
-	return nil
+	defer c.scan.release()
+	return callAndRecord(request)
 }

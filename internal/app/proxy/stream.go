@@ -6,10 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
 	"steadykv.example/steadykv/internal/api/serving"
-	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/client/streams"
 	"steadykv.example/steadykv/internal/client/upstream"
 )
@@ -29,34 +27,7 @@ func (c *call) serveRangeStream() error {
 		return err
 	}
 	c.method.counters.ReceivedMessages.Add(1)
-	encoded, _ := proto.Marshal(request) // Only a string field can make it fail.
-	gated := &fairness.Call{Class: fairness.Classify(c.method.fullName, encoded), Source: &c.account.Source}
-	size := c.service.responseSizes.findSize(c.method.fullName, gated.Key, encoded)
-	if predictedBytes := size.predictBytes(); gated.Kind == fairness.KindScan && predictedBytes > maxShortScanBytes {
-		gated.Cost += predictedBytes
-		if err := c.reserveScan(gated); err != nil {
-			return err
-		}
-		defer c.scan.release()
-	}
-	client := &countingClient{call: c}
-	err := streams.Call{Cluster: c.cluster, Client: client}.ServeRangeStream(c.Context(), request)
-	if err == nil {
-		// The duration depends on the client.
-		size.recordResponse(client.sentBytes, 0)
-	}
-	return err
-}
-
-// countingClient is a streams.Client that counts the bytes of its responses.
-type countingClient struct {
-	*call
-	sentBytes int
-}
-
-func (c *countingClient) SendResponse(head, tail []byte) error {
-	c.sentBytes += len(head) + len(tail)
-	return c.call.SendResponse(head, tail)
+	return streams.Call{Cluster: c.cluster, Client: c}.ServeRangeStream(c.Context(), request)
 }
 
 // sessionBytes is what a session needs beyond that of a member: a stack, a route and its stream.
