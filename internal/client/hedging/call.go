@@ -300,7 +300,7 @@ func (p *Policy) hedgeCall(c *Call, delay time.Duration, now time.Time) Step {
 	switch {
 	case target == nil || c.kind == KindOnce || c.findCopy(nil) < 0 || now.Before(c.retryTime) || c.errorCount >= maxErrorCount:
 		return Step{}
-	case c.subject == nil && p.uplink.suppressesCopy(c, target, now):
+	case c.subject == nil && c.isWaitingForUplink(target, now):
 		return Step{}
 	case areAllUnresponsive || c.subject != nil:
 	case !p.budget.hasCopy():

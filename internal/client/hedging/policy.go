@@ -57,7 +57,6 @@ type Policy struct {
 	// quietInterval is 0 before RecordQuietInterval.
 	quietInterval time.Duration
 	sharedDelay   sharedDelay
-	uplink        uplink
 }
 
 // New returns a Policy for the given URLs. Proxies need different seeds.

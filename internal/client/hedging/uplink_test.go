@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// Bug 2213. Requests queue for the call's member, which answers no ping, and for the other one.
+// Bugs 2213 and 2341. Requests queue for the call's member, which answers no ping, and for the other one.
 func TestQueuedCallIsCopiedUnlessTheUplinkIsSaturated(t *testing.T) {
 	const duration = 5 * time.Second
 	for name, test := range map[string]struct{ sourceQueueDuration, targetQueueDuration, expectedCopyTime time.Duration }{
-		"slow member":      {never, 200 * time.Millisecond, 200 * time.Millisecond},
-		"frozen member":    {2 * time.Second, never, 2 * time.Second},
-		"saturated uplink": {never, time.Second, duration},
+		"slow member":            {never, 200 * time.Millisecond, 200 * time.Millisecond},
+		"frozen member":          {2 * time.Second, never, 2 * time.Second},
+		"slow member in a burst": {never, time.Second, time.Second},
+		"saturated uplink":       {never, never, duration},
 	} {
 		p := newConnectedPolicy()
 		source, target := p.ListMembers()[0], p.ListMembers()[1]

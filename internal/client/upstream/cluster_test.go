@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +28,8 @@ type fakeMember struct {
 	membership            *atomic.Pointer[[]*fakeMember]
 	server                *grpc.Server
 	isHung, holdsRenewals atomic.Bool
+	// readMutex stops the reads of all connections while it is locked.
+	readMutex sync.RWMutex
 }
 
 func (m *fakeMember) MemberList(context.Context, *pb.MemberListRequest) (*pb.MemberListResponse, error) {
@@ -35,6 +38,28 @@ func (m *fakeMember) MemberList(context.Context, *pb.MemberListRequest) (*pb.Mem
 		response.Members = append(response.Members, other.listed)
 	}
 	return response, nil
+}
+
+type pausableListener struct {
+	net.Listener
+	readMutex *sync.RWMutex
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConnection{conn, l.readMutex}, err
+}
+
+type pausableConnection struct {
+	net.Conn
+	readMutex *sync.RWMutex
+}
+
+func (c pausableConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	c.readMutex.RLock()
+	defer c.readMutex.RUnlock()
+	return byteCount, err
 }
 
 // startFakeCluster returns a Cluster that is connected to the first two of three members. The third has not joined.
@@ -46,7 +71,7 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 			t.Fatal(err)
 		}
 		m := &fakeMember{listed: &pb.Member{ID: id + 1, ClientURLs: []string{"http://" + listener.Addr().String()}}, membership: &membership}
-		m.server = grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		m.server = grpc.NewServer(grpc.StaticStreamWindowSize(1<<30), grpc.StaticConnWindowSize(1<<30), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			method, _ := grpc.MethodFromServerStream(stream)
 			if m.isHung.Load() || m.holdsRenewals.Load() && method == pb.Lease_LeaseKeepAlive_FullMethodName {
 				<-stream.Context().Done()
@@ -62,7 +87,7 @@ func startFakeCluster(t *testing.T) (cluster *Cluster, members []*fakeMember) {
 			return status.Error(codes.Unimplemented, "unknown method")
 		}))
 		pb.RegisterClusterServer(m.server, m)
-		go func() { _ = m.server.Serve(listener) }()
+		go func() { _ = m.server.Serve(pausableListener{listener, &m.readMutex}) }()
 		t.Cleanup(m.server.Stop)
 		members = append(members, m)
 	}
