@@ -43,14 +43,16 @@ That caused [bug 1880](bug-1880-timeout-loop-behind-proxies.md), since which onl
 | Case | Change | Cost |
 |---|---|---|
 | One URL that leads to several proxies | Every client behind a proxy has a session, whatever its URLs. | One commit before its first write |
-| A balancer that spreads the calls of one connection | A proxy announces itself with an HTTP/2 setting, which no such balancer forwards. Without it, each write waits for the retirement of all abandoned ones. | There, [bug 1880](bug-1880-timeout-loop-behind-proxies.md)'s loop is possible with a timeout below two commits |
+| A balancer that spreads the calls of one connection | A proxy announces itself with an HTTP/2 setting, which no such balancer forwards. Without it, each write waits for the retirement of all abandoned ones. | There, [bug 1880](bug-1880-timeout-loop-behind-proxies.md)'s loop is possible with a timeout below two commits. It caused [bug 2342](bug-2342-lost-retirement-blocks-writes.md) |
 | Changes of users and alarms | They have the client's ID too, and the member puts it before the command. Every release applies that prefix to any command, so the log's format is unchanged. Its digest is constant, because the request can have a password. | None measured |
 
 **What remains.**
 
-- Any other client. Its two writes have the bytes of two clients' writes, of which the first still waits and must be applied. The cancellation has reached at most a proxy that has failed. So the cluster could refuse the first
-  only by refusing every write that another one has overtaken, and it would then commit one write in a round trip. This is the limit of [bug 747](bug-747-timed-out-write-is-appended-late.md).
+- Any other client. Its two writes have the bytes of two clients' writes, of which the first still waits and must be applied. The cancellation has reached at most a proxy that has failed. To refuse every write that another one has overtaken
+  would commit one write in a round trip. That excludes only this rule; see also [bug 747](bug-747-timed-out-write-is-appended-late.md).
 - The package's writes at a proxy of 0.5.0, and its changes of users and alarms at a member of 0.5.0. Those programs drop the ID, so the entry has the bytes of another client's write.
+
+**Left to try.** Refuse only a write that another one has overtaken on the same key, or ask its proxy whether the caller still waits before it is applied. That may cost only the writers of a contended key. It does not order writes to different keys.
 
 **Tests.** `failover_test.TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember` fail without the fix.
 So do the two tests with a balancer and `TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAPut` without the second fix.

@@ -15,12 +15,14 @@ A stock client with that one endpoint fails too. **Workaround:** give several me
 A model tester showed that it needs no cut. After a power loss of all members, 10 of 10 clients whose given member had been replaced completed no call (2 runs, observed for 20 s); those of 0.5.0 recovered in 0.4 s.
 That lasts until they get current URLs. By the code, a URL is also refused if its member and the known ones have heard no process in common, because one is a replica or has dropped it from its 64 latest.
 
-A later review, by reading, found no rule that only deletes code: without the proof, bugs 1561 and 1680 lose writes again. It also rejected these:
+A later review, by reading, found no rule that only deletes code: without the proof, bugs 1561 and 1680 lose writes again. It also judged these:
 
 | Proof that outlasts a reboot | Reason |
 |---|---|
 | The client's session, or its highest revision | A copy that was taken after the client's last write has both. |
 | A history in `--host-record-dir` that is bound to the machine's UUID or MAC address | Only root reads the UUID, a pod has neither, and a clone can keep the address. |
+
+**Left to try.** The second row shows only that such a history does not help everywhere. Where a machine has a readable identity that a clone does not keep, it would outlast a reboot. Nothing was built.
 
 **Tests.** `failover_test.TestNewClientWithANameOfARestartedIsolatedVoterUsesItsPeers` fails without the fix. `hedging.TestGivenNameOfAnIsolatedMemberLeadsToTheMajority` has the reboot, and is expected to fail.
 So is each case of `TestGivenAdvertisedURLLeadsToMembersWithoutACommonIncarnation`, which the second fix of bug 1680 had removed. Its case of 0.5.0 is [bug 1882](bug-1882-rollback-cuts-off-clients.md).

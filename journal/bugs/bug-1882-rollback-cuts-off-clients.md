@@ -15,6 +15,8 @@ Each option below was judged by reading, and none was built. The earlier code se
 | Accept 0.5.0 everywhere once a given member has it | That is the remainder of bug 1561, and it needs a given member that runs. |
 | Write a random value through a proven member, and read it at the other | It costs a commit for each connection, and proves nothing once all connections are lost. |
 
+**Left to try.** The argument holds only for a client that has lost all connections. In a rolling rollback, it always has a proven one. So a random value that it writes there and reads at a new connection could pass the proof on, from member to member.
+
 **Workaround.** The manual now returns the clients first, in the reverse order of the upgrade, or gives them all current URLs.
 
 **Tests.** `failover_test.TestClientWhoseGivenMemberIsGoneSurvivesARollback` and `hedging.TestGivenAdvertisedURLLeadsToAMemberThatReportsNoIncarnation` are expected to fail. `TestClientWithAllMembersGivenSurvivesARollback` covers the workaround.

@@ -72,5 +72,8 @@ These are the puts with a 300 ms deadline that were applied after a cut of 0.8 s
 | From the client to the follower | 40 | 40 |
 
 It was not kept. It gives callers no bound, and it frees the send window while the abandoned batches still fill the link, which was not tested under overload.
-One batch for each deadline would fix the second row. No member can fix the third: `grpc-timeout` is a duration, so a request that
+One batch for each deadline would fix the second row. No deadline alone can fix the third: `grpc-timeout` is a duration, so a request that
 TCP delivers late looks like a new one. A cancellation or a broken connection has no time that the leader could know in advance.
+
+**Left to try** for a direct client's delayed write. The argument above excludes only a deadline that counts from the arrival. A member could send periodic HTTP/2 PINGs:
+a request that precedes the acknowledgement of one, and follows that of the previous one, was sent after the previous one. That bounds its age, so the member could refuse an old one. It costs traffic on idle connections, and does not cover a cancellation within that bound.
