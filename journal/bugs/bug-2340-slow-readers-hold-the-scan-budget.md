@@ -8,4 +8,4 @@
 
 **Fix.** The attempt is undone: it had gained only 5 ms of a put's median in a flood. Both lists have a median of 2 ms in the tester's case again (one run).
 
-**Test.** `proxy_test.TestUnreadRangeStreamsFailNoList`.
+**Test.** `proxy_test.TestUnreadRangeStreamsFailNoList` fails without the fix.

@@ -35,19 +35,18 @@ func prepareRangeStreams(t *testing.T, cluster *harness.Cluster, proxy *harness.
 	return openStream
 }
 
-// Bug 2340.
+// Bug 2340. If each unread stream held a quarter of the scan budget for a second, this would take 20 s.
 func TestUnreadRangeStreamsFailNoList(t *testing.T) {
 	t.Parallel()
-	const streamCount, timeout = 60, 10 * time.Second
+	const streamCount, timeout = 80, 15 * time.Second
 	cluster := harness.StartCluster(t, harness.Options{})
 	proxy := cluster.StartProxy()
 	openStream, client := prepareRangeStreams(t, cluster, proxy, 64<<10), cluster.NewClient(proxy)
-	for range streamCount {
-		openStream(t.Context())
-	}
-	time.Sleep(time.Second) // The proxy receives the streams.
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
+	for range streamCount {
+		require.Value(openStream(ctx).Header())
+	}
 	if _, err := client.Get(ctx, "/list/99", clientv3.WithPrefix()); err != nil {
 		t.Errorf("a list of one key has failed beside %d unread streams: %v", streamCount, err)
 	}
