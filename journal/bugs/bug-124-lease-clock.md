@@ -30,9 +30,42 @@ One goroutine now waits there for nothing, and each `EINTR` starts the sampling 
 | 1, 4 | 1.3, 1.8 | 6.2, 8.5 |
 | 5, 5 | 1.8, 1.7 | 3.9, 3.8 |
 
-## Short pauses by a CPU quota or a hypervisor (open)
+## A CPU quota, or waits for a processor (fixed with cgroups of version 2)
 
-These interrupt no system call. Its pauses under 15 ms count, and so do 4 ms of a round in which the leader ran for less.
+The kernel counts the time in which a cgroup has runnable tasks and none of them runs, as `full` in `cpu.pressure`. `RunningClock` reads that in a step, at most every 5 ms, and deducts it.
+It deducts at most 90% of an interval, so the clock never stops. A read took 8 µs. Test: `processors.TestRunningClockOmitsStallsButNeverStops`. No process test sets a quota.
+
+The tables have the real seconds until an abandoned 3 s lease of one member expired, and in parentheses the CPU time of one busy loop in its cgroup. Six such cgroups shared four CPUs of a machine with a load average of 50 to 70.
+
+| Quota / period in ms, loops | Before, three runs | After |
+|---|---|---|
+| None, 0 | 3.1, 3.1, 3.1 | 3.1, 3.3, 3.1 |
+| 10 / 100, 0 | 3.5, 3.8, 3.5 | 3.9, 4.4, 4.2 |
+| 5 / 10, 1 | 4.1-4.5 (1.8-2.0) | 8.6-9.2 (3.5-3.8) |
+| 20 / 100, 1 | 12.4-14.2 (2.1-2.4) | 19.8-20.9 (3.3-3.5) |
+| 1 / 5, 1 | 7.6-8.4 (1.1-1.3) | 26.1-27.4 (3.7-3.9) |
+| None, 2 (12 loops in all) | 3.3-3.4 (0.9-1.5) | 6.2-7.0 (2.3-3.4) |
+
+The cost is in the last column: an abandoned lease lasts longer by the share of time in which its leader cannot run, also on a saturated host without a quota.
+
+A prototype compared the kernel's counters, which it polled every 20 ms (one run each):
+
+| Deducted | 5 / 10, 1 | None, 2 | Why it was not chosen |
+|---|---|---|---|
+| Nothing | 4.4 (2.0) | 3.3 (1.0) | |
+| `schedstat`, the longest wait of a thread | 7.5 (3.0) | 6.0 (2.4) | It needs a read for each thread. `/proc/self/schedstat` covers only the main one. |
+| `schedstat`, the sum | 11.4 (4.5) | 7.8 (3.9) | The same, and simultaneous waits count twice. |
+| `cpu.pressure`, `some` | 8.9 (4.0) | 6.6 (3.8) | It grows while other threads of the member run. |
+| `cpu.pressure`, `full` | 7.7 (3.4) | 7.2 (2.7) | Chosen. |
+| Steal time in `/proc/stat` | 4.4 (1.9) | 3.3 (1.1) | A quota does not change it. No hypervisor's pauses could be caused to test it. |
+
+## Short pauses by a hypervisor, an overload, or a quota without that counter (open)
+
+A member in the root cgroup, with only version 1, or on Linux before 5.13 or without pressure accounting has no such counter. An overload within its own cgroup is no full stall.
+
+**Left to try.** The longest wait in `schedstat` where `cpu.pressure` is missing. Steal time, under a hypervisor that a test controls: it has units of 10 ms, so it can only correct an average.
+
+These interrupt no system call. Their pauses under 15 ms count, and so do 4 ms of a round in which the leader ran for less.
 A quorum answers throughout the counted time, so a holder can renew, and a lease still lasts its TTL in real time.
 
 **Attempt.** Permanent sampling sees every kind of pause. In two runs on a busy machine, an otherwise idle member then used 23-27% of a core instead of 5%, and a 5 s lease
