@@ -15,6 +15,18 @@
   With one more client that opened such a watch each second, etcd's own validator rejected the history as not linearizable, for both its etcd and its Kubernetes traffic (one run each, without the part for bug 130).
   It accepted both when only the empty revision was left out. So each program that counts revisions to find a gap would get a false alarm in plain use, to save another one real event after a kill. It was removed.
   No load was measured, because no speed would change that result.
+- **Fourth attempt: wait for another revision.** While the latest revision matched, a prototype delayed the creation for up to 10 ms. One member served 100 pairs of a put and a watch of its key, in three runs beside random writes of another key.
+  A watch is exposed if its "created" revision is that of the put. Without the wait, the median creation took 0.2-0.3 ms, and no watch missed a put that another client began 4 ms after the `Watch` call.
+
+  | Other writes a second | Exposed before | Exposed with the wait | Median creation in ms | Missed that put |
+  |---|---|---|---|---|
+  | 0 | 100 | 100 | 11 | 100 |
+  | 20 | 99-100 | 80-85 | 11 | 92-94 |
+  | 200 | 92-98 | 12-15 | 4-5 | 41-59 |
+  | 2,000 | 51-60 | 0 | 0.5-1.7 | 0-2 |
+
+  Missing it is linearizable, because `Watch` had not returned. But a program that starts its watch in the background would lose an event without any fault, to save an earlier one after a kill. It was not kept, and is not committed.
+- **Left to try.** Create the watch at once, hold only its "created" response, and raise that response's revision if one passes without an event. That loses nothing, but delays the stream's other responses, and helps only in a busy cluster.
 - **A related effect.** If that revision is compacted meanwhile, the watch ends as compacted although it has missed nothing. An idle record cannot cover a revision with a matching change.
 - **Test.** `faults.TestIdleWatchGetsNoEarlierWriteAfterAKill` and `TestIdleWatchGetsNoEarlierWriteAfterAKillOfTheProxy` are expected to fail. `faults.TestFirstResponseOfAWatchIsItsFirstEvent` fails with the attempt.
 - **Not affected.** A watch with a start revision, a member's kill behind the proxy, and a graceful stop of a member or the proxy (bug 682). [Resuming idle watches](../idle-watches.md) shows why no memory in a server can help either.
