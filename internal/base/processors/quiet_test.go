@@ -49,6 +49,9 @@ func TestLongWorkEndsTheQuietStateAtOnce(t *testing.T) {
 func TestSizingCountIgnoresTheQuietState(t *testing.T) {
 	const limit = 6
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(limit))
+	// An earlier test may have left a pending apply, which would restore its count.
+	setCount(limit)
+	setter.apply()
 	defer sizingCount.Store(0)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
