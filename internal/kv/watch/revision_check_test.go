@@ -17,14 +17,7 @@ func TestWatchThatFollowsALargeRevisionResumesAfterACompactionUnlessThatMatches(
 		}
 		source.write(testValue, append(keys, lastKey)...)
 		stream.Create(newRequest("idle", 0))
-		source.write(testValue, "other")
-		source.write(testValue, "other")
-		receiveAll(t, stream)
-		source.compact(4)
-		stream.hub.RecordIdleWatches()
-		resumed := newClientV3StreamOf(stream.hub)
-		resumed.Create(newRequest("idle", 2))
-		expectResponses(t, resumed, expected...)
+		expectResponses(t, resumeAfterCompaction(t, source, stream), expected...)
 	}
 }
 
@@ -73,6 +66,11 @@ func TestClient357ResumesAtProgressBeforeItsStartAfterACompaction(t *testing.T) 
 	stream.Create(newRequest("idle", 3))
 	stream.RequestProgress()
 	expectResponses(t, stream, "0@2 created", "-1@2")
+	expectResponses(t, resumeAfterCompaction(t, source, stream), "0@4 created")
+}
+
+// resumeAfterCompaction compacts at revision 4, and resumes the watch of "idle" at revision 2 on a new stream.
+func resumeAfterCompaction(t *testing.T, source *fakeSource, stream *Stream) *Stream {
 	source.write(testValue, "other")
 	source.write(testValue, "other")
 	receiveAll(t, stream)
@@ -80,5 +78,5 @@ func TestClient357ResumesAtProgressBeforeItsStartAfterACompaction(t *testing.T) 
 	stream.hub.RecordIdleWatches()
 	resumed := newClientV3StreamOf(stream.hub)
 	resumed.Create(newRequest("idle", 2))
-	expectResponses(t, resumed, "0@4 created")
+	return resumed
 }
