@@ -84,9 +84,6 @@ func (s *Storage) RewriteMarker() {
 	}
 }
 
-// ReleaseMarker ends this process's writes to the marker, so the directory is not verified at its next start.
-func (s *Storage) ReleaseMarker() { s.marker.replace(nil) }
-
 // markerHolder lets WriteIdentity replace the marker while the writer stores to it.
 type markerHolder struct {
 	// fileMutex guards marker and flushed. It is held across I/O, and taken before mutex.

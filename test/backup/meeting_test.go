@@ -92,20 +92,44 @@ func TestRestoreAtURLThatItsBackupLacksMeetsClusterOfLatestRelease(t *testing.T)
 	}
 }
 
+// moveSingleVoter restarts the only member of cluster at a new peer URL.
+func moveSingleVoter(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	voter := cluster.Members[0]
+	spare, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	cluster.Members = cluster.Members[:1]
+	_, err = cluster.NewClient().MemberUpdate(harness.NewContext(t), cluster.GetMemberID(voter), []string{spare.PeerURL})
+	harness.RequireNoError(t, err)
+	voter.Kill()
+	voter.PeerURL, voter.InitialCluster = spare.PeerURL, voter.Name+"="+spare.PeerURL
+	cluster.StartMembers(voter)
+}
+
+// Bug 2380: the source's voter keeps the ID that its former peer URL gave it.
+func TestCloneAtFormerPeerURLOfItsSourceRestarts(t *testing.T) {
+	t.Parallel()
+	source, clone := harness.StartCluster(t, harness.Options{MemberCount: 1}), harness.NewCluster(t, harness.Options{MemberCount: 1})
+	voter, cloned := source.Members[0], clone.Members[0]
+	cloned.PeerURL, cloned.InitialClusterToken = voter.PeerURL, voter.InitialClusterToken
+	moveSingleVoter(t, source)
+	restoreAsCluster(t, saveSnapshot(t, source), cloned)
+	for range 2 {
+		clone.StartMembers(cloned)
+		time.Sleep(2 * time.Second)
+		requireServing(t, clone, cloned)
+		requireServing(t, source, voter)
+		clone.Kill()
+	}
+}
+
 // Bug 2302: the drill cannot query production, which has left the peer URL in the backup.
 func TestDeletedConflictFileOfDrillDoesNotStopServingProduction(t *testing.T) {
 	t.Parallel()
 	production, drill := harness.StartCluster(t, harness.Options{MemberCount: 1}), harness.NewCluster(t, harness.Options{MemberCount: 3})
 	restoreMembers(t, saveSnapshot(t, production), drill.Members)
 	voter := production.Members[0]
-	spare, err := production.NewMember()
-	harness.RequireNoError(t, err)
-	production.Members = production.Members[:1]
-	_, err = production.NewClient().MemberUpdate(harness.NewContext(t), production.GetMemberID(voter), []string{spare.PeerURL})
-	harness.RequireNoError(t, err)
-	voter.Kill()
-	voter.PeerURL, voter.InitialCluster = spare.PeerURL, voter.Name+"="+spare.PeerURL
-	production.StartMembers(voter)
+	moveSingleVoter(t, production)
 	addAbsentLearner(t, production, voter, drill.Members[0].PeerURL)
 	for range 2 {
 		unblock := blockLearner(t, production)

@@ -324,19 +324,34 @@ func TestRunningSingleVoterRewritesTheMarkerOfItsCopy(t *testing.T) {
 	requireKey(t, cluster, "kept", original)
 }
 
-// Bug 1440: the copy has found the original serving, and writes after that has stopped.
-func TestCopyThatFoundItsSingleVoterServingLeavesTheMarker(t *testing.T) {
-	cluster, original, copied := copyPausedSingleVoter(t)
+// Bug 2381: the copy starts beside its serving original, and then takes its place.
+func TestOlderImageOfCopyThatReplacedItsSingleVoterIsStale(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{})
+	original := cluster.Members[0]
+	memberID := cluster.GetMemberID(original)
+	harness.RequireNoError(t, original.Pause())
+	copied := copyMember(t, cluster, original)
 	harness.RequireNoError(t, original.Resume())
 	cluster.StartMembers(copied)
 	time.Sleep(4 * time.Second)
 	original.Kill()
-	for range 10 {
-		putKey(t, cluster, "other", copied)
-	}
+	updatePeerURL(t, cluster, memberID, copied.PeerURL, copied)
+	harness.RequireNoError(t, copied.Pause())
+	cluster.CopyData(copied)
+	harness.RequireNoError(t, copied.Resume())
+	putKey(t, cluster, "acknowledged", copied)
 	copied.Kill()
-	cluster.StartMembers(original)
-	requireKey(t, cluster, "kept", original)
+	cluster.RollBackData(copied)
+	if diskStatus := startAndGetDiskStatus(t, cluster, copied); diskStatus != "stale" {
+		t.Fatalf("the image without the acknowledged write is %s, expected stale", diskStatus)
+	}
+}
+
+func startAndGetDiskStatus(t *testing.T, cluster *harness.Cluster, member *harness.Member) string {
+	t.Helper()
+	startWithoutWaiting(t, member)
+	return cluster.WaitForStatus(member, "has loaded its data", func(status harness.Status) bool { return status.DiskStatus != "" }).DiskStatus
 }
 
 // copyPausedSingleVoter returns a paused single voter with the key "kept", and its stopped copy with the same marker directory.

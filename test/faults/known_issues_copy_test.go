@@ -19,8 +19,7 @@ func TestCopyOfSingleVoterOnItsMachineLeavesItsMarker(t *testing.T) {
 	cluster.StartMembers(copied)
 	putKey(t, cluster, "other", copied)
 	copied.Kill()
-	startWithoutWaiting(t, original)
-	if status := cluster.WaitForStatus(original, "has loaded its data", func(status harness.Status) bool { return status.DiskStatus != "" }); status.DiskStatus == "stale" {
+	if startAndGetDiskStatus(t, cluster, original) == "stale" {
 		t.Fatal("the original takes its intact disk for stale")
 	}
 }

@@ -165,13 +165,13 @@ func (i Identity) IsOverriddenBy(other Identity) bool {
 	return other.isEstablished() && (i.IsRestoredAtListedURL(other) || i.mayHaveLateEpoch(other) || i.isHiddenFrom(other))
 }
 
-// isHiddenFrom reports whether i's cluster replaces other's, which cannot find it: neither i nor one of its ConnectedPeers is at a peer URL that other lists.
+// isHiddenFrom reports whether i's cluster took a peer URL of other's, which cannot find it: neither i nor one of its ConnectedPeers is at a peer URL that other lists.
 // It ignores a member at a peer URL of i, which may be one machine that has returned to an image, or the production behind a drill's host name.
 func (i Identity) isHiddenFrom(other Identity) bool {
 	isRunning := func(member raft.Member) bool {
 		return member.ID == i.ID || slices.ContainsFunc(i.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == member.ID })
 	}
-	return i.Replaces(other) && i.descendsFrom(other) && !i.listsPeerURLOf(other) &&
+	return i.Replaces(other) && i.descendsFrom(other) && len(other.listMembersAtInitialURLs(i)) > 0 && !i.listsPeerURLOf(other) &&
 		!slices.ContainsFunc(listSharedMembers(i.Position.Configuration, other.Position.Configuration), isRunning)
 }
 

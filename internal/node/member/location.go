@@ -89,7 +89,7 @@ func (g *locationGuard) listReportingIDs() []uint64 {
 }
 
 // monitorLocation queries the listed peer URLs while this process is not known to be at one. It fails once the member runs there too.
-// While it is at one, it undoes a copy's writes to the marker. A single voter's copy leaves the marker to an original that serves there.
+// While it is at one, it undoes a copy's writes to the marker.
 func (g *locationGuard) monitorLocation(ctx context.Context) error {
 	for isLogged := false; ctx.Err() == nil; _ = wait.Sleep(ctx, directoryCheckInterval) {
 		g.updateLocation(*g.node.member.describeSelf())
@@ -124,9 +124,6 @@ func (g *locationGuard) monitorLocation(ctx context.Context) error {
 		if hasStartedSessions && !directory.IsSingleVoter() && slices.ContainsFunc(responses, isThisMember) {
 			return fmt.Errorf("member %x has moved to the peer URLs %q, where another process runs it; do not start data directory %q again",
 				g.node.identity.ID, listedURLs, g.node.config.DataDirectory)
-		}
-		if directory.IsSingleVoter() && slices.ContainsFunc(responses, func(response formation.Identity) bool { return isThisMember(response) && response.IsServing }) {
-			g.node.storage.ReleaseMarker()
 		}
 		if descriptions := g.describeLocation(); !isLogged && descriptions != nil && ctx.Err() == nil {
 			isLogged = true
