@@ -64,7 +64,7 @@ func (c *Core) connectProtocols() {
 	c.leader = leaderRole{memberState: state, stall: &c.stall}
 	c.election = elector{
 		memberState: state, outbox: &c.outbox, quorum: &c.quorum, stall: &c.stall,
-		recovery: &c.recovery, follower: &c.follower, leader: &c.leader,
+		recovery: &c.recovery, follower: &c.follower, leader: &c.leader, versions: &c.versions,
 	}
 	c.leader.rounds = confirmationRounds{memberState: state, quorum: &c.quorum}
 	c.leader.monitor = leaderMonitor{memberState: state, quorum: &c.quorum, recovery: &c.recovery}

@@ -248,7 +248,7 @@ func (e *elector) evaluatePoll(isFinal bool) bool {
 	if !e.canCampaign() || isRecovery && (!e.hasElectionQuorum(getRecord, true) || !e.recovery.hasLongestLog(isFinal)) {
 		return false
 	}
-	if !isRecovery && e.mayLackCommits(isFinal) || e.awaitsClock(isRecovery) {
+	if !isRecovery && e.mayLackCommits(isFinal) || e.awaitsClock(isRecovery) || e.awaitsVersionReports(isRecovery) {
 		return false
 	}
 	e.isRecovery = isRecovery

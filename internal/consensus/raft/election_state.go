@@ -21,6 +21,7 @@ type elector struct {
 	recovery *recoveryCoordinator
 	follower *followerRole
 	leader   *leaderRole
+	versions *versionTracker
 
 	pollState
 	deadline time.Duration

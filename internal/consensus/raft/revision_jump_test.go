@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // newClusterForJumps returns a running cluster at the highest version that template allows.
@@ -123,7 +124,7 @@ func TestUnverifiedElectionLeavesClusterVersion3AndJumpsIfAllMembersAllowIt(t *t
 	for _, test := range []struct {
 		voterCount, startedCount, heldCount int
 		expectsJump                         bool
-	}{{1, 1, 0, true}, {3, 3, 0, true}, {5, 5, 0, true}, {3, 3, 1, false}, {5, 4, 0, false}} {
+	}{{1, 1, 0, true}, {3, 3, 0, true}, {5, 5, 0, true}, {3, 3, 1, false}} {
 		c := newClusterForJumps(t, test.voterCount, Config{MaxVersion: version.Cluster3})
 		c.cutPower(c.nodes...)
 		c.start(c.nodes[:test.heldCount]...)
@@ -133,5 +134,44 @@ func TestUnverifiedElectionLeavesClusterVersion3AndJumpsIfAllMembersAllowIt(t *t
 		if actual := c.getLeader().core.members.getLatest().GetVersion(); len(jumps) > 0 != test.expectsJump || actual > version.Cluster3 != test.expectsJump {
 			t.Errorf("%+v: the jumps are %v in cluster version %d", test, jumps, actual)
 		}
+	}
+}
+
+// Bug 2311.
+func TestUnverifiedElectionInClusterVersion3WaitsForStartingMembers(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, learnerCount int
+		// maxVersion is that of the last member, which starts late unless isAbsent.
+		maxVersion            version.Cluster
+		isAbsent, expectsJump bool
+	}{
+		{5, 0, version.MaxCluster, false, true}, {3, 1, version.MaxCluster, false, true}, {1, 1, version.MaxCluster, false, true},
+		{3, 1, version.MaxCluster, true, true}, {3, 1, version.Cluster3, false, false}, {5, 0, version.Cluster3, false, false},
+	} {
+		c := newClusterForJumps(t, test.voterCount, Config{MaxVersion: version.Cluster3})
+		c.addLearners(test.learnerCount)
+		c.runFor(time.Second)
+		c.cutPower(c.nodes...)
+		c.template.MaxVersion = version.MaxCluster
+		lastIndex := len(c.nodes) - 1
+		c.start(c.nodes[:lastIndex]...)
+		c.runFor(3 * time.Second)
+		if c.template.MaxVersion = test.maxVersion; !test.isAbsent {
+			c.start(c.nodes[lastIndex])
+		}
+		if jumps := c.listJumps(); len(jumps) > 0 != test.expectsJump {
+			t.Errorf("%+v: the jumps are %v", test, jumps)
+		}
+	}
+}
+
+func TestUnverifiedElectionInClusterVersion3JumpsWithoutOneVoter(t *testing.T) {
+	knownbug.ExpectFailure(t, 2120, "skipped no revision")
+	c := newClusterForJumps(t, 5, Config{MaxVersion: version.Cluster3})
+	c.cutPower(c.nodes...)
+	c.template.MaxVersion = version.MaxCluster
+	c.start(c.nodes[:4]...)
+	if len(c.listJumps()) == 0 {
+		t.Error("4 of 5 voters skipped no revision")
 	}
 }

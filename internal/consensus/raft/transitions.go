@@ -9,7 +9,7 @@ func (e *elector) start() {
 		e.rejectionDeadline = e.clock + e.config.ElectionTimeout/2
 	}
 	e.resetTimer()
-	if e.members.voterCount == 1 && e.members.isVoter && e.canCampaign() && !e.awaitsClock(false) {
+	if e.members.voterCount == 1 && e.members.isVoter && e.canCampaign() && !e.awaitsClock(false) && !e.awaitsVersionReports(false) {
 		e.startCampaign(false)
 	}
 }

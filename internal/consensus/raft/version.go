@@ -200,18 +200,44 @@ func (r *reconfigurer) raiseVersion() {
 	r.appendConfiguration(next)
 }
 
-// raiseVersionForJump returns the configuration of the first entry of a leader without a verified majority: next, which may be nil, or
-// one that has left cluster version 3, if every member is running and allows that. A later rise would follow writes that reuse revisions.
-func (r *reconfigurer) raiseVersionForJump(next *Configuration) *Configuration {
-	current, target := cmp.Or(next, r.members.getLatest()), r.config.MaxVersion
-	for index := range current.Members {
-		process := r.versions.describeProcess(current.Members[index].ID)
-		if r.clock-process.contactTime > r.getTimeout(1) {
-			return next
+// getVersionReportTimeout bounds both the wait for a member's first message after a reboot and the age of a message that counts.
+// A learner without a leader sends one in each period of its election timer.
+func (v *versionTracker) getVersionReportTimeout() time.Duration {
+	return max(v.getDiskTimeout(absentLearnerTimeouts), v.getTimeout(3))
+}
+
+// findJumpVersion returns the highest cluster version that every responsive member of configuration allows, and the other members.
+func (v *versionTracker) findJumpVersion(configuration *Configuration) (target version.Cluster, unresponsive []*Member) {
+	target = v.config.MaxVersion
+	for index := range configuration.Members {
+		member := &configuration.Members[index]
+		if process := v.describeProcess(member.ID); v.clock-process.contactTime > v.getVersionReportTimeout() {
+			unresponsive = append(unresponsive, member)
+		} else {
+			target = min(target, process.maxVersion)
 		}
-		target = min(target, process.maxVersion)
 	}
-	if current.GetVersion() != version.Cluster3 || target <= version.Cluster3 {
+	return target, unresponsive
+}
+
+// awaitsVersionReports reports whether a campaign that skips terms must wait, because a member that is still starting may let it leave cluster version 3.
+func (e *elector) awaitsVersionReports(isRecovery bool) bool {
+	latest := e.members.getLatest()
+	if latest.GetVersion() != version.Cluster3 || e.clock-e.leaderContactTime > e.versions.getVersionReportTimeout() || !e.mustSkipTerms(isRecovery) {
+		return false
+	}
+	target, unresponsive := e.versions.findJumpVersion(latest)
+	return target > version.Cluster3 && len(unresponsive) > 0
+}
+
+// raiseVersionForJump returns the configuration of the first entry of a leader without a verified majority: next, which may be nil, or
+// one that has left cluster version 3, if every member allows that. A later rise would follow writes that reuse revisions.
+// As in raiseVersion, an absent permanent learner does not count. The campaign has waited for it.
+func (r *reconfigurer) raiseVersionForJump(next *Configuration) *Configuration {
+	current := cmp.Or(next, r.members.getLatest())
+	target, unresponsive := r.versions.findJumpVersion(current)
+	if current.GetVersion() != version.Cluster3 || target <= version.Cluster3 ||
+		slices.ContainsFunc(unresponsive, func(member *Member) bool { return !member.IsPermanentLearner() }) {
 		return next
 	}
 	next = current.clone()
