@@ -86,6 +86,21 @@ func TestEachRestoreIntoClusterVersion3RaisesTheRevision(t *testing.T) {
 	h.restart("return to 0.4.0", func(member *harness.Member) { member.Binary = harness.PreviousRelease.Build(t) })
 }
 
+// bumpAheadOfClock stops cluster after it has served the revision that it returns.
+func bumpAheadOfClock(t *testing.T, cluster *harness.Cluster) int64 {
+	t.Helper()
+	// The second restore bumps the revision to which the first has jumped.
+	for range 2 {
+		latestPath := saveSnapshot(t, cluster)
+		cluster.Kill()
+		restoreMembers(t, latestPath, cluster.Members, usualBumpFlags...)
+		cluster.StartMembers(cluster.Members...)
+	}
+	lostRevision := putKey(t, cluster.NewClient(), "key")
+	harness.RequireNoError(t, cluster.Terminate(time.Minute))
+	return lostRevision
+}
+
 // Bug 1556: the new machine and one with a record elect the leader.
 func TestRestoreBesideANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 	t.Parallel()
@@ -94,15 +109,7 @@ func TestRestoreBesideANewMachineExceedsAHistoryAheadOfTheClock(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=" + clusterVersion}})
 			path, majority := saveSnapshot(t, cluster), cluster.Members[:2]
-			// The second restore bumps the revision to which the first has jumped.
-			for range 2 {
-				latestPath := saveSnapshot(t, cluster)
-				cluster.Kill()
-				restoreMembers(t, latestPath, cluster.Members, usualBumpFlags...)
-				cluster.StartMembers(cluster.Members...)
-			}
-			lostRevision := putKey(t, cluster.NewClient(), "key")
-			harness.RequireNoError(t, cluster.Terminate(time.Minute))
+			lostRevision := bumpAheadOfClock(t, cluster)
 			cluster.ReinstallMachine(majority[0])
 			restoreMembers(t, path, majority)
 			cluster.StartMembers(majority...)
@@ -169,6 +176,24 @@ func TestRestoreRejectsLargeBumpAheadOfTheClock(t *testing.T) {
 	}
 	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("os.Stat of the data directory returned %v, expected that it does not exist", err)
+	}
+}
+
+// Bug 2312.
+func TestRepeatedBumpsDoNotDoubleTheLead(t *testing.T) {
+	h := startRevisionHistory(t)
+	h.reboot()
+	for range 2 {
+		h.restore(saveSnapshot(t, h.Cluster), true, usualBumpFlags...)
+	}
+	path := saveSnapshot(t, h.Cluster)
+	arguments := append([]string{"snapshot", "restore", path, "--data-dir", filepath.Join(t.TempDir(), "data")}, usualBumpFlags...)
+	if output, err := exec.Command(harness.BuildSteadykv(t), arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "omit the flag") {
+		t.Errorf("the third bump printed %q with error %v, expected a refusal", output, err)
+	}
+	h.restore(path, true)
+	if lead, maxLead := h.revision-readClockRevision(), 36*time.Minute.Microseconds(); lead > maxLead {
+		t.Errorf("the revision is ahead of the clock by %d, expected at most %d", lead, maxLead)
 	}
 }
 

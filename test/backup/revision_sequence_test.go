@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"steadykv.example/steadykv/test/harness"
@@ -65,6 +67,16 @@ func (s *revisionSequence) restoreBackup(path string, flags ...string) {
 	s.steps = append(s.steps, fmt.Sprint("version 3: ", s.isVersion3))
 	s.restore(path, !s.isRevisionAhead(), flags...)
 	s.finishNewCluster()
+}
+
+// restoreWithBump omits the bump if the refusal of bug 2312 says so.
+func (s *revisionSequence) restoreWithBump() {
+	path, flags := s.drawBackupPath(), usualBumpFlags
+	arguments := append([]string{"snapshot", "restore", path, "--data-dir", filepath.Join(s.t.TempDir(), "data")}, flags...)
+	if output, _ := exec.Command(s.binary, arguments...).CombinedOutput(); strings.Contains(string(output), "omit the flag") {
+		flags = nil
+	}
+	s.restoreBackup(path, flags...)
 }
 
 // forceNewCluster starts from an older copy if there is one.
@@ -149,7 +161,7 @@ func TestRandomRestoresAndRecoveriesExceedAllLostRevisionsAndTerms(t *testing.T)
 			s.arguments, s.binary = s.Members[0].Arguments, s.Members[0].Binary
 			procedures := []func(){
 				func() { s.restoreBackup(s.drawBackupPath()) }, s.forceNewCluster, s.rollBackVolume, s.acceptOldDisk,
-				func() { s.restoreBackup(s.drawBackupPath(), usualBumpFlags...) }, s.returnToEtcd, s.returnToPreviousRelease,
+				s.restoreWithBump, s.returnToEtcd, s.returnToPreviousRelease,
 			}
 			const defaultCount = 4
 			for _, index := range slices.Concat(s.random.Perm(defaultCount), s.random.Perm(len(procedures)), s.random.Perm(defaultCount)) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"time"
@@ -26,6 +27,8 @@ const (
 	maxBumpedRevision = 3 << 51
 	// usualBump is what etcd's documentation recommends. It is the largest bump that may put the revision ahead of the clock, by 17 minutes.
 	usualBump = 1_000_000_000
+	// maxBumpedLead is 36 minutes, which allows two usual bumps in a row.
+	maxBumpedLead = 1 << 31
 )
 
 // RestoreOptions configures Restore.
@@ -154,12 +157,13 @@ func fillMachine(ctx context.Context, opened *verifiedFile, machine *state.Machi
 func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, pending state.PendingJump, err error) {
 	maxBump := max(maxBumpedRevision-capture.Revision, 0)
 	clockRevision := time.Now().UnixMicro() - raft.RevisionClockEpoch //nolint:forbidigo // No monotonic clock spans restores.
-	switch maxClockBump := max(clockRevision-capture.Revision, usualBump); {
+	switch maxClockBump := computeMaxBump(capture.Revision - clockRevision); {
 	case options.BumpRevision > uint64(maxBump):
 		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because JSON clients cannot read revisions from 2^53 on", options.BumpRevision, maxBump)
 	case options.BumpRevision > uint64(maxClockBump):
 		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because a later restore could fall below a revision that is ahead of the clock; "+
-			"omit the flag, and the revision jumps to the clock, which is now %d", options.BumpRevision, maxClockBump, clockRevision)
+			"omit the flag, and the revision jumps past the backup and the clock, which is now %d; "+
+			"if etcd or an earlier release has served revisions beyond that jump, restart all clients afterwards", options.BumpRevision, maxClockBump, clockRevision)
 	case options.BumpRevision > 0:
 		return int64(options.BumpRevision), options.Jump, nil
 	case options.Jump == state.JumpKeepingHistory && capture.CompactRevision == capture.Revision:
@@ -167,6 +171,13 @@ func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, p
 		return 0, state.JumpCompactingHistory, nil
 	}
 	return 0, options.Jump, nil
+}
+
+// computeMaxBump returns the largest bump of a revision that is ahead of the clock by lead, which may be negative.
+// The jump rounds the lead up to a power of two, so a bump across one would double it.
+func computeMaxBump(lead int64) int64 {
+	maxLead := max(maxBumpedLead, int64(1)<<bits.Len64(uint64(max(lead, 0))))
+	return max(-lead, min(usualBump, maxLead-1-lead))
 }
 
 // listMissingDirectories returns those of directory and its ancestors that do not exist, innermost first.
