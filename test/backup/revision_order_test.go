@@ -179,6 +179,36 @@ func TestRestoreRejectsLargeBumpAheadOfTheClock(t *testing.T) {
 	}
 }
 
+// startAfterBumpedCluster returns a new cluster at the peer URL of a deleted one, whose record the machine has.
+func startAfterBumpedCluster(t *testing.T) *revisionHistory {
+	h := startRevisionHistory(t)
+	h.reboot()
+	h.restore(saveSnapshot(t, h.Cluster), false, usualBumpFlags...)
+	h.revision = 0
+	h.restart("new cluster", func(member *harness.Member) { harness.RequireNoError(t, member.Erase()) })
+	return h
+}
+
+// Bug 1891.
+func TestRebootIgnoresTheRecordOfAnUnrelatedCluster(t *testing.T) {
+	h := startAfterBumpedCluster(t)
+	path := saveSnapshot(t, h.Cluster)
+	h.reboot()
+	h.restore(path, true)
+}
+
+// The forced cluster continues one that began empty, and is later than the record.
+func TestForcedRecoveryOfAnOlderVolumeExceedsABumpedRestore(t *testing.T) {
+	h := startRevisionHistory(t)
+	h.reboot()
+	h.restart("copy of the volume", h.CopyData)
+	h.restore(saveSnapshot(t, h.Cluster), false, usualBumpFlags...)
+	h.restart("forced recovery", func(member *harness.Member) {
+		h.RollBackData(member)
+		addForceFlag(member)
+	})
+}
+
 // Bug 2312.
 func TestRepeatedBumpsDoNotDoubleTheLead(t *testing.T) {
 	h := startRevisionHistory(t)

@@ -12,22 +12,33 @@ const (
 	maxRecordedRevision = 1 << 53
 )
 
-// AppendRevisionRecord appends a machine's record of a revision that a cluster served ahead of the clock:
+// RevisionRecord is a machine's record of a revision that a cluster served ahead of the clock. Epoch is that of the cluster's Succession.
+type RevisionRecord struct {
+	Revision, ClusterID, Epoch uint64
+}
+
+// PrecedesEmptyCluster reports whether own's cluster began without data after that of r, so that it continues none of its revisions.
+func (r RevisionRecord) PrecedesEmptyCluster(own Identity, succession Succession) bool {
+	return own.StateDigest == 0 && own.ClusterID != r.ClusterID && !succession.IsReinstated && len(succession.Replaced) == 0 && r.Epoch < succession.Epoch
+}
+
+// AppendRevisionRecord appends the encoding of record:
 //
-//	version byte | revision uint64
-func AppendRevisionRecord(destination []byte, revision uint64) []byte {
-	return appendUint64s(append(destination, revisionRecordVersion), revision)
+//	version byte | revision, cluster ID, epoch uint64
+func AppendRevisionRecord(destination []byte, record RevisionRecord) []byte {
+	return appendUint64s(append(destination, revisionRecordVersion), record.Revision, record.ClusterID, record.Epoch)
 }
 
 // DecodeRevisionRecord decodes the output of AppendRevisionRecord.
-func DecodeRevisionRecord(data []byte) (revision uint64, err error) {
+func DecodeRevisionRecord(data []byte) (RevisionRecord, error) {
 	reader := wire.NewReader(data)
 	reader.Version("revision record", revisionRecordVersion)
-	if revision = reader.Uint64(); revision >= maxRecordedRevision {
+	record := RevisionRecord{Revision: reader.Uint64(), ClusterID: reader.Uint64(), Epoch: reader.Uint64()}
+	if record.Revision >= maxRecordedRevision {
 		reader.Fail("the revision exceeds 2^53")
 	}
 	if err := reader.Finish(); err != nil {
-		return 0, fmt.Errorf("decode revision record: %w", err)
+		return RevisionRecord{}, fmt.Errorf("decode revision record: %w", err)
 	}
-	return revision, nil
+	return record, nil
 }

@@ -6,12 +6,12 @@ import (
 )
 
 func FuzzDecodeRevisionRecord(f *testing.F) {
-	f.Add(AppendRevisionRecord(nil, maxRecordedRevision-1))
-	f.Add(AppendRevisionRecord(nil, maxRecordedRevision))
+	f.Add(AppendRevisionRecord(nil, RevisionRecord{maxRecordedRevision - 1, 2, 3}))
+	f.Add(AppendRevisionRecord(nil, RevisionRecord{maxRecordedRevision, 2, 3}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		revision, err := DecodeRevisionRecord(data)
-		if err == nil && (revision >= maxRecordedRevision || !bytes.Equal(AppendRevisionRecord(nil, revision), data)) {
-			t.Errorf("DecodeRevisionRecord(%x) = %d, expected an error or the encoded revision", data, revision)
+		record, err := DecodeRevisionRecord(data)
+		if err == nil && (record.Revision >= maxRecordedRevision || !bytes.Equal(AppendRevisionRecord(nil, record), data)) {
+			t.Errorf("DecodeRevisionRecord(%x) = %+v, expected an error or the encoded record", data, record)
 		}
 	})
 }

@@ -80,7 +80,7 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n := &node{
 		resources: &m.resources, member: m, identity: identity, logger: m.config.Logger, startedAt: time.Now(), storage: store, machine: store.Machine(),
 		calls: newCallPool(), dispatchNeeded: make(chan struct{}, 1), observations: m.collector.observations,
-		isRepair: store.GetQuarantineReason() != "", revisionClock: newRevisionClock(m.hostRecords, store.Machine()),
+		isRepair: store.GetQuarantineReason() != "", revisionClock: newRevisionClock(m, identity, store.Machine()),
 	}
 	n.location.node, n.location.listed = n, formation.NewLocation(identity)
 	n.backPressure.stepFinished = make(chan struct{}, 1)

@@ -43,7 +43,8 @@ type revisionClock struct {
 }
 
 // newRevisionClock reads the record of this member's peer URLs. A restore can take over the clients of any URLs, so it reads every record.
-func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClock {
+func newRevisionClock(m *Member, identity formation.Identity, machine *state.Machine) *revisionClock {
+	records, succession := m.hostRecords, m.lineage.current.Load().Succession
 	c := &revisionClock{records: records, recordName: revisionRecordPrefix + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
 	for _, directory := range records.directories {
 		// recordRevisions reports a directory that cannot be used.
@@ -53,8 +54,9 @@ func newRevisionClock(records *hostRecords, machine *state.Machine) *revisionClo
 				continue
 			}
 			content, _ := storage.ReadHostRecord(filepath.Join(directory, file.Name()))
-			if revision, err := formation.DecodeRevisionRecord(content); err == nil {
-				c.recordedRevision.Store(max(c.recordedRevision.Load(), int64(revision)))
+			record, err := formation.DecodeRevisionRecord(content)
+			if err == nil && (machine.AwaitsRestoreJump() || !record.PrecedesEmptyCluster(identity, succession)) {
+				c.recordedRevision.Store(max(c.recordedRevision.Load(), int64(record.Revision)))
 			}
 		}
 	}
@@ -102,7 +104,8 @@ func (n *node) recordRevisions(ctx context.Context) error {
 			continue
 		}
 		c.recordedRevision.Store(revision)
-		if err := c.records.writeRecord(c.recordName, formation.AppendRevisionRecord(nil, uint64(revision))); err != nil {
+		record := formation.RevisionRecord{Revision: uint64(revision), ClusterID: n.identity.ClusterID, Epoch: n.member.lineage.current.Load().Succession.Epoch}
+		if err := c.records.writeRecord(c.recordName, formation.AppendRevisionRecord(nil, record)); err != nil {
 			failureLog.Do(func() {
 				n.logger.Warn("cannot record a revision that is ahead of the clock in --host-record-dir or --marker-dir, so a restore may reuse revisions", "error", err)
 			})
@@ -117,5 +120,5 @@ func (m *Member) selectFirstTerm(identity formation.Identity, machine *state.Mac
 	if !identity.IsInitialMember() || !machine.HasPendingJump() || identity.Position.Configuration.GetVersion() >= version.Cluster4 {
 		return restoredTerm
 	}
-	return max(restoredTerm, uint64(max(0, newRevisionClock(m.hostRecords, machine).readMicros())))
+	return max(restoredTerm, uint64(max(0, newRevisionClock(m, identity, machine).readMicros())))
 }
