@@ -34,13 +34,23 @@
 
 ## Third fix
 
-- **A bump above 10^9 is refused if it would exceed the clock.** That reverses the trade-off above. The lead that one restore can add falls from any length to 17 minutes, which its jump at most doubles.
+- **A bump above 10^9 is refused if it would exceed the clock.** That reverses the trade-off above. The lead that one restore can add falls from any length to 17 minutes, which its jump at most doubles. [Bug 2312](bug-2312-bumps-double-the-lead.md) bounds repeated bumps.
   It costs the remedy for a lost history that only etcd or 0.4.0 served, further ahead than that. Clients must then be restarted.
 - **A record is only a revision, and a restore exceeds every record on its machines.** The member IDs and the rules that related clusters are deleted. They could not be right: see bugs [1952](bug-1952-backups-without-common-member.md) and [1953](bug-1953-record-of-a-drill.md).
 - **The first election after a restore or `--force-new-cluster` raises the term to the clock.** It was 2, below every lost term, except in cluster version 3.
 - **The limit** is a restore within a lead, if no voter of its first election has a record. Take a backup, and two histories from it. In one, etcd's usual bump has put the lost revision 10^9 ahead of what this release would have chosen at that time. In the other it has not.
   New machines have the same file, flags and clock in both, so one rule gives one revision. To be right, it must grow by 10^9 in the seconds that such a bump takes, and again for each repetition, which passes 2^53 within a few years.
   No refusal or record of steadykv affects that, because etcd made the bump and served it. Waiting for the clock does not either, because the restore cannot know for how long.
+  A model tester found that this excludes only a rule that is always right about a bump by etcd. It is no proof for the options below.
   A cluster that was restored into version 3 within a lead also has its term ahead of the clock, so a later restore or rollback can get a lower one.
 - **Tests.** `backup.TestRandomRestoresAndRecoveriesExceedAllLostRevisionsAndTerms` replaces the sequences of restores and reboots. It adds both recovery commands, rollbacks, returns to etcd and 0.4.0, cluster version 3 and the terms, on one member.
   `TestRestoreRejectsLargeBumpAheadOfTheClock` has the refusal.
+
+## Left to try
+
+None of these has been built. `test/backup/known_issues_revisions_test.go` has the expected failures for etcd, 0.4.0 and a late voter.
+
+- **Refuse or shorten every bump beyond the clock.** That removes the leads that this release creates, and with them bugs 1891 and 1953. A refusal fails etcd's usual restore command for any recent backup, and both remove the remedy for a bump by etcd.
+- **Cancel a watch that starts beyond the clock and the revision** as compacted, if the cluster was restored. Its client then lists again, but a stale compare can still succeed later. etcd accepts such a watch.
+- **Jump again when a voter with a higher record arrives.** Only a vote carries the record now. The writes until then have low revisions, so that shortens the wrong answer without removing it.
+- **Accept a large bump if the operator confirms it.** It was the only remedy for a history that 0.4.0 put 12 days ahead, and the refusal leaves only the restart of all clients (bug 2313).

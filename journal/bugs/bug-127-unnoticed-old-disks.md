@@ -10,7 +10,10 @@ No local record helps, because a copy of the whole machine includes it, and the 
 | Every disk that has a write returns from an earlier copy, after a reboot. | The power failed at the time of the copies. | No server can keep the write. The election [skips revisions](../revision-gaps.md), so clients notice. |
 | A and C commit a write. A resumes from a snapshot of its running VM beside B, and C is down. | A was paused at the time of the snapshot. | No server can tell. |
 
-Only a hypervisor's generation ID could reveal the last. It was not tried: it needs VMs, and the member can vote before the notification arrives.
+The last row is no complete proof, as a model tester noted: it shows only that A cannot tell a snapshot from a pause. Two fixes are left to try, and neither has been built.
+
+- Treat a disk as unverified after every long pause of its machine. The cluster then waits for C or the operator in both histories, which also stops it after a plain pause beside a failed voter.
+- Read a hypervisor's generation ID. That needs VMs, and the member can vote before the notification arrives.
 
 Even below the default, two copies do not outvote a running member that has recorded later commits. Poll answers carry the commit index, and an election that needs
 unverified disks waits up to 50 ms for them.

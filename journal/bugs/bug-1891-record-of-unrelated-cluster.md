@@ -1,4 +1,4 @@
-# Bug 1891: the record of an unrelated cluster put production's revision ahead of the clock (merged into bug 1203)
+# Bug 1891: the record of an unrelated cluster put production's revision ahead of the clock (partly fixed)
 
 - **Found by** a model tester, in the fix of [bug 1556](bug-1556-record-of-one-voter.md). No release has it.
 - **Symptom.** One machine had run a bumped cluster. A reboot or a restore of a new production jumped 12 days ahead, and a later restore on new machines lowered the revision.
@@ -16,3 +16,7 @@
 
 **Later, that fix and its tests were removed**, because it caused [bug 1952](bug-1952-backups-without-common-member.md). A cluster again takes over any record of its peer URLs, and a restore any record of its machines.
 A higher revision is never a wrong answer. It exposes the cluster to the limit of bug 1203 for as long as the lead lasts, and the bump of 12 days that showed this bug is now refused (`backup.TestRestoreRejectsLargeBumpAheadOfTheClock`).
+
+**The reboot was then fixed again**, after a model tester showed it with the usual bump. The record has the cluster's ID and epoch, and a cluster that began empty ignores one of an earlier cluster (`RevisionRecord.PrecedesEmptyCluster`).
+A restore still exceeds every record, because it may take over that cluster's clients. [Bug 1203](bug-1203-restore-lowers-the-revision.md#left-to-try) has what is left to try.
+`backup.TestRebootIgnoresTheRecordOfAnUnrelatedCluster` tests the fix, and `TestRestoreOnANewMachineExceedsAClusterThatFollowedAnUnrelatedBump` is the expected failure.

@@ -1,9 +1,10 @@
-# Bug 1953: a bumped drill at another peer URL passes its lead to production (merged into bug 1203)
+# Bug 1953: a bumped drill at another peer URL passes its lead to production (open)
 
 - **Found by** a model tester, as the rest of [bug 1891](bug-1891-record-of-unrelated-cluster.md). No release has it.
 - **Symptom.** A drill of production's backup ran with a bump on one of its machines. A default restore of production jumped 12 days ahead, and a later one on new machines lowered the revision.
 - **Cause.** The drill's record lists the members of its backup, so it applies to every restore of that backup.
 - **Why it stays.** The inputs are those of [bug 1556](bug-1556-record-of-one-voter.md): a bumped restore, and then another at other peer URLs. Nothing tells the member whether the first had clients.
   Ignoring the record lowers the revision at once in that case. This one needs a further restore on new machines within the lead. A drill with its own `--host-record-dir` avoids it.
-- **Fix.** A bump above 10^9 that would exceed the clock is refused, so one bump of a drill passes on at most 36 minutes instead of 12 days or more. The wrong answer within that time is the limit of [bug 1203](bug-1203-restore-lowers-the-revision.md).
-- **Test.** `backup.TestRestoreRejectsLargeBumpAheadOfTheClock`.
+- **Narrowed.** A bump above 10^9 that would exceed the clock is refused, so one bump of a drill passes on at most 36 minutes instead of 12 days or more. The wrong answer within that time is the limit of [bug 1203](bug-1203-restore-lowers-the-revision.md).
+- **Left to try.** Refuse every bump beyond the clock, as bug 1203 describes.
+- **Tests.** `backup.TestRestoreRejectsLargeBumpAheadOfTheClock`. `TestRestoreOnANewMachineExceedsAClusterThatFollowedABumpedDrill` is the expected failure.

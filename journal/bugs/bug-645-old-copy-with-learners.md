@@ -24,3 +24,6 @@ a sole voter whose learner had never started did not serve, so the learner could
 That member has the same disk, flags and messages as the copy.
 
 **Second fix.** The [host record](../host-record.md) shows the promotions, so these limits hold only for an image of the whole machine (`TestCopyOfSingleVoterDoesNotServeWhileItsPromotedLearnersAreDown`).
+
+**Left to try.** The failed attempt is no proof, as a model tester noted. The sole voter could wait for every learner in its log until an operator overrides that with `accept-unverified-disks`.
+That closes the wrong answer. It costs an outage after each reboot while a learner is down, and the command would have to work on a member that is still `forming`. It has not been built.
