@@ -25,7 +25,7 @@ func TestCrashAfterAnAbandonedUpgradeLosesNoWrite(t *testing.T) {
 		restartWithBinary(newBinary)
 		for _, member := range cluster.Members {
 			cluster.WaitForStatus(member, "has the latest cluster version", func(status harness.Status) bool {
-				return version.Cluster(status.ClusterVersion) == version.MaxCluster
+				return status.ClusterVersion == version.MaxCluster
 			})
 		}
 	}
