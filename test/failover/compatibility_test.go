@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -96,7 +97,12 @@ func TestCallsOnAFrozenClusterEndWithTheErrorOfTheirContext(t *testing.T) {
 	require.Value(client.Put(harness.NewContext(t), "key", ""))
 	harness.RequireNoError(t, cluster.Members[0].Pause())
 	// SIGSTOP takes effect only when one thread has had a processor.
-	harness.WaitUntil(t, "the member is frozen", func() bool { return discardValue(cluster.GetStatus(cluster.Members[0])) != nil })
+	// The kernel reports that at once, so the first call begins before the client can suspect the member.
+	harness.WaitUntil(t, "the member is frozen", func() bool {
+		var status syscall.WaitStatus
+		pid, err := syscall.Wait4(cluster.Members[0].PID(), &status, syscall.WUNTRACED|syscall.WNOHANG, nil)
+		return err == nil && pid > 0 && status.Stopped()
+	})
 	for name, call := range map[string]func(context.Context) error{
 		"Put":           func(ctx context.Context) error { return discardValue(client.Put(ctx, "key", "")) },
 		"Get":           func(ctx context.Context) error { return discardValue(client.Get(ctx, "key")) },

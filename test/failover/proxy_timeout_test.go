@@ -28,6 +28,12 @@ func newClientOfFirstProxy(t *testing.T, cluster *harness.Cluster, first, second
 	}
 }
 
+func putWithTimeout(t *testing.T, client *clientv3.Client, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	return discardValue(client.Put(ctx, "key", ""))
+}
+
 // Bug 1880. The timeout allows one commit, but not two in sequence.
 func TestPutsBehindTwoProxiesSucceedAfterATimeout(t *testing.T) {
 	t.Parallel()
@@ -39,34 +45,59 @@ func TestPutsBehindTwoProxiesSucceedAfterATimeout(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{})
 			client, switchProxy := newClientOfFirstProxy(t, cluster, cluster.StartProxy(), cluster.StartProxy())
-			var hasSucceeded atomic.Bool
-			runWriters := func(timeout time.Duration, roundCount int) {
+			// Each writer stops at its first success.
+			runWriters := func(timeout time.Duration, roundCount int) int {
+				var successCount atomic.Int64
 				var writers sync.WaitGroup
 				for range test.writerCount {
 					writers.Go(func() {
-						for round := 0; round < roundCount && !hasSucceeded.Load(); round++ {
-							ctx, cancel := context.WithTimeout(t.Context(), timeout)
-							hasSucceeded.CompareAndSwap(false, discardValue(client.Put(ctx, "key", "")) == nil)
-							cancel()
+						for range roundCount {
+							if putWithTimeout(t, client, timeout) == nil {
+								successCount.Add(1)
+								return
+							}
 						}
 					})
 				}
 				writers.Wait()
+				return int(successCount.Load())
 			}
 			runWriters(harness.Timeout, 1) // It opens the sessions that these writers need.
-			hasSucceeded.Store(false)
 			cluster.SetFault(cluster.Members[0], harness.Fault{Disk: vfs.DiskFault{SyncDelay: syncDelay}})
-			if runWriters(syncDelay/4, 1); hasSucceeded.Load() {
+			if runWriters(syncDelay/4, 1) > 0 {
 				t.Fatal("a put has succeeded before its sync")
 			}
 			if test.switchesProxy {
 				switchProxy()
 			}
-			if runWriters(timeout, roundCount); !hasSucceeded.Load() {
-				t.Errorf("all %d puts of each writer have failed, with a timeout of %v and syncs of %v", roundCount, timeout, syncDelay)
+			if failedCount := test.writerCount - runWriters(timeout, roundCount); failedCount > 0 {
+				t.Errorf("all %d puts of %d writers have failed, with a timeout of %v and syncs of %v", roundCount, failedCount, timeout, syncDelay)
 			}
 		})
 	}
+}
+
+// Bug 1880. A retirement would add a log entry in every attempt. Background entries can add one in any single attempt.
+func TestPutAfterATimeoutAtTheSameProxyNeedsNoRetirement(t *testing.T) {
+	const syncDelay, attemptCount = 400 * time.Millisecond, 5
+	cluster := startCluster(t, harness.Options{})
+	member := cluster.Members[0]
+	client, _ := newClientOfFirstProxy(t, cluster, cluster.StartProxy(), cluster.StartProxy())
+	cluster.SetFault(member, harness.Fault{Disk: vfs.DiskFault{SyncDelay: syncDelay}})
+	var entryCounts []uint64
+	for range attemptCount {
+		previousIndex := require.Value(cluster.GetStatus(member)).RaftIndex
+		if putWithTimeout(t, client, syncDelay/4) == nil {
+			t.Fatal("a put has succeeded before its sync")
+		}
+		harness.RequireNoError(t, putWithTimeout(t, client, harness.Timeout))
+		entryCount := require.Value(cluster.GetStatus(member)).RaftIndex - previousIndex
+		if entryCount <= 2 {
+			return
+		}
+		entryCounts = append(entryCounts, entryCount)
+	}
+	t.Errorf("two puts have caused %v log entries in the attempts, expected at most 2", entryCounts)
 }
 
 // Bug 1881.

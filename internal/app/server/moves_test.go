@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -15,11 +16,13 @@ import (
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // openWatchStreams returns the number of the new streams that the member has ended.
-func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int) *atomic.Int64 {
+// Only if isForwarding is set may it end one before the first response, because its target can stop serving.
+func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int, isForwarding bool) *atomic.Int64 {
 	ctx := metadata.AppendToOutgoingContext(m.t.Context(), rpctypes.MetadataClientAPIVersionKey, "3.7")
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}
 	endedCount := new(atomic.Int64)
@@ -29,7 +32,7 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int)
 			stream := require.Value(client.Watch(ctx))
 			_ = stream.Send(request) // Recv reports its failure.
 			_, err := stream.Recv()
-			if status.Code(err) != codes.Unavailable {
+			if !isForwarding || status.Code(err) != codes.Unavailable {
 				assertError(m.t, "result of Recv", err, nil)
 			}
 			go func() {
@@ -45,9 +48,51 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int)
 	return endedCount
 }
 
+// movedStreamCount is the number of streams that checkMoveRate expects to end.
+const movedStreamCount = 8 * routing.MoveBurst
+
+// startMemberWithStreams returns a follower with movedStreamCount watch streams, and its peers.
+// On a busy machine a forwarding target may stop serving, which ends its streams (bug 2292). Only that set-up is repeated.
+func startMemberWithStreams(t *testing.T, connectionCount int, isForwarding bool) (member *testMember, peers []*testMember, endedCount *atomic.Int64) {
+	const maxAttemptCount = 3
+	for range maxAttemptCount {
+		leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
+		if isForwarding {
+			hangDiskUntilForwarding(followers[0], newClient(leader))
+		}
+		endedCount = followers[0].openWatchStreams(connectionCount, movedStreamCount/connectionCount, isForwarding)
+		if !isForwarding || endedCount.Load() == 0 {
+			return followers[0], []*testMember{leader, followers[1]}, endedCount
+		}
+	}
+	t.Fatalf("streams ended before the fault in each of %d attempts", maxAttemptCount)
+	return nil, nil, nil
+}
+
+// checkMoveRate requires that startFault ends all streams, and none faster than routing.ClusterMoveRate.
+// With excludesDetection, the time counts from the last poll before the first end instead of from the fault.
+func checkMoveRate(t *testing.T, endedCount *atomic.Int64, excludesDetection bool, startFault func()) {
+	startTime, isStarted := time.Now(), make(chan struct{})
+	go func() {
+		defer close(isStarted)
+		startFault()
+	}()
+	defer func() { <-isStarted }()
+	waitUntil(t, "all streams have ended", func() bool {
+		pollTime := time.Now()
+		count := endedCount.Load()
+		if count == 0 && excludesDetection {
+			startTime = pollTime
+		}
+		if elapsed := time.Since(startTime); float64(count) > routing.MoveBurst+routing.ClusterMoveRate*elapsed.Seconds() {
+			t.Fatalf("%d streams ended within %v", count, elapsed)
+		}
+		return count == movedStreamCount
+	})
+}
+
 func TestClientsMoveAtABoundedRate(t *testing.T) {
 	t.Parallel()
-	const streamCount, maxSetupAttempts = 8 * routing.MoveBurst, 3
 	for name, test := range map[string]struct {
 		connectionCount int
 		isForwarding    bool
@@ -55,44 +100,36 @@ func TestClientsMoveAtABoundedRate(t *testing.T) {
 	}{
 		"slow links":        {1, false, func(m *testMember) { m.setFaults(api.Faults{Link: transport.LinkFault{Delay: 200 * time.Millisecond}}) }},
 		"end of forwarding": {1, true, func(m *testMember) { m.setFaults(api.Faults{}) }},
-		"stop":              {streamCount, false, func(m *testMember) { assertError(m.t, "result of Run", m.stop(), nil) }},
+		"stop":              {movedStreamCount, false, func(m *testMember) { assertError(m.t, "result of Run", m.stop(), nil) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
-			// On a busy machine the forwarding target may stop serving, which ends its streams. The measurement needs all of them open.
-			var endedCount *atomic.Int64
-			for attemptCount := 0; endedCount == nil || endedCount.Load() > 0; attemptCount++ {
-				if attemptCount == maxSetupAttempts {
-					t.Fatalf("streams ended before the fault in each of %d attempts", attemptCount)
-				}
-				if test.isForwarding {
-					hangDiskUntilForwarding(followers[0], newClient(leader))
-				}
-				endedCount = followers[0].openWatchStreams(test.connectionCount, streamCount/test.connectionCount)
-			}
-			startTime, isStarted := time.Now(), make(chan struct{})
-			go func() {
-				defer close(isStarted)
-				test.startFault(followers[0])
-			}()
-			defer func() { <-isStarted }()
-			waitUntil(t, "all streams have ended", func() bool {
-				count := endedCount.Load()
-				if elapsed := time.Since(startTime); float64(count) > routing.MoveBurst+routing.ClusterMoveRate*elapsed.Seconds() {
-					t.Fatalf("%d streams ended within %v", count, elapsed)
-				}
-				return count == streamCount
-			})
+			member, _, endedCount := startMemberWithStreams(t, test.connectionCount, test.isForwarding)
+			checkMoveRate(t, endedCount, false, func() { test.startFault(member) })
 		})
 	}
+}
+
+// The symptom is a rate, which a busy machine can lower, so a pass is no error.
+func TestForwardedStreamsMoveAtABoundedRateFromASlowTarget(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 2292, "streams ended within", "streams ended before the fault")
+	member, peers, endedCount := startMemberWithStreams(t, 1, true)
+	targetID := require.Value(newClient(member).Get(newContext(t), "a")).Header.MemberId
+	targetIndex := slices.IndexFunc(peers, func(peer *testMember) bool { return peer.getStatus().ID == targetID })
+	if targetIndex < 0 {
+		t.Fatalf("member %x has answered, expected a peer", targetID)
+	}
+	checkMoveRate(t, endedCount, true, func() {
+		peers[targetIndex].setFaults(api.Faults{Link: transport.LinkFault{Delay: 300 * time.Millisecond}})
+	})
 }
 
 func TestFaultOfMostMembersMovesNoClient(t *testing.T) {
 	t.Parallel()
 	leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
 	slow := followers[0]
-	endedCount := slow.openWatchStreams(1, 1)
+	endedCount := slow.openWatchStreams(1, 1, false)
 	hangDiskUntilForwarding(followers[1], newClient(leader))
 	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 100 * time.Millisecond}})
 	slow.waitForMode(routing.ModeRedirectAll)

@@ -237,6 +237,11 @@ func TestPacedFloodOfLargeWritesCausesNoHandoff(t *testing.T) {
 }
 
 func TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing.T) {
+	checkHandoffAfterRisingLoss(t, 0.3)
+}
+
+// checkHandoffAfterRisingLoss raises the outbound loss of a saturated leader from 10% to 30%, and its inbound loss from 0 to receiveLoss.
+func checkHandoffAfterRisingLoss(t *testing.T, receiveLoss float64) {
 	for seed := range uint64(10) {
 		c := newCluster(t, seed, 5, 0)
 		c.byteRate = 0
@@ -244,7 +249,7 @@ func TestTwoWayLossThatBeginsUnderSaturatingLargeWritesCausesAHandoff(t *testing
 		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.1})
 		c.commitLargeWrites(500*millisecond, 20*time.Second)
 		c.expectHandoffs(0)
-		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.3, receiveLoss: 0.3})
+		c.setFault(1, fault{isSendingLargeWrite: true, sendDelay: 200 * millisecond, sendLoss: 0.3, receiveLoss: receiveLoss})
 		c.commitLargeWrites(600*millisecond, 1800*millisecond)
 		c.expectHandoffs(1)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/pool"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // linkModel describes one simulated link, with the same conditions each way.
@@ -334,6 +335,28 @@ func TestChannelLatency(t *testing.T) {
 			}
 		})
 	}
+}
+
+// requireLossyP99 checks seeds 0 and 1 on a link with a round trip of 4 ms and 30% loss.
+func requireLossyP99(t *testing.T, jitter time.Duration, isOrdered bool, maxP99 time.Duration) {
+	t.Helper()
+	model := linkModel{roundTrip: 4 * time.Millisecond, loss: 0.3, jitter: jitter, isOrdered: isOrdered}
+	if p99s, _ := measureLatency(t, model, 20000, time.Millisecond, 2); slices.Max(p99s) > maxP99 {
+		t.Errorf("jitter=%v: the p99 latencies exceed their limit: %v, expected at most %v", jitter, p99s, maxP99)
+	}
+}
+
+// These limits are below the maximum of TestChannelLatency, and do not hold for every seed (journal/loosened-tests.md).
+func TestChannelLatencyOfTheFirstSeeds(t *testing.T) {
+	t.Parallel()
+	requireLossyP99(t, 0, false, 13*time.Millisecond)
+	requireLossyP99(t, 3*time.Millisecond, false, 30*time.Millisecond)
+}
+
+func TestChannelLatencyUnderLossAndOrderedJitter(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 2291, "the p99 latencies exceed their limit")
+	requireLossyP99(t, 4*time.Millisecond, true, 45*time.Millisecond)
 }
 
 // Bug 840.

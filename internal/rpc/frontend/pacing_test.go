@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"net"
 	"runtime"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"steadykv.example/steadykv/internal/base/wait"
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -52,6 +54,75 @@ func TestConnectionPacerYieldsAfterEachBurst(t *testing.T) {
 	}
 	if yieldCount != 3 {
 		t.Errorf("yields=%d, expected 3", yieldCount)
+	}
+}
+
+// backlogListener returns connections without blocking, as a listener with a full backlog does.
+type backlogListener struct {
+	net.Listener
+	connections []net.Conn
+	onAccept    func()
+}
+
+func (l *backlogListener) Accept() (conn net.Conn, err error) {
+	if len(l.connections) == 0 {
+		return nil, net.ErrClosed
+	}
+	l.onAccept()
+	conn, l.connections = l.connections[0], l.connections[1:]
+	return conn, nil
+}
+
+func TestEstablishedConnectionIsReadDuringBurstsOfConnections(t *testing.T) {
+	const burstCount, maxAttemptCount = 12, 8
+	const connectionCount = burstCount * connectionBurst
+	socket := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer socket.Close()
+	connect := func(t *testing.T) (client, server net.Conn) {
+		client, server = require.Value(net.Dial("tcp", socket.Addr().String())), require.Value(socket.Accept())
+		t.Cleanup(func() { _ = errors.Join(client.Close(), server.Close()) })
+		return client, server
+	}
+	for name, runBursts := range map[string]func(t *testing.T, f *Frontend, sendByte func()){
+		"accepts": func(t *testing.T, f *Frontend, sendByte func()) {
+			backlog := &backlogListener{Listener: socket, onAccept: sendByte}
+			for range connectionCount {
+				_, server := connect(t)
+				backlog.connections = append(backlog.connections, server)
+			}
+			f.acceptConnections(backlog, &listener{frontend: f, kind: PortShared})
+		},
+		"cleanups": func(_ *testing.T, f *Frontend, sendByte func()) {
+			for range connectionCount {
+				f.disconnections.pacer.waitForTurn()
+				sendByte()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+			// Without yields, the runtime polls the network once in 10 ms. With them, an attempt
+			// fails only if the kernel deschedules the reader's thread during a system call.
+			var readCounts []int64
+			for range maxAttemptCount {
+				client, server := connect(t)
+				var readCount atomic.Int64
+				go func() {
+					for buffer := make([]byte, connectionCount); ; readCount.Add(1) {
+						if _, err := server.Read(buffer); err != nil {
+							return
+						}
+					}
+				}()
+				runBursts(t, newTestFrontend(t, 2*connectionCount), func() { require.Value(client.Write([]byte{0})) })
+				count := readCount.Load()
+				if count >= burstCount/2 {
+					return
+				}
+				readCounts = append(readCounts, count)
+			}
+			t.Errorf("readCounts=%v in attempts of %d bursts, expected one of at least %d", readCounts, burstCount, burstCount/2)
+		})
 	}
 }
 

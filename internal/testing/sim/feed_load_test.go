@@ -130,7 +130,7 @@ func (h *host) schedulePauses(end, maxPause time.Duration, share float64) {
 
 // Bug 931: in the first three cases, the learners changed their sources 75 times a second and saturated the voters.
 func TestStarvedLearnersDelayNoCommit(t *testing.T) {
-	const maxVoterLatency, maxMedianLearnerLatency, maxLearnerLatency, maxVoterCopies = 300 * time.Millisecond, 50 * time.Millisecond, time.Second, 7.5
+	const maxVoterLatency, maxMedianLearnerLatency, maxLearnerLatency, maxVoterCopies = 200 * time.Millisecond, 50 * time.Millisecond, 600 * time.Millisecond, 7.5
 	pauseAll := func(hosts []*host, duration time.Duration) {
 		for _, h := range hosts {
 			h.schedule(time.Second, func() { h.pauseFor(duration) })
