@@ -118,6 +118,8 @@ type peer struct {
 	row               row
 	// backgroundLoss is the part of background.loss on this peer's links.
 	backgroundLoss [windowCount]lossCount
+	// linkFaultExpiry is when the last fault between this peer and another voter leaves the long window.
+	linkFaultExpiry time.Duration
 	// relayID has been needed for relayProbeCount consecutive probes.
 	relayID         uint64
 	relayProbeCount int

@@ -57,9 +57,12 @@ type pathLoss [windowCount]struct {
 	total, worst lossCount
 	// cleanCount counts the links that lose no more than backgroundLoss.
 	cleanCount int
+	// unexplainedCount counts the lossy links to peers whose other links have no fault. It is 0 in the
+	// short window, which reacts before other members can report such a peer as unresponsive.
+	unexplainedCount int
 }
 
-func (p *pathLoss) add(loss [windowCount]lossCount) {
+func (p *pathLoss) add(loss [windowCount]lossCount, hasOtherLinkFault bool) {
 	for window, count := range loss {
 		p[window].total.add(count)
 		if count.lost >= p[window].worst.lost {
@@ -69,14 +72,18 @@ func (p *pathLoss) add(loss [windowCount]lossCount) {
 			p[window].cleanCount++
 		}
 	}
+	if !hasOtherLinkFault && loss[longWindow].getRate() > backgroundLoss {
+		p[longWindow].unexplainedCount++
+	}
 }
 
 // evaluate discards the worst link, which one faulty peer or link explains, and compares the loss on the others
-// with backgroundRate. With majorityLinkCount clean links, a faulty minority of the voters explains the loss.
+// with backgroundRate. With majorityLinkCount clean links, a faulty minority of the voters explains the loss,
+// unless two of the lossy links lead to peers that have no other fault.
 func (p *pathLoss) evaluate(backgroundRate float64, majorityLinkCount int) measurement {
 	for _, window := range p {
 		rest := lossCount{window.total.lost - window.worst.lost, window.total.expected - window.worst.expected}
-		if rest.expected == 0 || window.cleanCount >= majorityLinkCount {
+		if rest.expected == 0 || (window.cleanCount >= majorityLinkCount && window.unexplainedCount < 2) {
 			continue
 		}
 		mean := float64(rest.expected) * max(backgroundLoss, lossFactor*backgroundRate)
@@ -113,7 +120,15 @@ func (m *Monitor) measureBackground(now time.Duration) (b background) {
 		b.meanSync.add(p.row.disk.MeanSync)
 		for i := range p.row.links {
 			l := &p.row.links[i]
-			if other := m.findPeer(l.peerID); !l.isUnresponsive && m.isWitness(now, other) {
+			other := m.findPeer(l.peerID)
+			if !m.isWitness(now, other) {
+				continue
+			}
+			if l.isUnresponsive || l.loss[longWindow].getRate() > backgroundLoss {
+				expiry := now + longWindowProbes*m.config.ProbeInterval
+				p.linkFaultExpiry, other.linkFaultExpiry = expiry, expiry
+			}
+			if !l.isUnresponsive {
 				for window, count := range l.loss {
 					b.loss[window].add(count)
 					p.backgroundLoss[window].add(count)
@@ -179,7 +194,7 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 		if !m.isWitness(now, p) {
 			continue
 		}
-		receiveLoss.add(local.loss)
+		receiveLoss.add(local.loss, now < p.linkFaultExpiry)
 		remote := p.row.findLink(m.config.ID)
 		if remote == nil {
 			continue
@@ -188,7 +203,7 @@ func (m *Monitor) evaluateLinks(now time.Duration, b *background, results *[code
 			unreachedCount++
 			continue
 		}
-		sendLoss.add(remote.loss)
+		sendLoss.add(remote.loss, now < p.linkFaultExpiry)
 	}
 
 	peerVoterCount := m.voterCount

@@ -386,3 +386,33 @@ func TestTwoCappedSendersOfFiveDegradeNoOtherMember(t *testing.T) {
 	}
 	c.expectHandoffs(0)
 }
+
+// Bug 2361: the other links of both peers are clean, so the fault is the leader's.
+func TestLeaderOfFiveWithTwoLossyLinksHandsOff(t *testing.T) {
+	for _, loss := range []float64{0.3, 0.6, 0.8} {
+		c := newCluster(t, 1, 5, 0)
+		c.run(10 * time.Second)
+		c.setFault(1, fault{sendLossTo: map[uint64]float64{2: loss, 3: loss}})
+		for _, id := range []uint64{2, 3} {
+			c.setFault(id, fault{sendLossTo: map[uint64]float64{1: loss}})
+		}
+		c.run(2 * time.Second)
+		c.expectHandoffs(1)
+		c.run(10 * time.Second)
+		c.expectNoAlarm(1)
+		c.expectHandoffs(1)
+	}
+}
+
+// Member 1 still counts the lost probes when the others have discarded theirs.
+func TestRecoveryOfTwoCappedSendersOfFiveCausesNoHandoff(t *testing.T) {
+	for _, loss := range []float64{0.2, 0.5, 0.8} {
+		c := newCluster(t, 1, 5, 0)
+		for _, next := range []fault{{}, {sendLossTo: map[uint64]float64{1: loss, 2: 1, 3: 1, 4: 1, 5: 1}}, {}} {
+			c.setFault(4, next)
+			c.setFault(5, next)
+			c.run(10 * time.Second)
+		}
+		c.expectHandoffs(0)
+	}
+}
