@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/health"
 	"steadykv.example/steadykv/internal/kv/mvcc"
@@ -36,6 +37,7 @@ func (n *node) runCatchUp(ctx context.Context) error {
 		GetUnsyncedBytes: func() int64 { return n.storage.GetActivity().UnsyncedBytes },
 		WaitDurable:      n.storage.WaitTransferDurable,
 		IsLogBehind:      n.replica.IsLogBehind,
+		AllowsOldSource:  func() bool { return n.replica.GetRaftStatus().Configuration.GetVersion() < version.Cluster5 },
 		OnProgress:       n.reportCatchUp,
 		Logger:           n.logger,
 	}

@@ -48,6 +48,8 @@ type Client struct {
 	WaitDurable func(context.Context) error
 	// IsLogBehind pauses the backfill, which leaves link and disk to the log.
 	IsLogBehind func() bool
+	// AllowsOldSource, unless it is nil, reports whether a source may run a release that lacks progressSignal.
+	AllowsOldSource func() bool
 	// OnProgress is called after every response and stream. failure is why the
 	// last stream ended early, until the next response.
 	OnProgress func(progress Progress, failure error)
@@ -61,6 +63,8 @@ type Client struct {
 	failedAt   map[uint64]time.Time
 	rates      sourceRates
 	retryDelay time.Duration
+	// needsProgressSignal is set once a stream has had no signal for so long that its source timed out.
+	needsProgressSignal bool
 }
 
 // Import returns nil once the machine durably holds a peer's state at the index
@@ -128,6 +132,8 @@ type signalWriter struct {
 	connection net.Conn
 	timeout    time.Duration
 	lastSentAt atomic.Pointer[time.Time]
+	// isProgressEnabled permits progressSignal.
+	isProgressEnabled bool
 }
 
 // sendSignal ignores a failure, because the reader fails too, after the responses that it holds.
@@ -151,7 +157,7 @@ func (r idleTimeoutReader) Read(destination []byte) (int, error) {
 	}
 	count, err := r.connection.Read(destination)
 	r.meter.byteCount.Add(int64(count))
-	if count > 0 && time.Since(*r.signals.lastSentAt.Load()) >= progressSignalDelay {
+	if count > 0 && r.signals.isProgressEnabled && time.Since(*r.signals.lastSentAt.Load()) >= progressSignalDelay {
 		r.signals.sendSignal(progressSignal)
 	}
 	return count, err
@@ -178,6 +184,7 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 	// The link stays busy while a record is applied or synced.
 	responses, meter := make(chan receivedResponse, stateWindow), &rateMeter{interval: rateIntervalTimeouts * timeout}
 	signals := &signalWriter{connection: connection, timeout: timeout}
+	signals.isProgressEnabled = c.needsProgressSignal || c.AllowsOldSource == nil || !c.AllowsOldSource()
 	signals.lastSentAt.Store(new(time.Now()))
 	var readErr error
 	reader.Go(func() {
@@ -196,6 +203,9 @@ func (c *Client) runStream(ctx context.Context, source uint64, wasBest bool, req
 		if err != nil {
 			return err
 		} else if !isOpen {
+			if time.Since(*signals.lastSentAt.Load()) >= receiverTimeout-receiverTimeoutMargin {
+				c.needsProgressSignal = true
+			}
 			return readErr
 		}
 		if isLast, err := c.handleResponse(ctx, source, message); isLast || err != nil {

@@ -12,7 +12,7 @@ import (
 )
 
 // requireImportWithin runs in a synctest bubble. The source with ID i delivers sourceRates[i] bytes per second.
-func requireImportWithin(t *testing.T, timeout time.Duration, log *testLog, sourceRates []int, listSources func() []uint64) {
+func requireImportWithin(t *testing.T, timeout time.Duration, log *testLog, sourceRates []int, listSources func() []uint64, options ...func(*Client)) {
 	machine := newMachine(t)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer time.Sleep(time.Second) // for the readers that are in throttledConnection.Read
@@ -29,6 +29,9 @@ func requireImportWithin(t *testing.T, timeout time.Duration, log *testLog, sour
 		WaitDurable:      func(context.Context) error { return nil },
 		OnProgress:       func(Progress, error) {},
 		Logger:           slog.New(slog.DiscardHandler),
+	}
+	for _, applyOption := range options {
+		applyOption(client)
 	}
 	err := client.Import(ctx, log.getLastIndex)
 	if ctx.Err() != nil {

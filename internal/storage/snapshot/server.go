@@ -21,7 +21,8 @@ import (
 const (
 	appliedSignal = 0
 	// progressSignal says that bytes still arrive. Release 0.5.0 takes it for appliedSignal, and ends the
-	// stream once it has more signals than responses. So it is sent only after progressSignalDelay without a signal.
+	// stream once it has more signals than responses. So a source that may run 0.5.0 gets it only after a stream has timed out.
+	// It is sent after progressSignalDelay without a signal.
 	progressSignal      = 1
 	progressSignalDelay = receiverTimeout * 2 / 3
 
@@ -46,6 +47,8 @@ const (
 	bulkSlotTimeout = 500 * time.Millisecond
 	// receiverTimeout ends a stream whose receiver makes no progress.
 	receiverTimeout = 30 * time.Second
+	// receiverTimeoutMargin is how much sooner a receiver, whose clock starts later, may see that timeout.
+	receiverTimeoutMargin = time.Second
 )
 
 func writeFrame(connection net.Conn, message []byte) error {
