@@ -6,5 +6,5 @@
 - **Fix.** A receiver whose bytes still arrive sends a progress signal after 20 s without an acknowledgement (`snapshot/client.go`). Service connections carry frames of 16 KiB, several in one write.
   The same import now takes 71 s (one run each, with real processes).
 - **Rejected.** The source could watch its own writes, but a TCP proxy or a tunnel can buffer a whole response.
-- **Beside 0.5.0.** Its source takes the signal for an acknowledgement, and may end the stream early, after which it resumes. Both ends need this release for the fix. The mix was not run.
+- **Beside 0.5.0.** Its source takes the signal for an acknowledgement, which became bug 2360. Both ends need this release for the fix.
 - **Tests.** `snapshot.TestImportFinishesIfOneResponseOutlastsTheReceiverTimeout` and `transport.TestServiceReadReturnsBeforeALargeWriteHasArrived`.
