@@ -30,7 +30,9 @@ One goroutine now waits there for nothing, and each `EINTR` starts the sampling 
 | 1, 4 | 1.3, 1.8 | 6.2, 8.5 |
 | 5, 5 | 1.8, 1.7 | 3.9, 3.8 |
 
-## A CPU quota, or waits for a processor (fixed with cgroups of version 2)
+## A CPU quota, or waits for a processor (attempt, undone)
+
+4429feac built what follows. It is undone, because it kept dead holders' locks for 3 to 6 TTLs on a busy host ([bug 2411](bug-2411-late-expiry-on-a-busy-host.md)).
 
 The kernel counts the time in which a cgroup has runnable tasks and none of them runs, as `full` in `cpu.pressure`. `RunningClock` reads that in a step, at most every 5 ms, and deducts it.
 It deducts at most 90% of an interval, so the clock never stops. A read took 8 µs. Test: `processors.TestRunningClockOmitsStallsButNeverStops`. No process test sets a quota.
@@ -59,11 +61,9 @@ A prototype compared the kernel's counters, which it polled every 20 ms (one run
 | `cpu.pressure`, `full` | 7.7 (3.4) | 7.2 (2.7) | Chosen. |
 | Steal time in `/proc/stat` | 4.4 (1.9) | 3.3 (1.1) | A quota does not change it. No hypervisor's pauses could be caused to test it. |
 
-## Short pauses by a hypervisor, an overload, or a quota without that counter (open)
+## Short pauses by a CPU quota, a hypervisor or an overload (open)
 
-A member in the root cgroup, with only version 1, or on Linux before 5.13 or without pressure accounting has no such counter. An overload within its own cgroup is no full stall.
-
-**Left to try.** The longest wait in `schedstat` where `cpu.pressure` is missing. Steal time, under a hypervisor that a test controls: it has units of 10 ms, so it can only correct an average.
+**Left to try.** Deducting those stalls only while the cgroup is throttled, with a bound on the lateness. Steal time, under a hypervisor that a test controls: it has units of 10 ms, so it can only correct an average.
 
 These interrupt no system call. Their pauses under 15 ms count, and so do 4 ms of a round in which the leader ran for less.
 A quorum answers throughout the counted time, so a holder can renew, and a lease still lasts its TTL in real time.

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,11 @@ import (
 // Bug 2300: the old members have never met the restored cluster, so none of them is reinstated.
 func TestMissedRestoredMembersStopAfterReturnWithoutConflictFile(t *testing.T) {
 	t.Parallel()
-	for name, isRunning := range map[string]bool{"started after the return": false, "running during the return": true} {
+	for name, scenario := range map[string]struct{ isRunning, removesShared bool }{
+		"started after the return":             {},
+		"running during the return":            {isRunning: true},
+		"without the member at the reused URL": {removesShared: true}, // Bug 2410.
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			earlier, restored := harness.StartCluster(t, harness.Options{MemberCount: 3}), harness.NewCluster(t, harness.Options{MemberCount: 2})
@@ -24,11 +29,14 @@ func TestMissedRestoredMembersStopAfterReturnWithoutConflictFile(t *testing.T) {
 			startMembers(t, shared)
 			restored.StartMembers(restored.Members...)
 			shared.Kill()
-			if !isRunning {
+			if scenario.removesShared {
+				removeAbsentMember(t, restored, shared)
+			}
+			if !scenario.isRunning {
 				restored.Kill()
 			}
 			earlier.StartMembers(returning...)
-			if isRunning {
+			if scenario.isRunning {
 				waitForExit(t, restored, mistakeText, restored.Members...)
 			} else {
 				requireServing(t, earlier, returning...)
@@ -37,6 +45,25 @@ func TestMissedRestoredMembersStopAfterReturnWithoutConflictFile(t *testing.T) {
 			requireServing(t, earlier, returning...)
 		})
 	}
+}
+
+// removeAbsentMember removes absent, which is a voter beside cluster.Members, and waits until those have applied that.
+func removeAbsentMember(t *testing.T, cluster *harness.Cluster, absent *harness.Member) {
+	t.Helper()
+	client := cluster.NewClient()
+	harness.WaitUntil(t, "the member is removed", func() bool {
+		response, err := client.MemberList(harness.NewContext(t))
+		if err != nil {
+			return false
+		}
+		for _, member := range response.Members {
+			if slices.Contains(member.PeerURLs, absent.PeerURL) {
+				_, _ = client.MemberRemove(harness.NewContext(t), member.ID) // The next list shows the result.
+			}
+		}
+		return len(response.Members) == len(cluster.Members)
+	})
+	requireServing(t, cluster, cluster.Members...)
 }
 
 func startLatestReleaseCluster(t *testing.T) *harness.Cluster {

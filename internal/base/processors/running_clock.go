@@ -17,15 +17,10 @@ const (
 	resumeSampleInterval = 100 * time.Microsecond
 	// maxSampleGap is the longest interval between two of those samples that counts as running time.
 	maxSampleGap = 500 * time.Microsecond
-	// minStallReadInterval bounds the rate of reads of cpu.pressure.
-	minStallReadInterval = 5 * time.Millisecond
-	// maxStallPercent keeps the clock advancing, because the kernel's stall time is a mean over CPUs.
-	maxStallPercent = 90
 )
 
 // RunningClock measures time without the pauses by SIGSTOP or the cgroup freezer. A process cannot observe the start
-// of a pause, so the clock samples frequently after one, in case more follow.
-// It also omits the time in which its cgroup waits for a processor or a CPU quota. It is safe for concurrent use.
+// of a pause, so the clock samples frequently after one, in case more follow. It is safe for concurrent use.
 type RunningClock struct {
 	// FirstPauseDuration is deducted for a pause that began while the clock did not sample.
 	FirstPauseDuration time.Duration
@@ -35,41 +30,16 @@ type RunningClock struct {
 	sampleTime time.Time
 	// runningTime is negative while a deduction is outstanding.
 	runningTime time.Duration
-	// getStallTime, unless nil, returned stallTime at stallReadTime.
-	getStallTime  func() time.Duration
-	stallTime     time.Duration
-	stallReadTime time.Time
 }
 
 // TakeRunningTime returns the running time since its previous call.
 func (c *RunningClock) TakeRunningTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := time.Now()
-	c.addSample(now)
-	c.deductStalls(now)
+	c.addSample(time.Now())
 	taken := max(c.runningTime, 0)
 	c.runningTime -= taken
 	return taken
-}
-
-// deductStalls requires mutex. While the clock samples, it has already omitted the gaps that stalls cause.
-func (c *RunningClock) deductStalls(now time.Time) {
-	interval := now.Sub(c.stallReadTime)
-	if c.getStallTime == nil || interval < minStallReadInterval {
-		return
-	}
-	stallTime := c.getStallTime()
-	if !c.isSampling {
-		c.runningTime -= min(max(stallTime-c.stallTime, 0), interval/100*maxStallPercent)
-	}
-	c.stallTime, c.stallReadTime = stallTime, now
-}
-
-func (c *RunningClock) setStallSource(getStallTime func() time.Duration) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.getStallTime, c.stallTime, c.stallReadTime = getStallTime, getStallTime(), time.Now()
 }
 
 // addSample requires mutex.
@@ -101,10 +71,6 @@ func (c *RunningClock) Run(ctx context.Context) error {
 		return fmt.Errorf("detect the cgroup freezer: %w", err)
 	}
 	defer stopNotifications()
-	if cpuPressure := openCPUPressure(); cpuPressure != nil {
-		defer cpuPressure.Close()
-		c.setStallSource(func() time.Duration { return readStallTime(cpuPressure) })
-	}
 	for {
 		select {
 		case <-ctx.Done():

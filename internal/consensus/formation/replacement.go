@@ -171,7 +171,8 @@ func (i Identity) isHiddenFrom(other Identity) bool {
 	isRunning := func(member raft.Member) bool {
 		return member.ID == i.ID || slices.ContainsFunc(i.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == member.ID })
 	}
-	return i.Replaces(other) && i.descendsFrom(other) && len(other.listMembersAtInitialURLs(i)) > 0 && !i.listsPeerURLOf(other) &&
+	hasTakenURL := len(listSharedMembers(other.Position.Configuration, cmp.Or(i.FirstConfiguration, i.Position.Configuration))) > 0
+	return i.Replaces(other) && i.descendsFrom(other) && hasTakenURL && !i.listsPeerURLOf(other) &&
 		!slices.ContainsFunc(listSharedMembers(i.Position.Configuration, other.Position.Configuration), isRunning)
 }
 
