@@ -178,4 +178,5 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Review of the code for a fleet](fleet-review.md)
 - [Audit of the code outside the simulator](code-audit.md)
 - [Review of the tests that the safety work changed](safety-test-review.md)
+- [Review of loosened fault tests](loosened-tests.md)
 - [Suspected bugs](suspected-bugs.md)

@@ -306,7 +306,7 @@ func (r *run) recoverCluster() {
 		return !slices.ContainsFunc(r.targets, func(current *target) bool {
 			status := r.cluster.ReadStatus(current.Member)
 			isServing := status.Mode == "serve" || status.ModeReason == routing.CauseDrained
-			isRestarting := strings.Contains(strings.Join(status.Errors, ""), "the member is restarting")
+			isRestarting := strings.Contains(strings.Join(status.Errors, ""), "a write or sync failed")
 			return !current.isHealthy() || isRestarting || status.IsLearner || status.DiskStatus != "verified" || !isServing
 		})
 	})
