@@ -2,6 +2,7 @@ package deployments
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"path/filepath"
 	"testing"
 
@@ -15,7 +16,13 @@ func TestAutoTLSWritesItsCertificateToTheDataDirectory(t *testing.T) {
 		member.Arguments = append(member.Arguments, "--auto-tls", "--listen-client-urls="+member.ClientURL+",https://127.0.0.1:0")
 	}})
 	directory := filepath.Join(cluster.Members[0].DataDirectory, "fixtures", "client")
-	if _, err := tls.LoadX509KeyPair(filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem")); err != nil {
-		t.Errorf("the generated certificate is unreadable: %v", err)
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem"))
+	if err != nil {
+		t.Fatalf("the generated certificate is unreadable: %v", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(certificate.Leaf)
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: "127.0.0.1"}); err != nil {
+		t.Errorf("a client with --cacert=cert.pem rejects the certificate: %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +65,8 @@ func Run(ctx context.Context, settings *config.Config, logger *slog.Logger, noti
 		}
 	}
 	r := runner{settings: settings, memberConfig: newMemberConfig(settings, logger), apiOptions: api.Options{Logger: logger}, notify: notify}
-	if err := settings.ClientTLS.SaveGeneratedCertificate(settings.DataDirectory); err != nil {
+	clientURLs := slices.Concat(settings.ListenClientURLs, settings.ListenClientHTTPURLs, settings.AdvertiseClientURLs)
+	if err := settings.ClientTLS.SaveGeneratedCertificate(settings.DataDirectory, clientURLs); err != nil {
 		logger.Warn("cannot save the certificate of --auto-tls", "error", err)
 	}
 	clientTLS, clientErr := settings.ClientTLS.Load(logger)

@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/x509"
 	"errors"
+	"net/url"
 	"path/filepath"
 
 	"steadykv.example/steadykv/internal/base/localca"
@@ -10,15 +11,15 @@ import (
 )
 
 // SaveGeneratedCertificate makes --auto-tls use etcd's files in dataDirectory, which scripts pass to etcdctl.
-// It writes them unless they are valid. After an error, Load generates a certificate in memory.
-func (t *TLS) SaveGeneratedCertificate(dataDirectory string) error {
+// It writes them for the hosts of clientURLs unless they are valid. After an error, Load generates a certificate in memory.
+func (t *TLS) SaveGeneratedCertificate(dataDirectory string, clientURLs []url.URL) error {
 	if !t.IsEnabled || !t.IsSelfSigned {
 		return nil
 	}
 	directory := filepath.Join(dataDirectory, "fixtures", "client")
 	certFile, keyFile := filepath.Join(directory, "cert.pem"), filepath.Join(directory, "key.pem")
 	if _, err := ReadKeyPair(certFile, keyFile); err != nil {
-		certificate, err := generateCertificate()
+		certificate, err := generateCertificate(clientURLs...)
 		if err != nil {
 			return err
 		}
