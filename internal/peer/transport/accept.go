@@ -122,7 +122,7 @@ func (t *Transport) admitPeer(stream net.Conn, request *handshakeRequest) (*link
 	err := t.checkIDs(request, rejectsUnlisted)
 	t.mutex.RUnlock()
 	if err == nil {
-		err = t.peerKeys.verifyDialer(t.ctx, stream)
+		err = t.peerKeys.verifyDialer(t.ctx, stream, request.from)
 	}
 	if err != nil {
 		return nil, err

@@ -32,3 +32,13 @@ func TestMemberThatMissedTheReplacementOfAllPeersAcceptsItsLeader(t *testing.T) 
 	acceptor.SetPeers(unreachablePeers)
 	leader.expectDial(t, acceptor, nil)
 }
+
+// The acceptor lost its data directory, and the only member that could confirm the dialer's key stopped before the first dial.
+func TestMemberWithoutKeyReportsAcceptsAPeerThatItCannotDial(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 2280, RejectionCertificate.Error()+", expected <nil>")
+	authority := testcert.NewAuthority(t)
+	acceptor, dialer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "second", "127.0.0.1")
+	acceptor.SetPeers(unreachablePeers)
+	dialer.expectDial(t, acceptor, nil)
+}

@@ -46,7 +46,38 @@ func (k *peerKeys) recordReport(source *keySource) {
 	if source.keys == nil || k.sources[source.id] != source {
 		return
 	}
-	k.reports[source.id] = keyList{nameDigest: source.nameDigest, keys: source.keys[:1]}
+	k.storeReport(source.id, keyList{nameDigest: source.nameDigest, keys: source.keys[:1]})
+}
+
+// recordConfirmedKey stores an accepted certificate as the report of dialerID if only rule 2 applies to its key.
+// Otherwise this member would reject a peer that it cannot dial as soon as the confirming peer stops.
+func (k *peerKeys) recordConfirmedKey(dialerID uint64, check keyCheck) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	isConfirmed := false
+	for _, source := range k.sources {
+		index := slices.Index(source.keys, check.key)
+		if index == 0 {
+			return
+		}
+		isConfirmed = isConfirmed || index > 0 && check.startTime.Sub(source.respondedAt) <= maxKeyListAge
+	}
+	if !isConfirmed {
+		return
+	}
+	report := keyList{nameDigest: check.nameDigest, keys: []keyDigest{check.key}}
+	if source := k.sources[dialerID]; source != nil {
+		if check.startTime.Sub(source.respondedAt) <= maxKeyListAge {
+			return // The dialer's own response takes precedence.
+		}
+		source.keyList = report
+	}
+	k.storeReport(dialerID, report)
+}
+
+// storeReport requires k.mutex.
+func (k *peerKeys) storeReport(memberID uint64, report keyList) {
+	k.reports[memberID] = report
 	// Below this bound, reports without a source remain, because a restart begins with an earlier membership.
 	if len(k.reports) > maxListedKeys {
 		maps.DeleteFunc(k.reports, func(id uint64, _ keyList) bool { return k.sources[id] == nil })

@@ -23,7 +23,8 @@ import (
 // dials, and accepts a dialer's key only if
 //
 //  1. it is this member's own, or the last that a peer has reported as its own;
-//  2. a peer has just reported it as that of another peer, so that a member that missed an addition hears its leader;
+//  2. a peer has just reported it as that of another peer, so that a member that missed an addition hears its leader.
+//     If the dialer does not answer queries, its certificate then counts as its report;
 //  3. a peer does not answer, as when this member cannot dial, and the certificate has the same names as the last that
 //     this peer has reported. If it has reported none, the certificate must have the same names as this member's; or
 //  4. a peer has just answered as release 0.4.0, which accepts every such certificate itself.
@@ -241,7 +242,7 @@ type keyCheck struct {
 }
 
 // verifyDialer returns an error that wraps RejectionCertificate unless the dialer of stream counts as a member.
-func (k *peerKeys) verifyDialer(ctx context.Context, stream net.Conn) error {
+func (k *peerKeys) verifyDialer(ctx context.Context, stream net.Conn, dialerID uint64) error {
 	mayBeClient := k.transport.config.MayBeClient
 	secured, isSecured := stream.(*tls.Conn)
 	if mayBeClient == nil || !isSecured || !mayBeClient(secured.ConnectionState()) {
@@ -259,6 +260,7 @@ func (k *peerKeys) verifyDialer(ctx context.Context, stream net.Conn) error {
 	for ctx.Err() == nil {
 		isAccepted, changed := k.evaluateCheck(check)
 		if isAccepted {
+			k.recordConfirmedKey(dialerID, check)
 			return nil
 		}
 		if changed == nil {

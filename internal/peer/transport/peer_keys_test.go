@@ -132,6 +132,49 @@ func TestMemberThatCannotDialAfterARestartAcceptsOnlyReportedNames(t *testing.T)
 	peer.expectDial(t, restart(), RejectionCertificate)
 }
 
+func TestConfirmedKeyOfAnUnreachablePeerIsAcceptedUntilItsRemoval(t *testing.T) {
+	t.Parallel()
+	// The acceptor can receive the dial before it applies the dialer's addition.
+	for _, isDialerListed := range []bool{true, false} {
+		authority := testcert.NewAuthority(t)
+		acceptor, dialer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "second", "192.0.2.2")
+		third, client := startKeyTestMember(t, authority, 3, "third", "192.0.2.3"), startKeyTestMember(t, authority, 2, "agent", "127.0.0.1")
+		third.addPeer(dialer.testMember)
+		<-third.KeyReported()
+		peerURLs := map[uint64][]string{third.id: {third.url}}
+		if isDialerListed {
+			peerURLs[dialer.id] = unreachablePeers[dialer.id]
+		}
+		acceptor.SetPeers(peerURLs)
+		dialer.expectDial(t, acceptor, nil)
+		client.expectDial(t, acceptor, RejectionCertificate)
+		acceptor.SetPeers(unreachablePeers)
+		dialer.expectDial(t, acceptor, nil)
+
+		restarted := startKeyTestMember(t, authority, 1, "first", "192.0.2.1")
+		require.NoError(t, restarted.LoadKeyReports(acceptor.EncodeKeyReports()))
+		restarted.SetPeers(unreachablePeers)
+		dialer.expectDial(t, restarted, nil)
+		client.expectDial(t, restarted, RejectionCertificate)
+
+		restarted.SetRemoved([]uint64{dialer.id})
+		third.dialingCertificate.Store(dialer.dialingCertificate.Load())
+		third.expectDial(t, restarted, RejectionCertificate)
+	}
+}
+
+func TestKeyOfOnePeerIsNotSavedForAnother(t *testing.T) {
+	t.Parallel()
+	authority := testcert.NewAuthority(t)
+	acceptor, dialer := startKeyTestMember(t, authority, 1, "first", "192.0.2.1"), startKeyTestMember(t, authority, 2, "second", "192.0.2.2")
+	third := startKeyTestMember(t, authority, 3, "third", "192.0.2.3")
+	acceptor.SetPeers(map[uint64][]string{dialer.id: unreachablePeers[dialer.id], third.id: {third.url}})
+	dialer.dialingCertificate.Store(third.dialingCertificate.Load())
+	dialer.expectDial(t, acceptor, nil)
+	acceptor.SetRemoved([]uint64{third.id})
+	dialer.expectDial(t, acceptor, RejectionCertificate)
+}
+
 func TestPeerThatStopsAnsweringCanRotateItsKey(t *testing.T) {
 	t.Parallel()
 	authority := testcert.NewAuthority(t)
