@@ -23,8 +23,8 @@ import (
 
 var testTimeline = timeline{startTime: testTime, clusterID: 1}
 
-// putObject stores a valid segment without keys that matches the name of added. Its revisions must equal its log indexes.
-func putObject(t *testing.T, store Store, added object) {
+// openEmptySegment returns the stream of a full backup without keys.
+func openEmptySegment(t *testing.T, clusterID uint64) *backup.SegmentStream {
 	machine := state.NewMachine(state.Config{})
 	defer machine.Close()
 	capture := machine.Capture()
@@ -33,10 +33,17 @@ func putObject(t *testing.T, store Store, added object) {
 	const segmentField, zeroBytes = 1001, 27
 	call := &pb.SnapshotRequest{}
 	call.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, segmentField, protowire.BytesType), append([]byte{1}, make([]byte, zeroBytes)...)))
-	var sent, stored bytes.Buffer
-	require.NoError(t, backup.WriteSegmentStream(&sent, machine, added.timeline.clusterID, call, func() error { return nil }))
+	var sent bytes.Buffer
+	require.NoError(t, backup.WriteSegmentStream(&sent, machine, clusterID, call, func() error { return nil }))
 	stream, err := backup.OpenSegmentStream(&sent)
 	require.NoError(t, err)
+	return stream
+}
+
+// putObject stores a valid segment without keys that matches the name of added. Its revisions must equal its log indexes.
+func putObject(t *testing.T, store Store, added object) {
+	var stored bytes.Buffer
+	stream := openEmptySegment(t, added.timeline.clusterID)
 	header := &stream.Header
 	if !added.isFull() {
 		header.Start, header.Capture = header.End, nil

@@ -23,7 +23,7 @@ type transfer struct {
 	cancel  context.CancelCauseFunc
 	content io.Reader
 	stream  *backup.SegmentStream
-	// Exactly one of the timers runs: memberTimer during a Read, and storeTimer between two.
+	// memberTimer runs during a Read. storeTimer restarts after each, and whenever the Store reads, so storeTimeout must be at least memberTimeout.
 	memberTimer, storeTimer     *time.Timer
 	memberTimeout, storeTimeout time.Duration
 }
@@ -65,7 +65,8 @@ func (t *transfer) saveObject(store Store, parent timeline) (object, error) {
 	content, encoded := io.Pipe()
 	var encoding sync.WaitGroup
 	encoding.Go(func() { encoded.CloseWithError(t.stream.WriteSegment(encoded)) })
-	meter := &progressMeter{report: func(string, float64) {}}
+	// The compressor can have minutes of output queued, during which it calls no Read.
+	meter := &progressMeter{report: func(string, float64) { t.storeTimer.Reset(t.storeTimeout) }}
 	err := store.Put(t.ctx, saved.getName(), &meteredReader{ctx: t.ctx, source: content, meter: meter})
 	if err != nil {
 		err = fmt.Errorf("write %s: %w", saved.getName(), errors.Join(context.Cause(t.ctx), err))
