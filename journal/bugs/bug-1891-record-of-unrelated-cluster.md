@@ -19,4 +19,4 @@ A higher revision is never a wrong answer. It exposes the cluster to the limit o
 
 **The reboot was then fixed again**, after a model tester showed it with the usual bump. The record has the cluster's ID and epoch, and a cluster that began empty ignores one of an earlier cluster (`RevisionRecord.PrecedesEmptyCluster`).
 A restore still exceeds every record, because it may take over that cluster's clients. [Bug 1203](bug-1203-restore-lowers-the-revision.md#left-to-try) has what is left to try.
-`backup.TestRebootIgnoresTheRecordOfAnUnrelatedCluster` tests the fix, and `TestRestoreOnANewMachineExceedsAClusterThatFollowedAnUnrelatedBump` is the expected failure.
+`backup.TestRebootIgnoresTheRecordOfAnUnrelatedCluster` tests the fix, and `TestRestoreOnANewMachineExceedsAClusterThatFollowedAnUnrelatedBump` and `TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL` are the expected failures.

@@ -54,10 +54,19 @@ func TestRestoreExceedsTheRecordOfALateVoter(t *testing.T) {
 
 func TestRestoreOnANewMachineExceedsAClusterThatFollowedAnUnrelatedBump(t *testing.T) {
 	knownbug.ExpectFailure(t, 1891, "the revision fell by")
-	h := startAfterBumpedCluster(t)
+	h := startAfterBumpedCluster(t, false)
 	path := saveSnapshot(t, h.Cluster)
 	h.restore(path, false)
 	h.restore(path, true)
+}
+
+func TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL(t *testing.T) {
+	knownbug.ExpectFailure(t, 1891, "the revision is ahead of the clock")
+	h := startAfterBumpedCluster(t, true)
+	h.restore(saveSnapshot(t, h.Cluster), false)
+	if lead := h.revision - readClockRevision(); lead > time.Minute.Microseconds() {
+		t.Errorf("the revision is ahead of the clock by %d", lead)
+	}
 }
 
 func TestRestoreOnANewMachineExceedsAClusterThatFollowedABumpedDrill(t *testing.T) {
@@ -76,4 +85,32 @@ func TestRestoreOnANewMachineExceedsAClusterThatFollowedABumpedDrill(t *testing.
 		restoreMembers(t, path, h.Members)
 	})
 	h.restore(path, true)
+}
+
+// The long election timeout of the other voters makes the voter of 0.5.0 win, unless it starts slowly or has a shorter log.
+func TestRollbackToClusterVersion3RaisesTheRevisionUnderALeaderOfTheLatestRelease(t *testing.T) {
+	knownbug.AllowFailure(t, 2421, "the revision fell by")
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=3"}})
+	putKey(t, cluster.NewClient(), "key")
+	harness.RequireNoError(t, cluster.Terminate(time.Minute))
+	for _, member := range cluster.Members {
+		cluster.CopyData(member)
+		member.Arguments = append(member.Arguments, "--max-cluster-version=4")
+	}
+	cluster.Members[0].Binary = harness.LatestRelease.Build(t)
+	cluster.StartMembers(cluster.Members...)
+	lostRevision := putKey(t, cluster.NewClient(), "key")
+	cluster.Kill()
+	for _, member := range cluster.Members {
+		cluster.RollBackData(member)
+		cluster.DeleteMarkers(member)
+	}
+	for _, member := range cluster.Members[1:] {
+		member.Arguments = append(member.Arguments, "--election-timeout=5000")
+	}
+	cluster.StartMembers(cluster.Members...)
+	if revision := putKey(t, cluster.NewClient(), "key"); revision <= lostRevision {
+		t.Errorf("the revision fell by %d", lostRevision-revision)
+	}
 }

@@ -179,19 +179,24 @@ func TestRestoreRejectsLargeBumpAheadOfTheClock(t *testing.T) {
 	}
 }
 
-// startAfterBumpedCluster returns a new cluster at the peer URL of a deleted one, whose record the machine has.
-func startAfterBumpedCluster(t *testing.T) *revisionHistory {
+// startAfterBumpedCluster returns a new cluster on a machine that has the record of a deleted one.
+func startAfterBumpedCluster(t *testing.T, hasNewPeerURL bool) *revisionHistory {
 	h := startRevisionHistory(t)
 	h.reboot()
 	h.restore(saveSnapshot(t, h.Cluster), false, usualBumpFlags...)
 	h.revision = 0
-	h.restart("new cluster", func(member *harness.Member) { harness.RequireNoError(t, member.Erase()) })
+	h.restart("new cluster", func(member *harness.Member) {
+		harness.RequireNoError(t, member.Erase())
+		if hasNewPeerURL {
+			h.changePeerURL(member)
+		}
+	})
 	return h
 }
 
 // Bug 1891.
 func TestRebootIgnoresTheRecordOfAnUnrelatedCluster(t *testing.T) {
-	h := startAfterBumpedCluster(t)
+	h := startAfterBumpedCluster(t, false)
 	path := saveSnapshot(t, h.Cluster)
 	h.reboot()
 	h.restore(path, true)
@@ -209,6 +214,24 @@ func TestForcedRecoveryOfAnOlderVolumeExceedsABumpedRestore(t *testing.T) {
 	})
 }
 
+// Bug 2420: the epoch of a cluster that 0.4.0 formed is unknown.
+func TestOlderVolumeExceedsAnUpgradedRestoreOfAnEarlierRelease(t *testing.T) {
+	h := startRevisionHistory(t)
+	h.reboot()
+	h.restart("copy of the volume", h.CopyData)
+	path, binary := saveSnapshot(t, h.Cluster), h.Members[0].Binary
+	h.restart("restore by 0.4.0", func(member *harness.Member) {
+		h.DeleteMarkers(member)
+		member.Binary = harness.PreviousRelease.Build(t)
+		restoreWithProgram(t, member.Binary, path, member, usualBumpFlags...)
+	})
+	h.restart("upgrade", func(member *harness.Member) { member.Binary = binary })
+	h.restart("return to the copy", func(member *harness.Member) {
+		h.DeleteMarkers(member)
+		h.RollBackData(member)
+	})
+}
+
 // Bug 2312.
 func TestRepeatedBumpsDoNotDoubleTheLead(t *testing.T) {
 	h := startRevisionHistory(t)
@@ -218,7 +241,7 @@ func TestRepeatedBumpsDoNotDoubleTheLead(t *testing.T) {
 	}
 	path := saveSnapshot(t, h.Cluster)
 	arguments := append([]string{"snapshot", "restore", path, "--data-dir", filepath.Join(t.TempDir(), "data")}, usualBumpFlags...)
-	if output, err := exec.Command(harness.BuildSteadykv(t), arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "omit the flag") {
+	if output, err := exec.Command(harness.BuildSteadykv(t), arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), "omit the flag on every member") {
 		t.Errorf("the third bump printed %q with error %v, expected a refusal", output, err)
 	}
 	h.restore(path, true)

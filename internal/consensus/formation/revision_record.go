@@ -18,8 +18,9 @@ type RevisionRecord struct {
 }
 
 // PrecedesEmptyCluster reports whether own's cluster began without data after that of r, so that it continues none of its revisions.
+// Epoch 0, that of a cluster that a release before 0.5.0 formed, is unknown and precedes nothing.
 func (r RevisionRecord) PrecedesEmptyCluster(own Identity, succession Succession) bool {
-	return own.StateDigest == 0 && own.ClusterID != r.ClusterID && !succession.IsReinstated && len(succession.Replaced) == 0 && r.Epoch < succession.Epoch
+	return own.StateDigest == 0 && own.ClusterID != r.ClusterID && !succession.IsReinstated && len(succession.Replaced) == 0 && r.Epoch != 0 && r.Epoch < succession.Epoch
 }
 
 // AppendRevisionRecord appends the encoding of record:

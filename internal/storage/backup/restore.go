@@ -162,7 +162,7 @@ func planRevision(options RestoreOptions, capture *state.Capture) (bump int64, p
 		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because JSON clients cannot read revisions from 2^53 on", options.BumpRevision, maxBump)
 	case options.BumpRevision > uint64(maxClockBump):
 		return 0, 0, fmt.Errorf("--bump-revision is %d, expected at most %d, because a later restore could fall below a revision that is ahead of the clock; "+
-			"omit the flag, and the revision jumps past the backup and the clock, which is now %d; "+
+			"omit the flag on every member, and the revision jumps past the backup and the clock, which is now %d; "+
 			"if etcd or an earlier release has served revisions beyond that jump, restart all clients afterwards", options.BumpRevision, maxClockBump, clockRevision)
 	case options.BumpRevision > 0:
 		return int64(options.BumpRevision), options.Jump, nil
