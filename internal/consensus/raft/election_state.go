@@ -35,6 +35,8 @@ type elector struct {
 	supportTime time.Duration
 	// shorterPollTime, if after leaderContactTime, is when the first poll for a shorter log than this member's arrived since then.
 	shorterPollTime time.Duration
+	// quorumPollTime, if after leaderContactTime, is when awaitsVersionReports first saw a poll with a quorum since then.
+	quorumPollTime time.Duration
 	// nextDiskCheckTime is the earliest time for the next sync of checkIdleDisk.
 	nextDiskCheckTime time.Duration
 	// grantedPolls has the latest granted pre-vote request of each peer.

@@ -165,6 +165,32 @@ func TestUnverifiedElectionInClusterVersion3WaitsForStartingMembers(t *testing.T
 	}
 }
 
+// Bug 2422.
+func TestWaitForStartingMembersBeginsWithTheFirstQuorum(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, learnerCount int
+		// maxVersion is that of the last member, which starts 1 s after a quorum.
+		maxVersion version.Cluster
+	}{{3, 1, version.Cluster3}, {5, 0, version.MaxCluster}} {
+		c := newClusterForJumps(t, test.voterCount, Config{MaxVersion: version.Cluster3})
+		c.addLearners(test.learnerCount)
+		c.runFor(time.Second)
+		c.cutPower(c.nodes...)
+		c.template.MaxVersion = version.MaxCluster
+		lastIndex := len(c.nodes) - 1
+		c.start(c.nodes[0])
+		c.runFor(7 * time.Second)
+		c.start(c.nodes[1:lastIndex]...)
+		c.runFor(time.Second)
+		c.template.MaxVersion = test.maxVersion
+		c.start(c.nodes[lastIndex])
+		jumps := c.listJumps()
+		if actual := c.getLeader().core.members.getLatest().GetVersion(); actual != test.maxVersion || len(jumps) > 0 != (test.maxVersion > version.Cluster3) {
+			t.Errorf("%+v: the jumps are %v in cluster version %d", test, jumps, actual)
+		}
+	}
+}
+
 func TestUnverifiedElectionInClusterVersion3JumpsWithoutOneVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, 2120, "skipped no revision")
 	c := newClusterForJumps(t, 5, Config{MaxVersion: version.Cluster3})

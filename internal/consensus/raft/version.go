@@ -221,13 +221,22 @@ func (v *versionTracker) findJumpVersion(configuration *Configuration) (target v
 }
 
 // awaitsVersionReports reports whether a campaign that skips terms must wait, because a member that is still starting may let it leave cluster version 3.
+// The caller has a quorum. The first such call starts the timeout, because this member may have started long before the others.
 func (e *elector) awaitsVersionReports(isRecovery bool) bool {
 	latest := e.members.getLatest()
-	if latest.GetVersion() != version.Cluster3 || e.clock-e.leaderContactTime > e.versions.getVersionReportTimeout() || !e.mustSkipTerms(isRecovery) {
+	if latest.GetVersion() != version.Cluster3 || !e.mustSkipTerms(isRecovery) {
 		return false
 	}
+	if e.quorumPollTime <= e.leaderContactTime {
+		e.quorumPollTime = e.clock
+	}
+	startTime := e.quorumPollTime
+	if isRecovery {
+		// The operator has decided not to wait for the absent members.
+		startTime = e.leaderContactTime
+	}
 	target, unresponsive := e.versions.findJumpVersion(latest)
-	return target > version.Cluster3 && len(unresponsive) > 0
+	return target > version.Cluster3 && len(unresponsive) > 0 && e.clock-startTime <= e.versions.getVersionReportTimeout()
 }
 
 // raiseVersionForJump returns the configuration of the first entry of a leader without a verified majority: next, which may be nil, or
