@@ -10,3 +10,4 @@
 - **Tried.** All four seeds pass with a log of 64 KiB, and with a buffer of 1 MiB. The later three pass if sources read from their disks. Each of these changes the schedule too.
 - **Test.** `sim.TestMembersServeAgainWithSmallUnsyncedBuffer` is the expected failure.
 - **Later.** The test's seeds passed after the fixes of bugs 671, 1090 and 1286. Nothing addressed the cause, so the schedule has probably changed.
+- **New seeds.** At 007dad10, 6 of 1,201 seeds with these parameters had the same violation: 3242487, 13015902, 13504422, 13648647, 13662522 and 23585682. The test has the first three. Their traces were not read.

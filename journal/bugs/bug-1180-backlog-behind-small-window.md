@@ -6,3 +6,4 @@
   clients have left must still be replicated. A model read this from one trace, and varied nothing.
 - **Test.** `sim.TestWritesSucceedAgainWithSmallReplicationWindow` is the expected failure.
 - **Later.** The test's seeds passed after the fixes of bugs 671, 1090 and 1286. Nothing addressed the cause, so the schedule has probably changed.
+- **New seed.** At 007dad10, 1 of 2,499 seeds with this window, timeout and request rate had the same violation: 33599167, which the test has. Its trace was not read.
