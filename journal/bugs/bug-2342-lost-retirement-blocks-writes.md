@@ -9,6 +9,6 @@ The call that opens a session had only the deadline of its first caller, who may
 
 **Fix.** Both calls are repeated after a timeout, which doubles from 250 ms or 2 s up to 10 s. In the tester's case, no put of six clients failed later than 5 s after the freeze (one run). HAProxy removes the proxy after about 4 s.
 
-**Cost.** Until that removal, up to all of a client's puts time out, and not only those that reach the frozen proxy. A cluster that commits more slowly than these timeouts gets repeated calls, and unused sessions.
+**Cost.** Until that removal, up to all of a client's puts time out, and not only those that reach the frozen proxy. A cluster that commits more slowly than these timeouts gets repeated calls, and unused sessions. The canceled first call caused [bug 2390](bug-2390-slow-commits-open-no-session.md).
 
 **Test.** `failover_test.TestLostCallAtABalancerBlocksNoWrite` fails without the fix.

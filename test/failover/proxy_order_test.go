@@ -227,19 +227,44 @@ func startCallBalancer(t *testing.T, urls []string, isLost func(*http.Request) b
 // Bug 2342. The balancer sends the first call of a method to a frozen proxy.
 func TestLostCallAtABalancerBlocksNoWrite(t *testing.T) {
 	t.Parallel()
+	checkWritesAfterLostCalls(t, func(_ context.Context, callNumber int32, _ <-chan struct{}) bool { return callNumber == 1 })
+}
+
+// Bug 2390. As with slow commits, the first call of a method is answered after its retry has started, and no retry is answered in time.
+func TestRetryDoesNotDiscardTheResponseOfASlowCall(t *testing.T) {
+	t.Parallel()
+	checkWritesAfterLostCalls(t, func(ctx context.Context, callNumber int32, retryStarted <-chan struct{}) bool {
+		select {
+		case <-retryStarted:
+		case <-ctx.Done():
+		}
+		return callNumber > 1
+	})
+}
+
+// checkWritesAfterLostCalls expects puts to succeed although a balancer drops the Open or Retire calls for which isLost holds. callNumber starts at 1.
+func checkWritesAfterLostCalls(t *testing.T, isLost func(ctx context.Context, callNumber int32, retryStarted <-chan struct{}) bool) {
 	for _, method := range []string{requestid.ClientOpenMethod, requestid.RetireMethod} {
 		t.Run(path.Base(method), func(t *testing.T) {
 			t.Parallel()
 			cluster, ctx := harness.StartCluster(t, harness.Options{}), harness.NewContext(t)
 			canceledCtx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			var hasLostCall atomic.Bool
+			var callCount atomic.Int32
+			retryStarted := make(chan struct{})
 			url := startCallBalancer(t, []string{cluster.StartProxy().ClientURL}, func(request *http.Request) bool {
 				if request.URL.Path == pb.KV_DeleteRange_FullMethodName {
 					cancel()
 					return true
 				}
-				return request.URL.Path == method && !hasLostCall.Swap(true)
+				if request.URL.Path != method {
+					return false
+				}
+				callNumber := callCount.Add(1)
+				if callNumber == 2 {
+					close(retryStarted)
+				}
+				return isLost(request.Context(), callNumber, retryStarted)
 			})
 			client := newClient(t, cluster, clientv3.Config{Endpoints: []string{url}})
 			require.Value(client.Put(ctx, "key", "first"))
@@ -247,8 +272,8 @@ func TestLostCallAtABalancerBlocksNoWrite(t *testing.T) {
 				t.Fatal("a delete has succeeded without reaching the proxy")
 			}
 			require.Value(client.Put(ctx, "key", "later"))
-			if !hasLostCall.Load() {
-				t.Errorf("the client has not called %s", method)
+			if callCount.Load() < 2 {
+				t.Errorf("the client has not retried %s", method)
 			}
 		})
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	// maxRetirementBatch bounds the calls of one retirement.
 	maxRetirementBatch = 256
-	// These are the first timeouts of retryAfterTimeouts. Each repeated Open may leave an unused session.
+	// These are the first retry delays of executeWithRetries. Each repeated Open may leave an unused session.
 	minRetirementTimeout, minOpenTimeout = 250 * time.Millisecond, 2 * time.Second
 )
 
@@ -153,7 +153,8 @@ func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool) error {
 	var calls errgroup.Group
 	for _, id := range batch {
 		calls.Go(func() error {
-			err := retryAfterTimeouts(c.ctx, minRetirementTimeout, func(ctx context.Context) error { return c.retireID(ctx, id, requiresLeader) })
+			response, err := c.executeWithRetries(c.ctx, newRetireOperation(id, requiresLeader), minRetirementTimeout)
+			response.Release()
 			// Any other error shows that the write was applied or has lost its session, or that no retirement is possible.
 			if isTransient(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 				return err
@@ -165,23 +166,49 @@ func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool) error {
 	return calls.Wait()
 }
 
-// retryAfterTimeouts repeats call while it times out, and doubles timeout up to defaultTimeout. It is for the calls that all
-// writes wait for. A balancer may send one to a frozen proxy while others answer the pings, so nothing else ends it.
-func retryAfterTimeouts(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
-	for ; ; timeout = min(2*timeout, defaultTimeout) {
-		callCtx, cancel := context.WithTimeout(ctx, timeout)
-		err := call(callCtx)
-		cancel()
-		if !isOwnTimeout(callCtx, err) || isOwnTimeout(ctx, err) {
-			return err
-		}
+// executeWithRetries is for the calls that all writes wait for. A balancer may send one to a frozen proxy while others answer the pings,
+// so retries start after timeout, which doubles for each up to defaultTimeout. The first call continues beside them, because it may
+// only be waiting for a slow commit, which each retry needs again. The first result other than a retry's timeout is returned.
+func (c *Cluster) executeWithRetries(ctx context.Context, op operation, timeout time.Duration) (*pool.Buffer, error) {
+	type result struct {
+		response *pool.Buffer
+		err      error
 	}
+	results := make(chan result, 2)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	retryTimer := time.AfterFunc(timeout, func() {
+		defer cancel()
+		for {
+			timeout = min(2*timeout, defaultTimeout)
+			retryCtx, cancelRetry := context.WithTimeout(ctx, timeout)
+			response, _, err := c.execute(retryCtx, op)
+			cancelRetry()
+			if !isOwnTimeout(retryCtx, err) || isOwnTimeout(ctx, err) {
+				results <- result{response, err}
+				return
+			}
+		}
+	})
+	response, _, err := c.execute(ctx, op)
+	if retryTimer.Stop() {
+		return response, err
+	}
+	results <- result{response, err}
+	cancel()
+	first, second := <-results, <-results
+	second.response.Release()
+	return first.response, first.err
+}
+
+func newRetireOperation(id requestid.ID, requiresLeader bool) operation {
+	request := Request{Method: requestid.RetireMethod, Metadata: Metadata{RequiresLeader: requiresLeader}, Body: requestid.AppendID(nil, id)}
+	return operation{Request: request, kind: hedging.KindOpen}
 }
 
 // retireID returns nil if the write with id has not been applied, and never will be.
 func (c *Cluster) retireID(ctx context.Context, id requestid.ID, requiresLeader bool) error {
-	request := Request{Method: requestid.RetireMethod, Metadata: Metadata{RequiresLeader: requiresLeader}, Body: requestid.AppendID(nil, id)}
-	response, _, err := c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
+	response, _, err := c.execute(ctx, newRetireOperation(id, requiresLeader))
 	response.Release()
 	return err
 }

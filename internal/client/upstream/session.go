@@ -209,15 +209,13 @@ func (c *Cluster) openSession(ctx context.Context, caller Metadata) error {
 	// Each copy opens a session of its own. An unused one is the first to be evicted.
 	request := Request{Method: requestid.OpenMethod, Metadata: caller, Body: requestid.AppendOpenRequest(nil, open)}
 	var response *pool.Buffer
-	sendOnce := func(ctx context.Context) (err error) {
-		response, _, err = c.execute(ctx, operation{Request: request, kind: hedging.KindOpen})
-		return err
-	}
-	sendRequest := func() error {
-		if mayChangeProxy {
-			return retryAfterTimeouts(ctx, minOpenTimeout, sendOnce)
+	sendRequest := func() (err error) {
+		if op := (operation{Request: request, kind: hedging.KindOpen}); mayChangeProxy {
+			response, err = c.executeWithRetries(ctx, op, minOpenTimeout)
+		} else {
+			response, _, err = c.execute(ctx, op)
 		}
-		return sendOnce(ctx)
+		return err
 	}
 	err := sendRequest()
 	if errors.Is(err, requestid.ErrMalformedRequest) {
