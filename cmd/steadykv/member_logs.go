@@ -65,25 +65,39 @@ func hasStatusOf(responses []endpointStatus, id uint64) bool {
 	return slices.ContainsFunc(responses, func(response endpointStatus) bool { return response.Status != nil && response.Status.ID == id })
 }
 
-// checkSilentVoters fails for the voters without a status in running whose host is silent in probes, unless --ignore-members has their names.
+// hasOnlySharedURLs reports whether another member also advertises each client URL of known, so that no response there shows its state.
+func hasOnlySharedURLs(known member.MemberStatus, members []member.MemberStatus) bool {
+	return len(known.ClientURLs) > 0 && !slices.ContainsFunc(known.ClientURLs, func(url string) bool {
+		return !slices.ContainsFunc(members, func(other member.MemberStatus) bool {
+			return other.ID != known.ID && other.Name != known.Name && slices.Contains(other.ClientURLs, url)
+		})
+	})
+}
+
+// checkSilentVoters fails for the voters without a status in running whose host may be silent, unless --ignore-members has their names.
 // An isolated machine sends the same packets as a destroyed one, so only the operator can give up its writes.
 func (o *acceptOptions) checkSilentVoters(running, probes []endpointStatus) error {
 	var names []string
-	for _, known := range listKnownMembers(running) {
-		isSilent := slices.ContainsFunc(probes, func(probe endpointStatus) bool {
-			return probe.isSilent && slices.Contains(known.ClientURLs, probe.Endpoint)
+	members := listKnownMembers(running)
+	for _, known := range members {
+		// An entry of --endpoints can be the address of any voter.
+		isSilent := hasOnlySharedURLs(known, members) || slices.ContainsFunc(probes, func(probe endpointStatus) bool {
+			return probe.isSilent && (slices.Contains(known.ClientURLs, probe.Endpoint) || slices.Contains(o.endpoints, probe.Endpoint))
 		})
-		if isSilent && known.Role != "learner" && !hasStatusOf(running, known.ID) && !slices.Contains(o.ignoredMembers, known.Name) {
-			names = append(names, known.Name)
+		name := cmp.Or(known.Name, formatMemberName(known))
+		if isSilent && known.Role != "learner" && !hasStatusOf(running, known.ID) && !slices.Contains(o.ignoredMembers, name) {
+			names = append(names, name)
 		}
 	}
 	if names == nil {
 		return nil
 	}
-	slices.Sort(names)
-	list := strings.Join(slices.Compact(names), ",")
-	return fmt.Errorf("the voters %s neither accept nor refuse connections, so they may be running with writes that only they have; "+
-		"restore the links or list them in --endpoints, or give up those writes with --ignore-members=%s", escapeText(list), escapeText(shell.Quote(list)))
+	joinNames := func(names []string) string {
+		return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ",")
+	}
+	return fmt.Errorf("the voters %s do not answer, and may be running with writes that only they have; "+
+		"restore the links or list them in --endpoints, or give up those writes with --ignore-members=%s",
+		escapeText(joinNames(names)), escapeText(shell.Quote(joinNames(slices.Concat(names, o.ignoredMembers)))))
 }
 
 // findUnlistedMembers asks the members that are missing from responses at their advertised client URLs. It returns all responses as unlisted,

@@ -29,25 +29,33 @@ func reserveLoopbackPort(t *testing.T, isSilent bool) string {
 	return "http://" + address
 }
 
-// This is a test of bug 102.
+// This is a test of bugs 102 and 2391.
 func TestRecoveryNeedsConsentForASilentVoter(t *testing.T) {
-	silentURL := reserveLoopbackPort(t, true)
+	silentURL, refusingURL, sharedURL := reserveLoopbackPort(t, true), reserveLoopbackPort(t, false), reserveLoopbackPort(t, false)
+	// The resolver rejects a label of over 63 bytes without a query.
+	unresolvableURL := "http://" + strings.Repeat("a", 64) + ".invalid:2379"
 	for name, test := range map[string]struct {
 		url, role, flag string
-		expectsCommand  bool
+		// expectedNames is the suggested value of --ignore-members, or empty if the command must be sent.
+		expectedNames string
 	}{
-		"silent voter":         {silentURL, "follower", "--ignore-members=other", false},
-		"listed silent voter":  {silentURL, "follower", "--endpoints=" + silentURL, false},
-		"ignored silent voter": {silentURL, "follower", "--ignore-members=absent", true},
-		"silent replica":       {silentURL, "learner", "--ignore-members=other", true},
-		"stopped voter":        {reserveLoopbackPort(t, false), "follower", "--ignore-members=other", true},
+		"silent voter":              {silentURL, "follower", "--ignore-members=other", "absent,other"},
+		"listed silent voter":       {silentURL, "follower", "--endpoints=" + silentURL, "absent"},
+		"unresolvable voter":        {unresolvableURL, "follower", "--ignore-members=", "absent"},
+		"unadvertised silent URL":   {refusingURL, "follower", "--endpoints=" + silentURL, "absent"},
+		"voter with a shared URL":   {sharedURL, "follower", "--ignore-members=", "absent"},
+		"ignored silent voter":      {silentURL, "follower", "--ignore-members=absent", ""},
+		"ignored with a shared URL": {sharedURL, "follower", "--ignore-members=absent", ""},
+		"silent replica":            {silentURL, "learner", "--ignore-members=other", ""},
+		"stopped voter":             {refusingURL, "follower", "--ignore-members=other", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var hasCommand atomic.Bool
 			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 				absent := member.MemberStatus{ID: 2, Name: "absent", Role: test.role, ClientURLs: []string{test.url}}
-				status := member.Status{ID: 1, Recovery: "accept_unverified", Members: []member.MemberStatus{absent}}
+				self := member.MemberStatus{ID: 1, Name: "running", ClientURLs: []string{sharedURL}}
+				status := member.Status{ID: 1, Recovery: "accept_unverified", Members: []member.MemberStatus{self, absent}}
 				if hasCommand.Load() {
 					status = member.Status{ID: 1, Leader: 1}
 				}
@@ -56,8 +64,9 @@ func TestRecoveryNeedsConsentForASilentVoter(t *testing.T) {
 			}))
 			defer server.Close()
 			output, err := executeCommand(t, "member", "accept-unverified-disks", "--endpoints="+server.URL, test.flag, "--leader-timeout=1s", "--command-timeout=3s")
-			if hasCommand.Load() != test.expectsCommand || !test.expectsCommand && !strings.Contains(fmt.Sprint(err), "--ignore-members=absent") {
-				t.Errorf("hasCommand=%t with %q and %v, expected %t", hasCommand.Load(), output, err, test.expectsCommand)
+			_, names, _ := strings.Cut(fmt.Sprint(err), "--ignore-members=")
+			if hasCommand.Load() != (test.expectedNames == "") || strings.Trim(names, "'") != test.expectedNames {
+				t.Errorf("hasCommand=%t with %q and %v, expected the names %q", hasCommand.Load(), output, err, test.expectedNames)
 			}
 		})
 	}
