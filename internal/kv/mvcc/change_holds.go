@@ -15,7 +15,7 @@ type changeHold struct {
 }
 
 // HoldChanges keeps the changes from the start of c on, even if they are compacted, until
-// the next call for holderID or until ReleaseChangeHolds. It ignores holders beyond maxChangeHolds.
+// the next call for holderID, ReleaseHold or ReleaseChangeHolds. It ignores holders beyond maxChangeHolds.
 func (c *ChangeSeries) HoldChanges(holderID uint64) {
 	r := &c.view.store.retention
 	r.mutex.Lock()
@@ -26,6 +26,14 @@ func (c *ChangeSeries) HoldChanges(holderID uint64) {
 	if _, isHeld := r.changeHolds[holderID]; isHeld || len(r.changeHolds) < maxChangeHolds {
 		r.changeHolds[holderID] = changeHold{c.compactRevision, time.Now()}
 	}
+}
+
+// ReleaseHold ends the hold of holderID, if it has one.
+func (c *ChangeSeries) ReleaseHold(holderID uint64) {
+	r := &c.view.store.retention
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.changeHolds, holderID)
 }
 
 // ReleaseChangeHolds ends the holds that have not been renewed for maxAge.

@@ -173,5 +173,11 @@ func writeIncrement(destination io.Writer, header SegmentHeader, view *mvcc.View
 	if holderID != 0 {
 		changes.HoldChanges(holderID)
 	}
-	return writeStream(destination, header, changes.ScanStored)
+	err = writeStream(destination, header, changes.ScanStored)
+	// The peers free a compacted value, so a retry cannot repair it. The code is not CodeDiscontinuity, because no peer can continue a partial stream.
+	if value, _ := errors.AsType[*mvcc.ValueError](err); value != nil && errors.Is(value, mvcc.ErrCorrupted) && value.SupersededAt != 0 && value.SupersededAt < header.CompactRevision {
+		changes.ReleaseHold(holderID)
+		return status.Errorf(codes.DataLoss, "the compacted value of key %q at revision %d is damaged, and no reachable member supplies it", value.Key, value.Revision)
+	}
+	return err
 }
