@@ -38,3 +38,30 @@ the slow runs of ce72930 are those in which CPU steal delayed the generator itse
 
 An earlier series had the safety changes without the speed work (851b19f), 400,000 keys, 40 s and at most 3% steal. Write p99 was 12.2, 12.2 and 12.0 ms with a stalling leader,
 against 15.9, 12.2 and 12.3 ms for ce72930, and 12.0, 12.8 and 11.8 ms with a lossy one, against 15.2, 11.8 and 12.5 ms.
+
+## The fixes since 0.5.0, at the reference load
+
+The fixes add work to the commit path: one sync for each 32 MiB segment (bug 119), and the proposer's results of value compares (bug 120).
+Three runs of `a56e8af4` alternated with 0.5.0 (`51832636`) on an idle machine with 32 vCPUs. Both had the newer load generator.
+
+```sh
+steadykv-bench run --server EXECUTABLE --baseline-fsync --data-root /dev/shm --network namespaces --cooldown 0s --fresh-clusters=false \
+  --compaction-interval 20s --warmup 5s --duration 20s --faults disk-stall:leader,loss:leader
+```
+
+| Fault on the leader | Figure | 0.5.0 | `a56e8af4` |
+|---|---|---|---|
+| Disk stalls | Write p99, ms | 20.2, 13.3, 12.8 | 13.1, 13.1, 12.9 |
+| | Worst second's p99, ms | 53.8, 23.0, 24.3 | 26.4, 25.1, 25.1 |
+| | CPU per write, ms | 0.54, 0.47, 0.46 | 0.48, 0.48, 0.46 |
+| 30% loss | Write p99, ms | 23.0, 13.8, 13.2 | 13.4, 15.7, 13.8 |
+| | Worst second's p99, ms | 88.1, 52.2, 31.2 | 38.9, 61.4, 45.6 |
+| | CPU per write, ms | 0.58, 0.53, 0.53 | 0.54, 0.55, 0.53 |
+
+The differences are within the range of 0.5.0's runs. Every run had one leader change for each fault, and no failed call, lost lease or wrong answer.
+CPU steal was 0%. The generator's lag had a p99 of at most 1.6 ms, except in 0.5.0's first run (4.5 ms).
+
+An earlier series, of `ba9b5d2e`, met 9-54% of CPU steal. Its p99 was 98-315 ms with no failed write. That of 0.5.0 was 42-549 ms in two runs, and its run with the most steal failed 235,000 writes.
+The steal differed between the runs, so that series shows no order.
+
+The target load was not measured.

@@ -15,7 +15,8 @@ func TestMissedRestoredMembersStopAfterReturnWithoutConflictFile(t *testing.T) {
 	for name, scenario := range map[string]struct{ isRunning, removesShared bool }{
 		"started after the return":             {},
 		"running during the return":            {isRunning: true},
-		"without the member at the reused URL": {removesShared: true}, // Bug 2410.
+		"without the member at the reused URL": {removesShared: true},                  // Bug 2410.
+		"running without that member":          {isRunning: true, removesShared: true}, // Bug 2440.
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

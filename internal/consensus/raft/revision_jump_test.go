@@ -191,6 +191,24 @@ func TestWaitForStartingMembersBeginsWithTheFirstQuorum(t *testing.T) {
 	}
 }
 
+func TestWaitForStartingMembersBeginsAgainAfterASecondOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, 2441, "has risen past the replica")
+	c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+	c.addLearners(1)
+	c.runFor(time.Second)
+	c.cutPower(c.nodes...)
+	c.template.MaxVersion = version.MaxCluster
+	c.start(c.nodes[:3]...)
+	c.runFor(2500 * time.Millisecond)
+	c.cutPower(c.nodes[1:3]...)
+	c.runFor(7 * time.Second)
+	c.start(c.nodes[1:3]...)
+	c.runFor(time.Second)
+	if actual := c.nodes[0].core.members.getLatest().GetVersion(); actual != version.Cluster3 {
+		t.Errorf("cluster version %d has risen past the replica within 1 s of a quorum", actual)
+	}
+}
+
 func TestUnverifiedElectionInClusterVersion3JumpsWithoutOneVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, 2120, "skipped no revision")
 	c := newClusterForJumps(t, 5, Config{MaxVersion: version.Cluster3})

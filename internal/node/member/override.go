@@ -22,14 +22,16 @@ func (g overrideGuard) listSourcePeers() []formation.Peer {
 	return slices.DeleteFunc(peers, func(peer formation.Peer) bool { return formation.FindByPeerURLs(configuration, peer.PeerURLs) != nil })
 }
 
-// detectOverride queries the source peers while an initial member is unconnected. A connected one would get their dials. A rival sends none.
+// detectOverride queries the source peers while an initial member is unconnected, moved or removed. A connected one would get their dials. A rival sends none.
 func (g overrideGuard) detectOverride(ctx context.Context) error {
 	isUnconnected := func(member raft.Member) bool {
 		return member.ID != g.node.identity.ID && g.node.transport.GetLinkStats(member.ID).Mode == transport.ModeDown
 	}
 	for g.node.lineage.current.Load().Source != nil && wait.Sleep(ctx, directoryCheckInterval) == nil {
 		own, peers := g.node.member.describeSelf(), g.listSourcePeers()
-		if len(peers) == 0 || !own.MayHaveRival() && !slices.ContainsFunc(own.ListInitialMembers(), isUnconnected) {
+		initialMembers := own.ListInitialMembers()
+		hasLeftInitialURL := own.FirstConfiguration != nil && len(initialMembers) < len(own.FirstConfiguration.Members)
+		if len(peers) == 0 || !own.MayHaveRival() && !hasLeftInitialURL && !slices.ContainsFunc(initialMembers, isUnconnected) {
 			continue
 		}
 		// A peer that runs can lack a session, as after a pause.
