@@ -14,9 +14,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	"steadykv.example/steadykv/internal/storage/archive"
 )
+
+// backupWindowBytes is the flow-control window of a backup. A member sees progress whenever a quarter of it has been read,
+// and ends the call after a minute without. By default, gRPC grows the window to 16 MiB.
+const backupWindowBytes = 4 << 20
 
 // metricsTimeout bounds the reading and the writing of one request for the metrics.
 const metricsTimeout = 10 * time.Second
@@ -54,7 +59,8 @@ func newBackupRunCommand() *cobra.Command {
 			return err
 		}
 		// The client outlasts a signal, for the last increment.
-		etcdClient, err := client.newEtcdClient(context.WithoutCancel(command.Context()))
+		etcdClient, err := client.newEtcdClient(context.WithoutCancel(command.Context()),
+			grpc.WithStaticStreamWindowSize(backupWindowBytes), grpc.WithStaticConnWindowSize(4*backupWindowBytes))
 		if err != nil {
 			return err
 		}

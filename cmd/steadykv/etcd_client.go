@@ -17,7 +17,7 @@ import (
 const keepAliveInterval = 10 * time.Second
 
 // newEtcdClient returns a gRPC client of the endpoints, of which one has accepted a connection. The caller closes it.
-func (f *clientFlags) newEtcdClient(ctx context.Context) (*clientv3.Client, error) {
+func (f *clientFlags) newEtcdClient(ctx context.Context, options ...grpc.DialOption) (*clientv3.Client, error) {
 	clientTLS, err := f.loadTLS()
 	if err != nil {
 		return nil, err
@@ -25,6 +25,7 @@ func (f *clientFlags) newEtcdClient(ctx context.Context) (*clientv3.Client, erro
 	config := clientv3.Config{
 		Context: ctx, DialTimeout: f.timeout, DialKeepAliveTime: keepAliveInterval, DialKeepAliveTimeout: keepAliveInterval, Logger: zap.NewNop(),
 		MaxCallSendMsgSize: math.MaxInt32, // The members have the limit.
+		DialOptions:        options,
 	}
 	config.Username, config.Password = f.getCredentials()
 	for _, endpoint := range f.endpoints {
@@ -36,7 +37,7 @@ func (f *clientFlags) newEtcdClient(ctx context.Context) (*clientv3.Client, erro
 	}
 	// clientv3 uses the scheme of the first endpoint for all.
 	if first := config.Endpoints[0]; strings.HasPrefix(first, "https:") || strings.HasPrefix(first, "unixs:") {
-		config.DialOptions = []grpc.DialOption{grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(clientTLS), f.getTLS})}
+		config.DialOptions = append(options, grpc.WithTransportCredentials(reloadingCredentials{credentials.NewTLS(clientTLS), f.getTLS}))
 	}
 	client, err := clientv3.New(config)
 	if err != nil {

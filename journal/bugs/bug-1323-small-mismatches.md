@@ -1,4 +1,4 @@
-# Bug 1323: cgroups and pings (fixed, but for slow uploads)
+# Bug 1323: cgroups and pings
 
 - **Found by** a model reviewer, by reading.
 - **A memory controller of cgroup v1 that shares its mount** was ignored, because its line lists several controllers. `ReadMemoryLimit` now searches that list. Test: `admission.TestReadMemoryLimit`.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -32,7 +33,7 @@ func (m *multipartTransport) RoundTrip(request *http.Request) (*http.Response, e
 	switch query := request.URL.Query(); {
 	case query.Has("uploads"):
 		_, _ = response.WriteString("<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
-	case query.Has("partNumber") && request.Header.Get("Content-Md5") != "":
+	case request.Method == http.MethodPut && request.Header.Get("Content-Md5") != "":
 		if m.receivePart != nil {
 			m.partByteCount += m.receivePart(request.Body)
 		}
@@ -62,7 +63,7 @@ func TestLargeObjectIsUploadedInPartsToGoogleCloudStorage(t *testing.T) {
 		if test.err != nil {
 			content = io.MultiReader(content, iotest.ErrReader(test.err))
 		}
-		err := (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content)
+		err := (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content, func() {})
 		if !errors.Is(err, test.err) || transport.isCompleted != (err == nil) || transport.isAborted != (err != nil) || err == nil && transport.partByteCount != test.byteCount {
 			t.Errorf("%+v: err=%v and the service has %+v", test, err, *transport)
 		}
@@ -92,9 +93,31 @@ func TestContentIsReadWhileAPartIsUploaded(t *testing.T) {
 		return byteCount
 	}}
 	client := require.Value(minio.New("service.invalid", &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), Secure: true, Region: "auto", Transport: transport}))
-	require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content))
+	require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content, func() {}))
 	if transport.partByteCount != partBytes+partBytes/4 {
 		t.Errorf("the service has %d bytes, expected %d", transport.partByteCount, partBytes+partBytes/4)
+	}
+}
+
+// No read of the content follows the last part, or an object of one request, and the caller's timeout must not end their upload.
+func TestUploadReportsProgressAfterTheContentHasEnded(t *testing.T) {
+	for _, byteCount := range []int{partBytes / 2, 2*partBytes - 1} {
+		var reportCount atomic.Int64
+		transport := &multipartTransport{receivePart: func(body io.Reader) (receivedBytes int64) {
+			for range 3 {
+				previousCount := reportCount.Load()
+				receivedBytes += require.Value(io.CopyN(io.Discard, body, 1<<20))
+				if reportCount.Load() == previousCount {
+					t.Errorf("byteCount=%d: 1 MiB was sent without a report", byteCount)
+				}
+			}
+			return receivedBytes
+		}}
+		client := require.Value(minio.New("service.invalid", &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), Secure: true, Region: "auto", Transport: transport}))
+		require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", bytes.NewReader(make([]byte, byteCount)), func() { reportCount.Add(1) }))
+		if transport.partByteCount != int64(byteCount) {
+			t.Errorf("the service has %d bytes, expected %d", transport.partByteCount, byteCount)
+		}
 	}
 }
 

@@ -22,17 +22,27 @@ func extendPart(part *bytes.Buffer, content io.Reader, byteCount int64) (isLast 
 	return false, err
 }
 
+// progressHook is a minio.PutObjectOptions.Progress, from which the library reads as much as it has sent.
+type progressHook func()
+
+func (h progressHook) Read(buffer []byte) (int, error) {
+	h()
+	return len(buffer), nil
+}
+
 // partBody is the body of one part, which reports how much of it has been sent.
 type partBody struct {
 	io.ReadSeeker
-	sentByteCount atomic.Int64
-	progress      chan struct{}
+	sentByteCount  atomic.Int64
+	progress       chan struct{}
+	reportProgress func()
 }
 
 func (b *partBody) Read(buffer []byte) (int, error) {
 	length, err := b.ReadSeeker.Read(buffer)
 	b.sentByteCount.Add(int64(length))
 	wait.Notify(b.progress)
+	b.reportProgress()
 	return length, err
 }
 
@@ -50,7 +60,7 @@ func readNextPart(next *bytes.Buffer, content io.Reader, body *partBody, isSent 
 }
 
 // Put implements Store. An object of less than one part takes one request.
-func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
+func (s *S3) Put(ctx context.Context, name string, content io.Reader, reportProgress func()) error {
 	part, next := new(bytes.Buffer), new(bytes.Buffer)
 	isLast, err := extendPart(part, content, partBytes)
 	if err != nil {
@@ -58,6 +68,7 @@ func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
 	}
 	key, options := s.prefix+name, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true, DisableContentSha256: true}
 	if isLast {
+		options.Progress = progressHook(reportProgress)
 		_, err = s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(part.Bytes()), int64(part.Len()), options)
 		return err
 	}
@@ -71,7 +82,8 @@ func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
 	for err == nil && part.Len() > 0 {
 		var uploaded minio.ObjectPart
 		var uploadErr error
-		body, isSent := &partBody{ReadSeeker: bytes.NewReader(part.Bytes()), progress: make(chan struct{}, 1)}, make(chan struct{})
+		body := &partBody{ReadSeeker: bytes.NewReader(part.Bytes()), progress: make(chan struct{}, 1), reportProgress: reportProgress}
+		isSent := make(chan struct{})
 		go func() {
 			defer close(isSent)
 			digest := md5.Sum(part.Bytes())

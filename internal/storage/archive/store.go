@@ -30,7 +30,8 @@ type Store interface {
 	// Open returns the content of an object. The caller closes it. If it does not exist, Open or the first Read fails with fs.ErrNotExist.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// Put creates an object durably if content ends with io.EOF. It replaces one of the same name.
-	Put(ctx context.Context, name string, content io.Reader) error
+	// It calls reportProgress whenever it sends a part of what it has buffered.
+	Put(ctx context.Context, name string, content io.Reader, reportProgress func()) error
 	// Remove deletes an object, if it exists.
 	Remove(ctx context.Context, name string) error
 	// RemoveAbandonedUploads frees what killed calls of Put have left.

@@ -23,7 +23,7 @@ type transfer struct {
 	cancel  context.CancelCauseFunc
 	content io.Reader
 	stream  *backup.SegmentStream
-	// memberTimer runs during a Read. storeTimer restarts after each, and whenever the Store reads, so storeTimeout must be at least memberTimeout.
+	// memberTimer runs during a Read. storeTimer restarts after each, and whenever the Store reads or sends, so storeTimeout must be at least memberTimeout.
 	memberTimer, storeTimer     *time.Timer
 	memberTimeout, storeTimeout time.Duration
 }
@@ -65,9 +65,10 @@ func (t *transfer) saveObject(store Store, parent timeline) (object, error) {
 	content, encoded := io.Pipe()
 	var encoding sync.WaitGroup
 	encoding.Go(func() { encoded.CloseWithError(t.stream.WriteSegment(encoded)) })
-	// The compressor can have minutes of output queued, during which it calls no Read.
-	meter := &progressMeter{report: func(string, float64) { t.storeTimer.Reset(t.storeTimeout) }}
-	err := store.Put(t.ctx, saved.getName(), &meteredReader{ctx: t.ctx, source: content, meter: meter})
+	// The compressor and the Store can have minutes of output queued, during which nothing calls Read.
+	reportProgress := func() { t.storeTimer.Reset(t.storeTimeout) }
+	meter := &progressMeter{report: func(string, float64) { reportProgress() }}
+	err := store.Put(t.ctx, saved.getName(), &meteredReader{ctx: t.ctx, source: content, meter: meter}, reportProgress)
 	if err != nil {
 		err = fmt.Errorf("write %s: %w", saved.getName(), errors.Join(context.Cause(t.ctx), err))
 	}

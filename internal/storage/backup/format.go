@@ -40,8 +40,11 @@ const (
 	alignment     = 512
 	// maxRecordBytes bounds one record, and so the memory of a reader.
 	maxRecordBytes = 1 << 30
-	// windowBytes is the zstd window, which bounds the memory of both sides.
+	// windowBytes is the largest zstd window, which bounds the memory of a reader.
 	windowBytes = 4 << 20
+	// jobWindowBytes is the window of a compressor with threads, which takes its input in jobs of four windows.
+	// A slow destination must accept the output of one job before the member that sends the input times out.
+	jobWindowBytes = 256 << 10
 	// A record of at most recordBufferBytes is read without a copy.
 	recordBufferBytes = 128 << 10
 	// decoderCount goroutines decompress ahead of a reader.
@@ -65,7 +68,7 @@ func countEncoderThreads() int {
 // writeFile writes the compact format with fileMagic and firstRecord.
 func writeFile(destination io.Writer, fileMagic string, threadCount int, firstRecord []byte, scan VersionScanner) error {
 	return writeEnvelope(destination, fileMagic, func(body io.Writer) error {
-		encoder := newCompressor(threadCount, windowBytes)
+		encoder := newCompressor(threadCount, jobWindowBytes)
 		encoder.Reset(body)
 		// Close also awaits the encoder's goroutines.
 		return cmp.Or(writeRecords(encoder, firstRecord, scan), encoder.Close())

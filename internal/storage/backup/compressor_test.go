@@ -7,27 +7,28 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/kv/mvcc"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
-// A member ends a backup that is not read for a minute, in which a link of 150 kB/s sends little more than 8 MiB.
+// A member ends a backup that is not read for a minute, in which a link of 40 kB/s sends little more than 2 MiB.
 func TestCompressorReadsInputWhileItsOutputIsUploaded(t *testing.T) {
-	knownbug.ExpectFailure(t, 2372, "without reading input")
-	const chunkBytes, maxIdleChunkCount, chunkCount = 1 << 20, 8, 32
+	const chunkBytes, maxIdleChunkCount, chunkCount = 1 << 20, 2, 32
 	idleChunkCount := 0
 	synctest.Test(t, func(t *testing.T) {
 		output, destination := io.Pipe()
 		defer output.Close()
 		var inputChunkCount atomic.Int64
 		go func() {
-			encoder, random, chunk := newCompressor(2, windowBytes), rand.NewChaCha8([32]byte{}), make([]byte, chunkBytes)
-			encoder.Reset(destination)
-			for err := error(nil); err == nil; inputChunkCount.Add(1) {
-				_, _ = random.Read(chunk)
-				_, err = encoder.Write(chunk)
-			}
-			_ = encoder.Close() // It returns the error of the closed pipe.
+			random, chunk := rand.NewChaCha8([32]byte{}), make([]byte, chunkBytes)
+			// It returns the error of the closed pipe.
+			_ = writeFile(destination, segmentMagic, 2, nil, func(visit func(mvcc.Version) error) (err error) {
+				for ; err == nil; inputChunkCount.Add(1) {
+					_, _ = random.Read(chunk)
+					err = visit(mvcc.Version{Value: chunk})
+				}
+				return err
+			})
 		}()
 		for index := 0; index < chunkCount && idleChunkCount <= maxIdleChunkCount; index++ {
 			synctest.Wait()
