@@ -35,14 +35,15 @@ func TestProcessorCountFollowsTheCPULimit(t *testing.T) {
 	defer setProcessAffinity(&original)
 	for _, set := range []*unix.CPUSet{&lowered, &original} {
 		setProcessAffinity(set)
-		// A single sample can have one processor for another reason.
-		for matchCount, deadline := 0, time.Now().Add(time.Minute); matchCount < 20; time.Sleep(10 * time.Millisecond) {
+		// The change has 300 samples, which take 3 s. A single one can have one processor for another reason.
+		for matchCount, sampleCount := 0, 1; matchCount < 20; sampleCount++ {
+			time.Sleep(10 * time.Millisecond)
 			PrepareBurst()
 			count := runtime.GOMAXPROCS(0)
 			if matchCount++; (count == 1) != (set == &lowered) {
 				matchCount = 0
 			}
-			if time.Now().After(deadline) {
+			if sampleCount-matchCount >= 300 {
 				t.Fatalf("the process keeps its earlier CPU limit: GOMAXPROCS=%d on %d CPUs", count, set.Count())
 			}
 		}
