@@ -41,6 +41,8 @@ func startSeaweed(t *testing.T) *seaweedServer {
 	server.location = &location{t: t, path: "s3://backups/cluster/one", environment: []string{
 		"AWS_ENDPOINT_URL=" + urls["s3.port"], "AWS_ACCESS_KEY_ID=key", "AWS_SECRET_ACCESS_KEY=secret",
 	}}
+	// The first build can take longer than the timeout of a wait.
+	harness.BuildSteadykv(t)
 	server.start()
 	harness.WaitUntil(t, "SeaweedFS has the bucket", func() bool {
 		_, _ = localcluster.SendRequest(harness.NewContext(t), http.DefaultClient, http.MethodPost, urls["filer.port"]+"/buckets/backups/", nil)
