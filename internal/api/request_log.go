@@ -134,9 +134,13 @@ func (a *callAdmission) logRequest(err error) {
 	if user == "" {
 		user = c.getUser()
 	}
+	result, isStatus := status.FromError(err)
+	if !isStatus {
+		result = status.FromContextError(err) // as the client receives it
+	}
 	attributes := []any{
 		"method", c.method.stream.StreamName, "user", user[:min(len(user), maxLoggedFieldBytes)], "address", c.getClient(a).String(),
-		"request", describeRequest(c.method.fullName, c.getRequest()), "code", status.Code(err).String(),
+		"request", describeRequest(c.method.fullName, c.getRequest()), "code", result.Code().String(),
 		"duration", duration.String(), "queued", a.record.queueDuration.String(), "request_bytes", a.requestBytes, "response_bytes", c.sentBytes.Load(),
 	}
 	if a.record.deletedKeyCount > 0 {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -57,6 +58,10 @@ func (s maintenanceService) Snapshot(request *pb.SnapshotRequest, stream pb.Main
 	}()
 	select {
 	case err := <-done:
+		// The peer that forwarded the call can supply a full backup, so the writer must not wait for this disk.
+		if errors.Is(err, backup.ErrCompactedChangeUnreadable) && memory.call.isForwarded() {
+			return status.Errorf(codes.DataLoss, "steadykv: %v", err)
+		}
 		return convertStreamError(err, sender.hasSent)
 	case <-sender.stallTimer.C:
 		return status.Errorf(codes.Aborted, "the backup made no progress for %v", snapshotStallTimeout)
@@ -70,6 +75,8 @@ type snapshotSender struct {
 	stallTimer *time.Timer
 	header     *pb.ResponseHeader
 	hasSent    bool
+	// isLastWrite means that no step follows, so a client that cancels the call after the last chunk does not fail it.
+	isLastWrite bool
 }
 
 func (s *snapshotSender) sendBackup(machine *state.Machine, request *pb.SnapshotRequest) (err error) {
@@ -82,10 +89,15 @@ func (s *snapshotSender) sendBackup(machine *state.Machine, request *pb.Snapshot
 	default:
 		err = backup.WriteEtcd(buffer, machine, backup.Progress{Pace: s.beginStep})
 	}
+	if errors.Is(err, mvcc.ErrCorrupted) && !backup.IsIncrementRequested(request.ProtoReflect().GetUnknown()) {
+		// The client gets err in any case, and its next attempt discovers what this scan misses.
+		_ = backup.DiscoverCorruptedValues(machine, s.beginStep)
+	}
 	// A backup that lacks keys is whole, and ends with this code.
 	if err != nil && status.Code(err) != codes.DataLoss {
 		return err
 	}
+	s.isLastWrite = true
 	return cmp.Or(buffer.Flush(), err)
 }
 
@@ -105,6 +117,9 @@ func (s *snapshotSender) Write(data []byte) (int, error) {
 		s.processor.Release()
 		if err := s.stream.Send(&pb.SnapshotResponse{Header: s.header, Blob: chunk, Version: version.EtcdCluster}); err != nil {
 			return 0, err
+		}
+		if s.isLastWrite {
+			continue
 		}
 		if err := s.beginStep(); err != nil {
 			return 0, err

@@ -1,4 +1,4 @@
-# Bug 2402: `snapshot save` leaves no file if it discovers many lost values (open)
+# Bug 2402: `snapshot save` left no file if it discovered many lost values
 
 **Found by** a model tester that read the fix of bug 317.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A member omits only the lost values that it has already read. Each download discovered about three, and the command stops after 8 retries.
 
-**Fix.** None was tried, for lack of time. The command could continue while each error names another value.
+**Fix.** A member whose backup meets a corrupted value that no peer supplies reads all other values before it reports that. The next attempt omits them all.
+That covers etcd's format and the full backups of `backup run` too. More retries in the command would have cost one download for every few values.
 
-**Test.** `TestBackupThatDiscoversManyLostValuesLeavesAFile` in `test/faults`, an expected failure.
+**Cost.** The failed attempt lasts for one more read of the store.
+
+**Test.** `TestBackupThatDiscoversManyLostValuesLeavesAFile` in `test/faults`.

@@ -13,7 +13,7 @@ Found in the project's records.
 
 **The first failure.** A member omits only the values that it has already tried to read, so a value that was evicted from memory failed one backup without a file.
 `snapshot save` now repeats a download that ends so, up to 8 times. `TestBackupThatDiscoversALostValueKeepsTheOtherKeys` produces that first error with a relay, because a test member evicts nothing.
-Left to try: a member could go on reading after the first lost value, so that one repetition covers any number.
+The member reads all other values first, so one repetition covers any number ([bug 2402](bug-2402-backup-with-many-lost-values.md)).
 
 **Not reproduced.** At 0.2.0 a backup from a backfilling member with 40,000 leases failed. It was repeated with three members, 40,000 leases of one key
 each and 150 MiB of history, through a wiped member that backfilled over 24 Mbit/s. Both runs of `etcdctl snapshot save` succeeded, and

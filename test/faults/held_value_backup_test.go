@@ -6,6 +6,7 @@ import (
 	"io"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/storage/backup"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -76,7 +76,6 @@ func TestCorruptedHeldValueEndsTheTimeline(t *testing.T) {
 }
 
 func TestHungDiskOfHolderDoesNotStallAnIncrementAtAnotherMember(t *testing.T) {
-	knownbug.AllowFailure(t, 2401, "the increment has neither ended nor been rejected")
 	c, holder, request := startClusterWithHeldValues(t)
 	c.SetFault(holder, harness.Fault{Disk: vfs.DiskFault{Hang: true}})
 	defer c.SetFault(holder, harness.Fault{})
@@ -88,8 +87,25 @@ func TestHungDiskOfHolderDoesNotStallAnIncrementAtAnotherMember(t *testing.T) {
 	}
 }
 
+// Bug 2401.
+func TestShortReadErrorOfHolderEndsNoTimeline(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EMFILE} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			c, holder, request := startClusterWithHeldValues(t)
+			client, result := c.NewClient(c.Members[0]), make(chan error, 1)
+			c.SetFault(holder, harness.Fault{Disk: vfs.DiskFault{ReadErrno: errno}})
+			go func() {
+				_, err := downloadIncrement(c.ctx, client, request)
+				result <- err
+			}()
+			time.Sleep(500 * time.Millisecond)
+			c.SetFault(holder, harness.Fault{})
+			harness.RequireNoError(t, <-result)
+		})
+	}
+}
+
 func TestBackupThatDiscoversManyLostValuesLeavesAFile(t *testing.T) {
-	knownbug.AllowFailure(t, 2402, "snapshot save left no file")
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--segment-bytes=1048576", "--max-log-bytes=2000000"}})
 	c := &valueCluster{Cluster: cluster, t: t, ctx: harness.NewContext(t)}

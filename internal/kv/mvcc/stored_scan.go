@@ -1,8 +1,18 @@
 package mvcc
 
 import (
+	"errors"
 	"hash/crc32"
 	"slices"
+	"time"
+)
+
+const (
+	// compactedReadTimeout bounds the time without progress in a read of compacted values, during which a continuous backup saves nothing.
+	compactedReadTimeout = 2500 * time.Millisecond
+	// compactedFailureDuration follows that timeout, and has no retries, because a backup asks each of its endpoints before it gives up.
+	compactedFailureDuration = 10 * time.Second
+	compactedRetryDelay      = 100 * time.Millisecond
 )
 
 // ScanStored calls visit, with no lock held, for all versions. Their values are in the stored encoding, for a
@@ -11,6 +21,55 @@ func (o *RevisionOrder) ScanStored(visit func(Version) error) error {
 	return o.scanItems(changeID{}, o.versionCount, true, func(items []item, buffer *byteBuffer) error {
 		return o.view.store.fetcher.visitStoredItems(items, buffer, func(it *item) error { return visit(it.makeVersion(it.stored)) })
 	})
+}
+
+// ScanChanges is ScanStored that retries a failed read of changes before compactRevision, whose values the peers may have freed.
+func (c *ChangeSeries) ScanChanges(compactRevision int64, visit func(Version) error) error {
+	fetcher := &c.view.store.fetcher
+	return c.scanItems(changeID{}, c.versionCount, true, func(items []item, buffer *byteBuffer) error {
+		if items[0].record.modRevision < compactRevision {
+			if err := fetcher.fetchCompactedValues(items, buffer); err != nil {
+				return err
+			}
+		}
+		return fetcher.visitStoredItems(items, buffer, func(it *item) error { return visit(it.makeVersion(it.stored)) })
+	})
+}
+
+// fetchCompactedValues fetches all values of items, and fails if none has arrived for compactedReadTimeout.
+func (f *valueFetcher) fetchCompactedValues(items []item, buffer *byteBuffer) error {
+	for progressTime, previousCount := time.Now(), countMissingValues(items); previousCount > 0; {
+		timeouts, failureTime := []time.Duration{FirstReadTimeout, compactedReadTimeout}, f.compactedFailureTime.Load()
+		hasFailed := failureTime != nil && time.Since(*failureTime) < compactedFailureDuration
+		if hasFailed {
+			timeouts[1] = compactedRetryDelay
+		}
+		err := f.fetchValuesWithin(items, buffer, timeouts)
+		if _, isValueError := errors.AsType[*ValueError](err); err != nil && !isValueError {
+			return err
+		}
+		switch missingCount := countMissingValues(items); {
+		case missingCount < previousCount:
+			progressTime, previousCount = time.Now(), missingCount
+		case hasFailed:
+			return err // If it is nil, visitStoredItems reports the corrupted value.
+		case time.Since(progressTime) >= compactedReadTimeout:
+			f.compactedFailureTime.Store(new(time.Now()))
+			return err
+		default:
+			time.Sleep(compactedRetryDelay)
+		}
+	}
+	return nil
+}
+
+func countMissingValues(items []item) (count int) {
+	for i := range items {
+		if items[i].needsFetch() {
+			count++
+		}
+	}
+	return count
 }
 
 // ValueDecoder decodes the values of ScanStored. The zero value is ready.

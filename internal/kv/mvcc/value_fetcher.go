@@ -16,6 +16,9 @@ import (
 // valueFetcher completes items with their values, from the arena, the disk or a peer, and decompresses
 // them. It is safe for concurrent use. Its callers hold no lock of the store, so a slow source delays only them.
 type valueFetcher struct {
+	// compactedFailureTime is when fetchCompactedValues last reached compactedReadTimeout.
+	compactedFailureTime atomic.Pointer[time.Time]
+
 	store       *Store
 	peers       atomic.Pointer[Peers]
 	timedValues atomic.Pointer[TimedValues]

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 
 	"github.com/klauspost/compress/zstd"
@@ -50,6 +51,23 @@ func WriteCompact(destination io.Writer, machine *state.Machine) error {
 		return newOmissionError(lostValues)
 	}
 	return err
+}
+
+// DiscoverCorruptedValues reads every retained value of machine, because a backup omits only the corrupted
+// values that a read has found. It calls pace before each step, and ends at any other error.
+func DiscoverCorruptedValues(machine *state.Machine, pace func() error) error {
+	_, view := machine.OpenView()
+	defer view.Close()
+	return view.ScanBatchesFrom(view.GetHistoryStart(), taskBytes, func(batch *mvcc.VersionBatch) error {
+		if err := pace(); err != nil {
+			return err
+		}
+		// Visit fetches all values of batch before it fails.
+		if err := batch.Visit(func(mvcc.Version) error { return nil }); !errors.Is(err, mvcc.ErrCorrupted) {
+			return err
+		}
+		return nil
+	})
 }
 
 // newOmissionError names at most maxNamedKeys keys, each by at most 256 characters, because a status is sent in a header.

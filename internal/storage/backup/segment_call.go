@@ -42,6 +42,9 @@ const CodeDiscontinuity = codes.OutOfRange
 var ErrSegmentsUnsupported = status.Error(codes.Unimplemented,
 	"continuous backup needs steadykv in cluster version 4; upgrade all members, and raise --max-cluster-version")
 
+// ErrCompactedChangeUnreadable is wrapped by the error of an increment whose only copy of a change is on a disk that may recover.
+var ErrCompactedChangeUnreadable = errors.New("the disk does not supply a compacted change")
+
 // SegmentRequest selects a segment that ends at the current state.
 type SegmentRequest struct {
 	IsFull bool
@@ -173,11 +176,15 @@ func writeIncrement(destination io.Writer, header SegmentHeader, view *mvcc.View
 	if holderID != 0 {
 		changes.HoldChanges(holderID)
 	}
-	err = writeStream(destination, header, changes.ScanStored)
+	err = writeStream(destination, header, func(visit func(mvcc.Version) error) error { return changes.ScanChanges(header.CompactRevision, visit) })
+	value, _ := errors.AsType[*mvcc.ValueError](err)
+	if value == nil || value.SupersededAt == 0 || value.SupersededAt >= header.CompactRevision {
+		return err
+	}
 	// The peers free a compacted value, so a retry cannot repair it. The code is not CodeDiscontinuity, because no peer can continue a partial stream.
-	if value, _ := errors.AsType[*mvcc.ValueError](err); value != nil && errors.Is(value, mvcc.ErrCorrupted) && value.SupersededAt != 0 && value.SupersededAt < header.CompactRevision {
+	if errors.Is(value, mvcc.ErrCorrupted) {
 		changes.ReleaseHold(holderID)
 		return status.Errorf(codes.DataLoss, "the compacted value of key %q at revision %d is damaged, and no reachable member supplies it", value.Key, value.Revision)
 	}
-	return err
+	return fmt.Errorf("%w: %w", ErrCompactedChangeUnreadable, err)
 }
