@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -36,8 +37,14 @@ type MismatchedDial struct {
 func (t *Transport) sendDescription(stream io.Writer) {
 	if t.config.Describe != nil {
 		// An acceptor that does not need it has closed the connection.
-		_, _ = stream.Write(appendChecksum(t.config.Describe(), 0))
+		_ = writeDescription(stream, t.config.Describe())
 	}
+}
+
+// writeDescription does not append to the array of description, which concurrent dials share.
+func writeDescription(stream io.Writer, description []byte) error {
+	_, err := stream.Write(appendChecksum(slices.Clip(description), 0))
+	return err
 }
 
 // RepeatDial makes the member at peerURL receive dial, which must be from another cluster than that member's, from its MismatchedDials.
@@ -46,7 +53,7 @@ func (t *Transport) RepeatDial(ctx context.Context, peerURL string, dial Mismatc
 		defer socket.Close()
 		_, err := exchangeHandshake(stream, &handshakeRequest{purpose: purposeSession, clusterID: dial.ClusterID, from: dial.DialerID, to: dial.ExpectedID})
 		if errors.As(err, new(Rejection)) {
-			_, err = stream.Write(appendChecksum(dial.Description, 0))
+			err = writeDescription(stream, dial.Description)
 		}
 		return err
 	})
