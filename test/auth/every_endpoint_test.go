@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +35,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/timeline"
+	"steadykv.example/steadykv/internal/kv/requestid"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -43,7 +47,7 @@ const unansweredTimeout = 3 * time.Second
 const acceptCommand = "accept-unverified-disks"
 
 var (
-	authErrorPattern = regexp.MustCompile(`permission denied|user name is empty|invalid auth token|authentication failed`)
+	authErrorPattern = regexp.MustCompile(`permission denied|user name is empty|invalid auth token|authentication failed|unknown session`)
 	// namePattern matches the keys and users of startCluster as a label or a JSON string.
 	namePattern = regexp.MustCompile(`"(secret|agent|former)`)
 )
@@ -135,11 +139,12 @@ func addToken(ctx context.Context, caller outsider) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, caller.token)
 }
 
-// listCallEndpoints returns each method of etcd's services over gRPC and JSON, and those of lock tokens.
-func listCallEndpoints(t *testing.T, target *harness.Member) (endpoints []endpoint) {
+// listCallEndpoints returns each method of etcd's services over gRPC and JSON, and those of lock tokens and of session.
+func listCallEndpoints(t *testing.T, target *harness.Member, session requestid.Session) (endpoints []endpoint) {
 	conn, err := grpc.NewClient(strings.TrimPrefix(target.ClientURL, "http://"), grpc.WithTransportCredentials(insecure.NewCredentials()))
 	harness.RequireNoError(t, err)
 	t.Cleanup(func() { conn.Close() })
+	var nextSlot atomic.Uint32
 	for _, service := range []grpc.ServiceDesc{
 		pb.KV_ServiceDesc, pb.Watch_ServiceDesc, pb.Lease_ServiceDesc, pb.Cluster_ServiceDesc, pb.Maintenance_ServiceDesc, pb.Auth_ServiceDesc,
 		lockpb.Lock_ServiceDesc, electionpb.Election_ServiceDesc,
@@ -154,6 +159,12 @@ func listCallEndpoints(t *testing.T, target *harness.Member) (endpoints []endpoi
 				_, err := callMethod(addToken(ctx, caller), conn, method, request)
 				return err
 			}})
+			if fullName := fmt.Sprint("/", service.ServiceName, "/", name); slices.Contains(requestid.WriteMethods[:], fullName) {
+				endpoints = append(endpoints, endpoint{name + " with a request ID", func(ctx context.Context, caller outsider) error {
+					id := requestid.ID{Session: session, Slot: nextSlot.Add(1), Sequence: 1}
+					return sendIdentifiedWrite(addToken(ctx, caller), conn, fullName, id, request)
+				}})
+			}
 			body, err := protojson.Marshal(request)
 			harness.RequireNoError(t, err)
 			if path != "" {
@@ -168,7 +179,31 @@ func listCallEndpoints(t *testing.T, target *harness.Member) (endpoints []endpoi
 			return conn.Invoke(addToken(ctx, caller), "/steadykv.LockTicket/"+name, &mvccpb.KeyValue{Key: []byte("secret/2"), CreateRevision: 3}, &mvccpb.KeyValue{})
 		}})
 	}
+	open := requestid.AppendOpenRequest(nil, requestid.OpenRequest{Secret: 1, SlotCount: requestid.MinSessionSlots})
+	for method, request := range map[string][]byte{
+		requestid.OpenMethod: open, requestid.ClientOpenMethod: open,
+		// The secret is the only credential of this call.
+		requestid.RetireMethod: requestid.AppendID(nil, requestid.ID{Session: requestid.Session{Index: session.Index, Secret: session.Secret + 1}, Sequence: 1}),
+	} {
+		endpoints = append(endpoints, endpoint{method, func(ctx context.Context, caller outsider) error {
+			_, err := harness.InvokeEncoded(addToken(ctx, caller), conn, method, request)
+			return err
+		}})
+	}
 	return endpoints
+}
+
+// sendIdentifiedWrite returns the error of the call, or the outcome of the write.
+func sendIdentifiedWrite(ctx context.Context, conn *grpc.ClientConn, etcdMethod string, id requestid.ID, request proto.Message) error {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(requestid.AppendID(nil, id), request)
+	if err != nil {
+		return err
+	}
+	response, err := harness.InvokeEncoded(ctx, conn, requestid.FormatWriteMethod(etcdMethod), encoded)
+	if err == nil {
+		_, err = requestid.DecodeOutcome(response)
+	}
+	return err
 }
 
 // listOperatorEndpoints returns the operator's HTTP endpoints, with a token and with a password.
@@ -189,17 +224,41 @@ func listOperatorEndpoints(target *harness.Member, memberID uint64) (endpoints [
 	return endpoints
 }
 
-// listCommands returns each command that takes --user, except `backup restore-keys` and `replica`, which only make etcd's calls.
-func listCommands(t *testing.T, target *harness.Member) (endpoints []endpoint) {
+// writeBackup returns a continuous backup of the present state.
+func writeBackup(t *testing.T, source *harness.Member) (location string) {
+	binary, location := harness.BuildSteadykv(t), filepath.Join(t.TempDir(), "backups")
+	writer := exec.Command(binary, "backup", "run", location, "--endpoints="+source.ClientURL, "--user=root:"+password)
+	harness.RequireNoError(t, writer.Start())
+	defer func() { _, _ = writer.Process.Kill(), writer.Wait() }()
+	harness.WaitUntil(t, "the full backup is written", func() bool {
+		return exec.Command(binary, "backup", "extract", location, "unused", "--dry-run").Run() == nil
+	})
+	return location
+}
+
+// joinAsReplica returns nil if a replica with the credentials of caller has been added, which is when it creates its data directory.
+func joinAsReplica(ctx context.Context, replica, target *harness.Member, caller outsider) error {
+	output, err := exec.CommandContext(ctx, replica.Binary, "replica", "--endpoints="+target.ClientURL, "--user="+caller.credentials, "--",
+		"--name="+replica.Name, "--data-dir="+replica.DataDirectory, "--listen-client-urls="+replica.ClientURL, "--listen-peer-urls="+replica.PeerURL,
+		"--marker-dir="+replica.DataDirectory+".markers", "--host-record-dir="+replica.HostRecordDirectory).CombinedOutput()
+	if _, statErr := os.Stat(replica.DataDirectory); statErr == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", err, output)
+}
+
+// listCommands returns each command that takes --user. backupLocation is a result of writeBackup, and replica is not a member.
+func listCommands(t *testing.T, target, replica *harness.Member, backupLocation string) (endpoints []endpoint) {
 	binary := harness.BuildSteadykv(t)
+	endpoints = append(endpoints, endpoint{"steadykv replica", func(ctx context.Context, caller outsider) error { return joinAsReplica(ctx, replica, target, caller) }})
 	for _, line := range []string{
 		"top", "usage", "limit list", "limit set --prefix=secret --max-keys=1", "limit remove --prefix=secret", "member disk-copies 0",
 		"member set member0 --leader-priority=1", "member cordon member0", "member uncordon member0", "member accept-unverified-disks",
-		"snapshot save PATH", "backup run PATH",
+		"snapshot save PATH", "backup run PATH", "backup restore-keys LOCATION --prefix=secret", "backup restore-keys LOCATION --prefix=secret --dry-run",
 	} {
 		endpoints = append(endpoints, endpoint{"steadykv " + line, func(ctx context.Context, caller outsider) error {
 			path := filepath.Join(t.TempDir(), "output")
-			arguments := append(strings.Fields(strings.Replace(line, "PATH", path, 1)), "--endpoints="+target.ClientURL, "--user="+caller.credentials)
+			arguments := append(strings.Fields(strings.NewReplacer("PATH", path, "LOCATION", backupLocation).Replace(line)), "--endpoints="+target.ClientURL, "--user="+caller.credentials)
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
 			if strings.HasPrefix(line, "backup run") {
@@ -323,12 +382,21 @@ func TestEveryEndpointRefusesOutsidersInEachMemberState(t *testing.T) {
 }
 
 func checkEndpointsInState(t *testing.T, state memberState) {
-	cluster := startCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304"}})
+	cluster := startCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-log-bytes=4194304", "--enable-pprof"}})
 	leader := findLeaderAsRoot(t, cluster)
 	leaderID, root := cluster.ReadStatus(leader).ID, newRootClient(t, []string{leader.ClientURL})
 	_, err := root.UserAdd(harness.NewContext(t), "former", password)
 	harness.RequireNoError(t, err)
 	_, err = root.UserGrantRole(harness.NewContext(t), "former", "root")
+	harness.RequireNoError(t, err)
+	backupLocation := writeBackup(t, leader)
+	// A restore of the backup would delete this key.
+	_, err = root.Put(harness.NewContext(t), "secret/later", "")
+	harness.RequireNoError(t, err)
+	// The outsiders know the secret of this session, as a former administrator would.
+	session, err := harness.OpenSession(harness.NewContext(t), root.ActiveConnection(), requestid.MaxSessionSlots)
+	harness.RequireNoError(t, err)
+	replica, err := cluster.NewReplica()
 	harness.RequireNoError(t, err)
 	callers := []outsider{{name: "anonymous"}, {"impostor", "invalid", "root:wrong"}}
 	for _, name := range []string{"agent", "former"} {
@@ -358,26 +426,56 @@ func checkEndpointsInState(t *testing.T, state memberState) {
 	}
 
 	var requests sync.WaitGroup
-	for _, listed := range slices.Concat(listCallEndpoints(t, target), listOperatorEndpoints(target, leaderID), listCommands(t, target)) {
+	for _, listed := range slices.Concat(listCallEndpoints(t, target, session), listOperatorEndpoints(target, leaderID), listCommands(t, target, replica, backupLocation)) {
 		method, _, _ := strings.Cut(listed.name, " ")
 		if strings.Contains(listed.name, acceptCommand) {
 			method = acceptCommand
 		}
 		for _, caller := range callers {
-			isOpenToUsers := slices.Contains([]string{"Status", "MemberList", "LeaseGrant"}, method)
+			isOpenToUsers := slices.Contains([]string{"Status", "MemberList", "LeaseGrant", requestid.OpenMethod, requestid.ClientOpenMethod}, method)
 			if method == "AuthStatus" || isOpenToUsers && caller.name == "agent" || slices.Contains(state.openNames, method) {
 				continue
 			}
-			requests.Go(func() { expectRefusal(t, listed, caller, state.name == "leader") })
+			// Only a proxy serves ClientOpenMethod.
+			requiresAuthError := state.name == "leader"
+			if method == requestid.ClientOpenMethod {
+				requiresAuthError = state.name == "proxy"
+			}
+			requests.Go(func() { expectRefusal(t, listed, caller, requiresAuthError) })
 		}
 	}
 	requests.Wait()
-	for _, path := range []string{"/metrics", "/health", "/readyz?verbose", "/livez?verbose", "/version", api.StatusPath} {
+	for _, path := range []string{
+		"/metrics", "/health", "/readyz?verbose", "/livez?verbose", "/version", api.StatusPath,
+		"/debug/pprof/cmdline", "/debug/pprof/goroutine?debug=1", "/debug/pprof/heap?debug=1", "/debug/vars",
+	} {
 		ctx, cancel := context.WithTimeout(t.Context(), unansweredTimeout)
 		body, err := target.Request(ctx, http.MethodGet, path, nil)
 		cancel()
 		if found := namePattern.FindString(fmt.Sprint(string(body), err)); found != "" {
 			t.Errorf("%s names %s", path, found)
+		}
+	}
+}
+
+// The endpoints under /debug/ need no user, so no default may enable one.
+func TestDebugEndpointsAreOffByDefault(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, harness.Options{Arguments: []string{"--unsafe-fault-injection=false"}})
+	replica, err := cluster.NewReplica()
+	harness.RequireNoError(t, err)
+	replica.JoinArguments = append(replica.JoinArguments, "--user=root:"+password)
+	cluster.StartMembers(replica)
+	for _, target := range []*harness.Member{cluster.Members[0], replica, cluster.StartProxy()} {
+		for _, line := range []string{
+			"GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/pprof/goroutine?debug=2", "GET /debug/pprof/cmdline", "GET /debug/pprof/profile?seconds=1",
+			"GET /debug/pprof/symbol", "GET /debug/pprof/trace", "GET /debug/vars", "GET /debug/requests", "GET /debug/events",
+			"POST " + timeline.Path, "DELETE " + timeline.Path, "PUT " + api.FaultsPath, "POST /debug/reset-routing?disable",
+		} {
+			method, path, _ := strings.Cut(line, " ")
+			if err := sendHTTP(harness.NewContext(t), method, target.ClientURL+path, "", []byte("{}")); !strings.HasPrefix(fmt.Sprint(err), "status 404") {
+				t.Errorf("%s at %s gave the error %v, expected status 404", line, target.Name, err)
+			}
 		}
 	}
 }

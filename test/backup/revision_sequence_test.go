@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
@@ -69,14 +71,29 @@ func (s *revisionSequence) restoreBackup(path string, flags ...string) {
 	s.finishNewCluster()
 }
 
-// restoreWithBump omits the bump if the refusal of bug 2312 says so.
+// restoreWithBump omits the bump only if it takes the lead over the clock across a power of two from 2^31 on, and then requires its refusal (bug 2312).
 func (s *revisionSequence) restoreWithBump() {
-	path, flags := s.drawBackupPath(), usualBumpFlags
-	arguments := append([]string{"snapshot", "restore", path, "--data-dir", filepath.Join(s.t.TempDir(), "data")}, flags...)
-	if output, _ := exec.Command(s.binary, arguments...).CombinedOutput(); strings.Contains(string(output), "omit the flag") {
-		flags = nil
+	const bump = 1_000_000_000
+	path := s.drawBackupPath()
+	var saved struct{ Revision int64 }
+	harness.RequireNoError(s.t, json.Unmarshal([]byte(runSnapshotCommand(s.t, "status", path, "-w", "json")), &saved))
+	needsRefusal := func() bool {
+		lead := saved.Revision - readClockRevision()
+		return lead+bump >= 1<<31 && bits.Len64(uint64(lead+bump)) > bits.Len64(uint64(lead))
 	}
-	s.restoreBackup(path, flags...)
+	arguments := append([]string{"snapshot", "restore", path, "--data-dir", filepath.Join(s.t.TempDir(), "data")}, usualBumpFlags...)
+	// The lead falls while the command runs, so it may follow the rule at either time.
+	neededRefusal := needsRefusal()
+	output, err := exec.Command(s.binary, arguments...).CombinedOutput()
+	isRefused := err != nil
+	if isRefused && !strings.Contains(string(output), "omit the flag") || isRefused != neededRefusal && isRefused != needsRefusal() {
+		s.t.Fatalf("the bump of revision %d printed %q with error %v after the steps %q; expected a refusal: %t", saved.Revision, output, err, s.steps, neededRefusal)
+	}
+	if isRefused {
+		s.restoreBackup(path)
+	} else {
+		s.restoreBackup(path, usualBumpFlags...)
+	}
 }
 
 // forceNewCluster starts from an older copy if there is one.

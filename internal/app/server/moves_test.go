@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net/http"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -21,8 +22,7 @@ import (
 )
 
 // openWatchStreams returns the number of the new streams that the member has ended.
-// Only if isForwarding is set may it end one before the first response, because its target can stop serving.
-func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int, isForwarding bool) *atomic.Int64 {
+func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int) *atomic.Int64 {
 	ctx := metadata.AppendToOutgoingContext(m.t.Context(), rpctypes.MetadataClientAPIVersionKey, "3.7")
 	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("a")}}}
 	endedCount := new(atomic.Int64)
@@ -30,12 +30,10 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int,
 		client := pb.NewWatchClient(m.dial())
 		for range streamsPerConnection {
 			stream := require.Value(client.Watch(ctx))
-			_ = stream.Send(request) // Recv reports its failure.
-			_, err := stream.Recv()
-			if !isForwarding || status.Code(err) != codes.Unavailable {
-				assertError(m.t, "result of Recv", err, nil)
-			}
+			assertError(m.t, "result of Send", stream.Send(request), nil)
+			require.Value(stream.Recv())
 			go func() {
+				var err error
 				for err == nil {
 					_, err = stream.Recv()
 				}
@@ -52,21 +50,18 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int,
 const movedStreamCount = 8 * routing.MoveBurst
 
 // startMemberWithStreams returns a follower with movedStreamCount watch streams, and its peers.
-// On a busy machine a forwarding target may stop serving, which ends its streams (bug 2292). Only that set-up is repeated.
+// The forwarding targets ignore slowness until the streams are open, because one that stops serving ends them all (bug 2292).
 func startMemberWithStreams(t *testing.T, connectionCount int, isForwarding bool) (member *testMember, peers []*testMember, endedCount *atomic.Int64) {
-	const maxAttemptCount = 3
-	for range maxAttemptCount {
-		leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
-		if isForwarding {
-			hangDiskUntilForwarding(followers[0], newClient(leader))
+	leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
+	member, peers = followers[0], []*testMember{leader, followers[1]}
+	if isForwarding {
+		for _, peer := range peers {
+			peer.assertResponse(http.MethodPost, "/debug/reset-routing?disable", "", http.StatusOK, "")
+			defer peer.assertResponse(http.MethodPost, "/debug/reset-routing", "", http.StatusOK, "")
 		}
-		endedCount = followers[0].openWatchStreams(connectionCount, movedStreamCount/connectionCount, isForwarding)
-		if !isForwarding || endedCount.Load() == 0 {
-			return followers[0], []*testMember{leader, followers[1]}, endedCount
-		}
+		hangDiskUntilForwarding(member, newClient(leader))
 	}
-	t.Fatalf("streams ended before the fault in each of %d attempts", maxAttemptCount)
-	return nil, nil, nil
+	return member, peers, member.openWatchStreams(connectionCount, movedStreamCount/connectionCount)
 }
 
 // checkMoveRate requires that startFault ends all streams, and none faster than routing.ClusterMoveRate.
@@ -113,7 +108,7 @@ func TestClientsMoveAtABoundedRate(t *testing.T) {
 // The symptom is a rate, which a busy machine can lower, so a pass is no error.
 func TestForwardedStreamsMoveAtABoundedRateFromASlowTarget(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 2292, "streams ended within", "streams ended before the fault")
+	knownbug.AllowFailure(t, 2292, "streams ended within")
 	member, peers, endedCount := startMemberWithStreams(t, 1, true)
 	targetID := require.Value(newClient(member).Get(newContext(t), "a")).Header.MemberId
 	targetIndex := slices.IndexFunc(peers, func(peer *testMember) bool { return peer.getStatus().ID == targetID })
@@ -129,7 +124,7 @@ func TestFaultOfMostMembersMovesNoClient(t *testing.T) {
 	t.Parallel()
 	leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
 	slow := followers[0]
-	endedCount := slow.openWatchStreams(1, 1, false)
+	endedCount := slow.openWatchStreams(1, 1)
 	hangDiskUntilForwarding(followers[1], newClient(leader))
 	slow.setFaults(api.Faults{Link: transport.LinkFault{Delay: 100 * time.Millisecond}})
 	slow.waitForMode(routing.ModeRedirectAll)
