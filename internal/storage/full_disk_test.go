@@ -98,9 +98,24 @@ func TestFullDiskKeepsEverySegmentOfItsCheckpoint(t *testing.T) {
 	}
 }
 
-// The first new key sorts before all earlier ones, of which the source keeps every tenth.
+const replacedKeyCount, replacedValueBytes = 150, 2000
+
 func TestImportDiscardsEarlierKeysOnASmallDisk(t *testing.T) {
-	const keyCount, valueBytes = 150, 2000
+	checkImportOfReplacedKeys(t, true, func(c *catchUp) { c.memory.SetCapacity(replacedKeyCount * replacedValueBytes * 18 / 10) })
+}
+
+// Bug 2542.
+func TestImportDiscardsEarlierKeysOnlyBeyondTheMemoryQuota(t *testing.T) {
+	for _, quotaPercent := range []int64{110, 300} {
+		checkImportOfReplacedKeys(t, quotaPercent < 200, func(c *catchUp) {
+			c.config.Machine.Store.MemoryBytes = c.storage.Machine().Store().Stats().IndexBytes * quotaPercent / 100
+		})
+	}
+}
+
+// In checkImportOfReplacedKeys, the first new key sorts before all earlier ones, of which the source keeps every tenth.
+func checkImportOfReplacedKeys(t *testing.T, expectsDiscard bool, limitMember func(*catchUp)) {
+	const keyCount, valueBytes = replacedKeyCount, replacedValueBytes
 	for seed := range uint64(8) {
 		c := &catchUp{fixture: newFixture(t, seed), source: newRunningFixture(t)}
 		t.Cleanup(c.closeStream)
@@ -122,10 +137,10 @@ func TestImportDiscardsEarlierKeysOnASmallDisk(t *testing.T) {
 		}
 		c.source.commitOperations(c.source.newCompaction())
 		c.source.commitOperations(c.newPut("old0", valueBytes))
-		c.memory.SetCapacity(keyCount * valueBytes * 18 / 10)
+		limitMember(c)
 		c.requireNoError(c.open())
-		if discardCount := c.importWithinSpace(); discardCount == 0 {
-			t.Fatal("the import discarded no keys")
+		if discardCount := c.importWithinSpace(); (discardCount > 0) != expectsDiscard {
+			t.Fatalf("the import discarded keys %d times with expectsDiscard=%t", discardCount, expectsDiscard)
 		}
 		c.requireNoError(c.storage.flushLog())
 		c.mustOpen()
