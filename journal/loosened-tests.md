@@ -20,4 +20,28 @@ Earlier reviews are in [bug 508](bugs/bug-508-loosened-fault-tests.md) and [the 
 | The simulator's operator stops blocking members, and accepts more old disks | **Weaker for liveness; already an expected failure** of bug 508 | `sim.TestBareMajorityRecoversBesideFaultyMemberWithLongestLog` has the original condition. This verdict rests on the earlier review: there was no time to check the rules for old disks again, or to run their seeds. |
 | Drain and abuse tests run apart | **Weaker; already expected failures** of bug 508 | The two `…OnSaturatedProcessor` tests have the original condition. They were not run again. |
 | First versions of the tests of the feed, the zones' model, the steal meter and the shared cap | **Not reviewable** | They were revised before their first commit, so the history has no original. `TestChannelDrainsBacklogUnderSharedCap` bounds only the median of nine seeds. |
-| `sim.TestStandbyTakesOverFromASlowLeader` (bug 1130); `sim.TestBackfillEndsUnderLastingPeerDelay`; the tests that fail with race-instrumented servers | **Not reviewed** | No time. |
+| `sim.TestStandbyTakesOverFromASlowLeader` (bug 1130) | **Not reviewed** | No time. |
+
+## Second review
+
+Another model, which wrote none of the earlier changes, replaced three tests. **These replacements have had no review.**
+
+| Test | Weakness | Now |
+|---|---|---|
+| `sim.TestBackfillEndsUnderLastingPeerDelay` | It released the throttled watches early, so the final check had a smaller backlog. | It has its original workload, seed and limits. One case fails, as [bug 2540](bugs/bug-2540-slow-final-replay.md). The changed workload is a second test. |
+| `server.TestClientsMoveAtABoundedRate`, "end of forwarding" | It tolerated rejected streams, and repeated its set-up three times. | There is one attempt, and every stream must open. The two targets ignore slowness during the set-up only. The measured part is the original's. |
+| `restoreWithBump` in `test/backup` | It accepted any refusal, and never required one. | It computes from the backup's revision whether the rule of bug 2312 applies, and requires exactly that result. With a limit of 2^29 for 2^31 in the product, three of four seeds fail. |
+
+It also reviewed these tests. A test of a fix ran with that fix disabled, and an expected failure ran directly.
+
+| Bug and test | Verdict | Evidence |
+|---|---|---|
+| 2430, `TestPutsBehindABalancerOfCallsSucceedAfterATimeout` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. One success in ten puts passes it, and it does not check the order of the writes. |
+| 2440, `TestMissedRestoredMembersStopAfterReturnWithoutConflictFile` | **Sound** | Only the new case fails without the fix. |
+| 2440, `TestMemberAddedAfterARestoreDoesNotServeBesideTheOldCluster` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. It would also pass if the wrong cluster or both stopped. |
+| 2441, `TestWaitForStartingMembersBeginsAgainAfterASecondOutage` | **Shows the bug; too weak for a fix** | It fails with its symptom. It would also pass if no leader were elected, or if the version never rose. |
+| 2342, `TestLostCallAtABalancerBlocksNoWrite` | **Sound** | Both cases fail without retries. It bounds the recovery only by the harness's 60 s. |
+| 2371, `TestAutoTLSWritesItsCertificateToTheDataDirectory` | **Sound, but narrow** | It fails without the names. It covers no DNS name, no advertised URL and no handshake. |
+| 2391, `TestRecoveryNeedsConsentForASilentVoter` | **Sound** | Without the two new conditions, exactly their cases fail. Four cases require that the command is sent. The members are mocks. |
+| 1891, `TestRebootIgnoresTheRecordOfAnUnrelatedCluster` | **Sound** | Without the fix, the revision falls by 1.07 * 10^9. |
+| 1891, its two expected failures | **Sound** | Each failed 3 of 3 runs with its symptom. |

@@ -74,7 +74,7 @@ From 60% of the capacity, checkpoints and cleaning start sooner. From 80% on too
 An alarm that another program's files caused ends when they are deleted.
 
 Each member also limits its own log, whether it leads, follows or catches up, and with or without an alarm. From 84% of the capacity, the log
-grows by at most 1/32 of it and then waits until maintenance has nothing left to free. An import that still needs over 80% discards the
+grows by at most 1/32 of it and then waits until maintenance has nothing left to free. An import that still needs over 80%, or 105% of the memory quota, discards the
 member's earlier keys from its cursor on, once, and receives those that still exist again.
 
 A disk can still fill if it is smaller than the data that the others retain, or if another program takes the reserve. Freeing segments needs a checkpoint,

@@ -9,4 +9,5 @@
 - **Changed test.** With the new schedule, one case of `sim.TestBackfillEndsUnderLastingPeerDelay` missed the final check of the watches by two revisions. Their replay advanced steadily, at about 250 revisions a second,
   because the test slows all background tasks and its seed draws steps of two changes. A first replacement sped up the final replay fivefold, which was weaker. The backlog came from the simulator's throttled watch clients,
   so the test now releases them when the delay begins, and their replay competes with the backfill. The fault, the seed, all latencies and all limits are those of the original.
+  That was weaker too. The original workload is back beside it, and that case is [bug 2540](bug-2540-slow-final-replay.md).
 - **Test.** `replica.TestBackfillRunsBetweenShortLags`. In the tester's script the backfill ended after 20.9 s (one run), against about 15 s with small values.

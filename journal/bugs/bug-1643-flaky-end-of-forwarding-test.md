@@ -9,3 +9,5 @@ Load alone did not repeat the failure: under `-race`, 23 runs of each passed on 
 **Fix.** The test repeats its set-up, up to three times, until all streams are open at the fault. Its bound is unchanged. With a delay at the target during the first attempt, it passed 3 of 3.
 
 **What remains.** The test still fails if the target stops serving between the fault and the member's return to serving.
+
+**Later, the repetition was removed.** The set-up has one attempt, in which every stream must open. The two targets ignore slowness until then, and react as usual from the fault on.
