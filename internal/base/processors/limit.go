@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,17 +26,33 @@ func readLimitInputs() string {
 	}
 	// A missing file means that there is no such limit.
 	status, _ := process.NewStatus()
-	groups, _ := process.Cgroups()
 	inputs := fmt.Sprint(status.CpusAllowedList)
-	for _, group := range groups {
-		// In version 1, a container has its own cgroup at the mount point.
-		mountPoint := path.Join("/sys/fs/cgroup", strings.Join(group.Controllers, ","))
-		for _, name := range []string{path.Join(group.Path, "cpu.max"), path.Join(group.Path, "cpu.cfs_quota_us"), "cpu.cfs_quota_us"} {
-			content, _ := os.ReadFile(path.Join(mountPoint, name))
+	for _, directory := range listCPUCgroupDirectories() {
+		for _, name := range []string{"cpu.max", "cpu.cfs_quota_us"} {
+			content, _ := os.ReadFile(path.Join(directory, name))
 			inputs += string(content)
 		}
 	}
 	return inputs
+}
+
+// listCPUCgroupDirectories returns the directories that may have the files of the process's CPU controller. It is empty without /proc.
+func listCPUCgroupDirectories() (directories []string) {
+	process, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
+	groups, _ := process.Cgroups()
+	for _, group := range groups {
+		mountPoint := path.Join("/sys/fs/cgroup", strings.Join(group.Controllers, ","))
+		if group.HierarchyID == 0 {
+			directories = append(directories, path.Join(mountPoint, group.Path))
+		} else if slices.Contains(group.Controllers, "cpu") {
+			// In version 1, a container has its own cgroup at the mount point.
+			directories = append(directories, path.Join(mountPoint, group.Path), mountPoint)
+		}
+	}
+	return directories
 }
 
 // monitorLimit sends Go's default for GOMAXPROCS to limits after each change of readLimitInputs from inputs.

@@ -17,10 +17,17 @@ const (
 	resumeSampleInterval = 100 * time.Microsecond
 	// maxSampleGap is the longest interval between two of those samples that counts as running time.
 	maxSampleGap = 500 * time.Microsecond
+	// throttleCheckInterval is the period of the search for a throttled cgroup, to which the process may also be moved.
+	throttleCheckInterval = 250 * time.Millisecond
+	// minThrottleReadInterval bounds the rate of reads of that cgroup's counter.
+	minThrottleReadInterval = 5 * time.Millisecond
+	// maxThrottledPercent keeps the clock advancing, because the counter is a sum over CPUs.
+	maxThrottledPercent = 90
 )
 
 // RunningClock measures time without the pauses by SIGSTOP or the cgroup freezer. A process cannot observe the start
-// of a pause, so the clock samples frequently after one, in case more follow. It is safe for concurrent use.
+// of a pause, so the clock samples frequently after one, in case more follow.
+// It also omits the time in which a CPU quota throttles the process, but not other waits for a processor. It is safe for concurrent use.
 type RunningClock struct {
 	// FirstPauseDuration is deducted for a pause that began while the clock did not sample.
 	FirstPauseDuration time.Duration
@@ -30,16 +37,53 @@ type RunningClock struct {
 	sampleTime time.Time
 	// runningTime is negative while a deduction is outstanding.
 	runningTime time.Duration
+	// throttleCounter is nil until the cgroup has been throttled. It had throttledTime at throttleReadTime.
+	throttleCounter  *throttleCounter
+	throttledTime    time.Duration
+	throttleReadTime time.Time
 }
 
 // TakeRunningTime returns the running time since its previous call.
 func (c *RunningClock) TakeRunningTime() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addSample(time.Now())
+	now := time.Now()
+	c.addSample(now)
+	c.deductThrottledTime(now)
 	taken := max(c.runningTime, 0)
 	c.runningTime -= taken
 	return taken
+}
+
+// deductThrottledTime requires mutex. While the clock samples, it has already omitted the gaps that throttling causes.
+func (c *RunningClock) deductThrottledTime(now time.Time) {
+	interval := now.Sub(c.throttleReadTime)
+	if c.throttleCounter == nil || interval < minThrottleReadInterval {
+		return
+	}
+	throttledTime := max(c.throttleCounter.readThrottledTime(), c.throttledTime)
+	if !c.isSampling {
+		c.runningTime -= min(throttledTime-c.throttledTime, interval/100*maxThrottledPercent)
+	}
+	c.throttledTime, c.throttleReadTime = throttledTime, now
+}
+
+// setThrottleCounter takes nil for none, and closes the counter that it does not keep.
+func (c *RunningClock) setThrottleCounter(counter *throttleCounter) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.throttleCounter != nil {
+		if counter != nil && counter.file.Name() == c.throttleCounter.file.Name() {
+			_ = counter.file.Close()
+			return
+		}
+		_ = c.throttleCounter.file.Close()
+	}
+	if c.throttleCounter = counter; counter != nil {
+		c.throttledTime, c.throttleReadTime = counter.readThrottledTime(), time.Now()
+		// The throttling may have begun just after the previous search.
+		c.runningTime -= min(c.throttledTime, throttleCheckInterval)
+	}
 }
 
 // addSample requires mutex.
@@ -71,10 +115,16 @@ func (c *RunningClock) Run(ctx context.Context) error {
 		return fmt.Errorf("detect the cgroup freezer: %w", err)
 	}
 	defer stopNotifications()
+	throttleChecks := time.NewTicker(throttleCheckInterval)
+	defer throttleChecks.Stop()
+	defer c.setThrottleCounter(nil)
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-throttleChecks.C:
+			c.setThrottleCounter(openThrottleCounter(listCPUCgroupDirectories()))
+			continue
 		case <-resumed:
 		}
 		for count := 0; count < resumeSampleCount && len(resumed) == 0 && ctx.Err() == nil; count++ {
