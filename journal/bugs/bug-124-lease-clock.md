@@ -61,9 +61,44 @@ A prototype compared the kernel's counters, which it polled every 20 ms (one run
 | `cpu.pressure`, `full` | 7.7 (3.4) | 7.2 (2.7) | Chosen. |
 | Steal time in `/proc/stat` | 4.4 (1.9) | 3.3 (1.1) | A quota does not change it. No hypervisor's pauses could be caused to test it. |
 
-## Short pauses by a CPU quota, a hypervisor or an overload (open)
+## A CPU quota (fixed)
 
-**Left to try.** Deducting those stalls only while the cgroup is throttled, with a bound on the lateness. Steal time, under a hypervisor that a test controls: it has units of 10 ms, so it can only correct an average.
+Every 250 ms, `RunningClock` looks for a throttle counter above 0 in its cgroup, of version 1 or 2. From then on a step reads it, at most every 5 ms, and deducts its growth.
+Of the time since the previous read, 10% or 1 ms always counts, whichever is less; Linux permits no smaller quota.
+So a member without a quota deducts nothing, which excludes bug 2411. With the usual period of 100 ms, a throttling falls into one late step, which did not count anyway.
+
+The table has the real seconds until an abandoned 3 s lease of one member expired, and in parentheses the CPU time of one busy loop in its version 1 cgroup. Old and new ran side by side, twice, on a busy machine.
+That version always counted 10%.
+
+| Quota / period in ms, loops | TTL divided by the quota's share | Before | After |
+|---|---|---|---|
+| None, 0 | 3 | 3.1, 3.1 | 3.2, 3.1 |
+| 10 / 100, 0 | 3, because it is idle | 3.2, 3.2 | 3.2, 3.1 |
+| 90 / 100, 1 | 3.3 | 3.3 (2.7), 3.2 (2.4) | 3.5 (2.8), 3.3 (2.4) |
+| 20 / 100, 1 | 15 | 14.3 (2.3), 14.2 (2.3) | 14.5 (2.3), 14.8 (2.4) |
+| 5 / 10, 1 | 6 | 3.5 (1.5), 3.4 (1.5) | 7.1 (3.0), 6.3 (2.7) |
+| 1 / 5, 1 | 15 | 6.4 (0.9), 7.3 (1.1) | 27.1 (4.0), 25.0 (3.7) |
+
+The fourth row is still up to 3% below that quotient. The kernel throttles each CPU separately, so the member may have run while the loop did not; that was not measured.
+Beside other loops that saturated the CPUs, the quota of 5 in 10 seldom applied, and the lease lasted 3.9-4.5 s instead of 3.5-3.8 s.
+
+Smaller quotas needed the limit of 1 ms. These are the real seconds for a 2 s lease beside one loop, in one run:
+
+| Quota / period in ms | TTL divided by the quota's share | Before | 10% always counts | At most 1 ms does |
+|---|---|---|---|---|
+| 20 / 100 | 10 | 8.7 | 10.2 | 10.4 |
+| 5 / 100 | 40 | 37 | 37 | 41 |
+| 2 / 50 | 50 | 47 | 32 | 102 |
+| 1 / 15 | 30 | 30 | 38 | 91 |
+
+**Cost.** While a leader is throttled in most of its steps, the lease clock runs slower than before, by up to 4 times in these runs and 15 times by the rule, because the counter is a sum over CPUs. The first throttling delays expiries by up to 250 ms, once.
+Before Linux 6.6, the quota of a parent cgroup is not seen. No process ran under a quota of cgroup version 2.
+
+**Tests.** `faults.TestThrottledTimeDoesNotCountAgainstLease` fails without the fix. `processors.TestRunningClockOmitsThrottledTimeButNeverStops` has the bound.
+
+## Short pauses by a hypervisor or an overload (open)
+
+**Left to try.** Steal time, under a hypervisor that a test controls: it has units of 10 ms, so it can only correct an average.
 
 These interrupt no system call. Their pauses under 15 ms count, and so do 4 ms of a round in which the leader ran for less.
 A quorum answers throughout the counted time, so a holder can renew, and a lease still lasts its TTL in real time.
@@ -84,7 +119,7 @@ That only estimates the member's running time, because the kernel throttles each
 | 5 / 10, 1 | 3.3, 3.6 (1.5) | 10.0, 9.0 (3.0) | 8.1, 11.5 (3.6) | 6.7, 12.2 (3.0) | 6.3 (2.8) |
 | 1 / 5, 1 | 5.2, 6.5 (0.8) | over 40, 70.6 (9.5) | over 40, over 90 | over 40, 78.5 (11.9) | 17.5 (2.6) |
 
-None was kept:
+None was kept then; the fix above resembles the fourth column, but reads the counter in the step that the throttling has delayed:
 
 - Sampling sustains the throttling that starts it. An idle member with a tenth of a core was throttled in every period, instead of in 3 of 65.
 - `throttled_time` is a sum over CPUs, and grew up to 2.2 times as fast as real time. With all of it deducted, the lease had not expired when the run ended.

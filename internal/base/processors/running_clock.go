@@ -21,8 +21,10 @@ const (
 	throttleCheckInterval = 250 * time.Millisecond
 	// minThrottleReadInterval bounds the rate of reads of that cgroup's counter.
 	minThrottleReadInterval = 5 * time.Millisecond
-	// maxThrottledPercent keeps the clock advancing, because the counter is a sum over CPUs.
-	maxThrottledPercent = 90
+	// That counter is a sum over CPUs, and can grow faster than real time. So between two reads, the lesser
+	// of minRunningPercent and minCPUQuota always counts. Linux permits no quota below the latter.
+	minRunningPercent = 10
+	minCPUQuota       = time.Millisecond
 )
 
 // RunningClock measures time without the pauses by SIGSTOP or the cgroup freezer. A process cannot observe the start
@@ -63,7 +65,7 @@ func (c *RunningClock) deductThrottledTime(now time.Time) {
 	}
 	throttledTime := max(c.throttleCounter.readThrottledTime(), c.throttledTime)
 	if !c.isSampling {
-		c.runningTime -= min(throttledTime-c.throttledTime, interval/100*maxThrottledPercent)
+		c.runningTime -= min(throttledTime-c.throttledTime, interval-min(interval/100*minRunningPercent, minCPUQuota))
 	}
 	c.throttledTime, c.throttleReadTime = throttledTime, now
 }

@@ -37,7 +37,7 @@ func TestClockCountsAtMostTheRunningTime(t *testing.T) {
 	}
 }
 
-// A process that runs for 1 ms of every 5, under a hypervisor or a CPU quota without cpu.pressure, can get each tick on time, exactly like an idle one.
+// A process that runs for 1 ms of every 5, under a hypervisor, can get each tick on time, exactly like an idle one.
 func TestPausesBetweenTicksDoNotCount(t *testing.T) {
 	knownbug.ExpectFailure(t, 124, "of running time")
 	clock := newClockWithRounds()
