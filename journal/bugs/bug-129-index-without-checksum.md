@@ -37,7 +37,16 @@ and trimming them 1.91 instead of 1.54 s. A read of one key took 5.1 instead of 
 
 The store keeps the complement of its applied revision, and compares the two when a read or a transaction begins and when it publishes a revision (`TestInvertedBitInRevisionCounterIsNotServed`).
 
-**Left to try.** The same for the compact revision (`TestInvertedBitInCompactRevisionIsNotServed` is expected to fail), the published copy of the revision, lease deadlines and the auth state.
-The first two are read without a lock, so their parity must share their word.
+The published revision and the compact revision are read without a lock, so each has a parity in its own word (`TestInvertedBitInPublishedRevisionIsNotServed`).
 
-**Limit.** No check in software covers all memory, because the checker's code, stack, counters and buffers are memory too; that needs ECC.
+## Lease deadlines
+
+The leader's timer of a lease has a checksum of its ID, TTL, grant, checkpoint and renewal time, which is verified before the lease expires (`lease.TestInvertedBitInDeadlineExpiresNoLease`).
+It takes 8 bytes for each lease. The time that this and the parity cost was not measured.
+
+## Left to try
+
+The auth state (`auth.TestInvertedBitInPermissionGrantsNothing` is expected to fail), the table of leases, the lease clock and the watch index. Each would shrink the unchecked memory, and none can close the bug.
+
+**Why no fix is complete.** A process checks a response, and then hands its bytes to the kernel, which computes TCP's checksum from them; with TLS, the process hands them to the cipher. A bit that flips after the last check and before that
+reaches the client as valid data. A further check only moves that interval, and the checker's code, stack and result are memory too. Only the client could compare a checksum or the answers of two members, and etcd's clients do neither. That leaves ECC.

@@ -75,15 +75,15 @@ func (k *ExpiryTracker) applyCheckpoint(now time.Duration, checkpoint Change) {
 	addedTime := time.Duration(checkpoint.ElapsedSeconds-found.elapsedSeconds) * time.Second
 	if k.getStatus(found) == StatusExpiring && found.pendingSeconds != checkpoint.ElapsedSeconds {
 		// This is a repeated command, and the one that the timer waits for can still commit.
-		found.elapsedSeconds = checkpoint.ElapsedSeconds
+		found.setPeriod(found.renewTime, checkpoint.ElapsedSeconds)
 		return
 	}
 	k.unlink(found)
-	found.elapsedSeconds = checkpoint.ElapsedSeconds
+	found.setPeriod(found.renewTime, checkpoint.ElapsedSeconds)
 	if checkpoint.ElapsedSeconds == 0 {
 		found.markRenewed(now)
 	} else {
-		found.renewTime = min(now, max(found.renewTime, k.restartTime)+max(addedTime, 0))
+		found.setPeriod(min(now, max(found.renewTime, k.restartTime)+max(addedTime, 0)), found.elapsedSeconds)
 	}
 	k.enqueue(found)
 }

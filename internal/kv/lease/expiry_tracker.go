@@ -65,6 +65,8 @@ type timer struct {
 	unhealthyTimeAtRenewal time.Duration
 	queue                  *queue
 	previous, next         *timer
+	// checksum is the result of computeChecksum.
+	checksum uint64
 }
 
 // Restart replaces all leases and starts each TTL in full at now. It forgets
@@ -74,7 +76,7 @@ func (k *ExpiryTracker) Restart(now time.Duration, leases []Lease) {
 	*k = ExpiryTracker{timers: make(map[int64]*timer, len(leases)), queues: map[queueKey]*queue{}, carriers: map[uint64]*carrier{}, order: newQueueSet(), restartTime: now, usesCheckpoints: k.usesCheckpoints}
 	timers := make([]timer, len(leases))
 	for index, lease := range leases {
-		timers[index].lease = lease
+		timers[index].initialize(lease)
 		k.timers[lease.ID] = &timers[index]
 		k.start(now, &timers[index])
 	}
@@ -158,7 +160,8 @@ func (k *ExpiryTracker) Add(now time.Duration, lease Lease) {
 		k.Restart(k.restartTime, nil)
 	}
 	k.Remove(lease.ID)
-	added := &timer{lease: lease}
+	added := new(timer)
+	added.initialize(lease)
 	k.timers[lease.ID] = added
 	k.start(now, added)
 }
@@ -245,6 +248,7 @@ func (k *ExpiryTracker) TakeExpired(roundStart time.Duration, maxCost int, count
 	}
 	for count := min(maxClassifiedLeases, maxDueLeases-k.countClassified()); count > 0 && k.hasUnclassified(roundStart); count-- {
 		due := k.order.getFirst(orderByDeadline).head
+		due.verifyChecksum()
 		k.unlink(due)
 		due.pendingSeconds = pendingExpiry
 		if seconds, isLast := k.getPeriod(due); !isLast {
@@ -317,7 +321,8 @@ func (k *ExpiryTracker) getStatus(found *timer) Status {
 }
 
 func (t *timer) markRenewed(now time.Duration) {
-	t.renewTime, t.lastRenewalTime, t.unhealthyTimeAtRenewal = now, now, t.carrier.getUnhealthyTime(now)
+	t.setPeriod(now, t.elapsedSeconds)
+	t.lastRenewalTime, t.unhealthyTimeAtRenewal = now, t.carrier.getUnhealthyTime(now)
 }
 
 func (k *ExpiryTracker) start(now time.Duration, started *timer) {

@@ -114,8 +114,8 @@ type Store struct {
 	repeatCountTable repeatCountTable
 
 	// revision, compactRevision and revisionGaps change under mutex and are read without it.
-	revision        atomic.Int64
-	compactRevision atomic.Int64
+	revision        checkedRevision
+	compactRevision checkedRevision
 	revisionGaps    atomic.Pointer[RevisionGaps]
 	// isTrimming is true during a pass of trimmer. versionCount is Stats.Versions as of the last revision or pass.
 	// Both change under mutex, and spare each maintenance step a wait for it.
