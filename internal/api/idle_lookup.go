@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,6 +9,9 @@ import (
 	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/kv/watch/resume"
 )
+
+// maxIdleLookups bounds the rounds of calls to the holders for one watch. Without auth, there is a lookup for each user.
+const maxIdleLookups = 16
 
 // lookUpIdleRecord gets the record without which the watch of request would end as compacted. A stream
 // stops asking once it has waited for idleExchangeTimeout in vain, since its watches are created one by one.
@@ -23,9 +25,15 @@ func (w *watchSession) lookUpIdleRecord(request *pb.WatchCreateRequest) {
 		return
 	}
 	startTime := time.Now()
-	if !slices.ContainsFunc(lookups, func(lookup resume.Lookup) bool { return c.server.idleExchange.findRecord(c.ctx, lookup) }) {
-		w.failedLookupDuration += time.Since(startTime)
+	for _, lookup := range lookups[:min(len(lookups), maxIdleLookups)] {
+		if c.server.idleExchange.findRecord(c.ctx, lookup) {
+			return
+		}
+		if time.Since(startTime) >= 2*idleExchangeTimeout {
+			break
+		}
 	}
+	w.failedLookupDuration += time.Since(startTime)
 }
 
 // findRecord asks the holders, and reports whether this member then has the record of lookup.

@@ -77,6 +77,8 @@ type Config struct {
 	FetchRemote func(ctx context.Context, request []byte) ([]byte, error)
 	// ProcessID is random. It tells peers that the idle records are those of a new process.
 	ProcessID uint64
+	// ListRecordOwners returns the users whose idle records serve every watch. It may be nil.
+	ListRecordOwners func() []string
 
 	// MaxStreamBytes and MaxTotalBytes bound the responses queued for one stream
 	// and for all streams. The total counts a shared event once. A stream can exceed

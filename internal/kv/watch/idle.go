@@ -61,8 +61,7 @@ func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int
 		filter := newEventFilter(request)
 		// A relay resumes one revision early, which may be that of the last event.
 		interval := resume.Interval{From: max(revision, idleRevision), Through: compactRevision - 1}
-		// A watch that was created before auth was enabled has its record under the empty name.
-		for _, owner := range slices.Compact([]string{user, ""}) {
+		for _, owner := range s.hub.listRecordOwners(user) {
 			key := resume.ComputeKey(owner, GetRange(request), filter.skipsPuts, filter.skipsDeletes)
 			if throughRevision, isFound := s.hub.idleRecords.Find(key, interval.From); isFound && throughRevision > recorded.Through {
 				revision, isResumed = min(throughRevision, interval.Through)+1, true
@@ -75,6 +74,16 @@ func (s *Stream) findFirstRevision(request *pb.WatchCreateRequest) (revision int
 		}
 	}
 	return revision, revision < compactRevision && (!isResumed || !s.hub.hasHistory(revision)), lookups, recorded
+}
+
+// listRecordOwners returns the names under which a watch of user may have its idle record.
+// One that was created before auth was enabled has it under the empty name.
+func (h *Hub) listRecordOwners(user string) []string {
+	owners := slices.Compact([]string{user, ""})
+	if h.config.ListRecordOwners != nil {
+		owners = append(owners, h.config.ListRecordOwners()...)
+	}
+	return owners
 }
 
 // FindMissingIdleRecord returns the records of peers without one of which the watch of request would end as compacted.

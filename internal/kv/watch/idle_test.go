@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"steadykv.example/steadykv/internal/kv/watch/resume"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func newClientV3StreamOf(hub *Hub) *Stream {
@@ -212,8 +211,8 @@ func TestIdleRecordFromBeforeAuthEnableCoversEveryUser(t *testing.T) {
 }
 
 func TestWatchResumesFromTheIdleRecordOfItsUserAfterAuthDisable(t *testing.T) {
-	knownbug.ExpectFailure(t, 2150, "compacted=5")
 	_, hub := recordIdleWatch(t, newRequest("a", 0))
+	hub.config.ListRecordOwners = func() []string { return []string{"other", "owner", "root"} }
 	resumed := newClientV3StreamOf(hub)
 	resumed.Create(newRequest("a", 3))
 	expectResponses(t, resumed, "0@6 created", "0@6 PUT:a@6")

@@ -115,8 +115,17 @@ func newNode(m *Member, store *storage.Storage, identity formation.Identity, res
 	n.hub = watch.NewHub(watch.Config{
 		Source: n.machine.Store(), FetchRemote: n.newHistoryFetcher(), MaxFragmentBytes: m.config.MaxWatchFragmentBytes,
 		MaxTotalBytes: m.config.MaxWatchQueueBytes, MaxWatcherBytes: m.config.MaxWatcherBytes, ProcessID: rand.Uint64(),
+		ListRecordOwners: n.listRecordOwners,
 	})
 	return n
+}
+
+// listRecordOwners returns all users while auth is disabled, because the member then cannot tell whose watch resumes.
+func (n *node) listRecordOwners() []string {
+	if current := n.machine.Auth(); !current.IsEnabled() {
+		return current.ListUsers()
+	}
+	return nil
 }
 
 func (n *node) getTime() time.Duration { return time.Since(n.startedAt) }
