@@ -73,7 +73,7 @@ func (s *backend) getCredentials(ctx context.Context) credentials {
 // forwarder holds the gRPC connections to each peer that was a forwarding target.
 type forwarder struct {
 	member *member.Member
-	// recallLimiter paces the ends of forwarded streams once the member serves again.
+	// recallLimiter paces the ends of forwarded streams once the member serves again, or their target does not.
 	// Without recallMutex, concurrent callers would move its clock back and exceed its rate.
 	recallLimiter *rate.Limiter
 	recallMutex   sync.Mutex
@@ -294,7 +294,7 @@ func (c *call) waitForRecall(ctx context.Context, peerID uint64) {
 		}
 		state = c.server.routes.state.Load()
 		if state.mode != routing.ModeServe && state.forwardTarget != peerID && !slices.Contains(state.servingPeers, peerID) {
-			return
+			break
 		}
 	}
 	f := &c.server.forwarder
