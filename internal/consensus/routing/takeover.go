@@ -23,7 +23,7 @@ const (
 	takeoverTime = 80 * time.Millisecond
 	// secondStandbyTime is added to it for the second standby. It outlasts the poll of the first, even if it counts twice.
 	secondStandbyTime = 40 * time.Millisecond
-	// maxInactivityTime is the most that one silence adds to that sum.
+	// maxInactivityTime is the most that one silence adds to that sum. A repeated one adds up to twice that.
 	maxInactivityTime = 50 * time.Millisecond
 	// commitRatePeriod is the time constant of the current rate of commits, and maxCommitShare its highest share of the earlier one.
 	commitRatePeriod = 50 * time.Millisecond
@@ -47,6 +47,8 @@ type takeover struct {
 	term uint64
 	// delayTime is the sum that takeoverTime bounds, and inactivityTime the part that the current silence has added.
 	delayTime, inactivityTime time.Duration
+	// earlierDelayTime is delayTime before that silence.
+	earlierDelayTime time.Duration
 	// currentRate and undelayedRate are in committed bytes per second.
 	currentRate, undelayedRate float64
 	earlierTermRate            float64 // the last undelayedRate of the previous term
@@ -111,7 +113,8 @@ func (p *Policy) decideTakeover(s *Signals, elapsed time.Duration) health.Handof
 		}
 		record.RepeatCount, normalRate, maxShare = 1, t.earlierTermRate, maxProbationCommitShare
 	}
-	hasRateFallen := normalRate >= p.config.MinTakeoverByteRate && t.currentRate < maxShare*normalRate
+	// Between two silences, a burst of commits raises currentRate.
+	hasRateFallen := normalRate >= p.config.MinTakeoverByteRate && (t.currentRate < maxShare*normalRate || t.isSilenceRepeated(s) && record.RepeatCount == 0)
 	isSlowItself := 2*p.slow.total >= p.slow.threshold
 	if t.delayTime < threshold || !hasRateFallen || !isStandby || leader.Report.Term != own.Term || isSlowItself || t.hasTried {
 		return health.HandoffRecord{}
@@ -129,6 +132,11 @@ func (s *Signals) isSecondStandby(leader *health.MemberStatus) bool {
 		s.countPeers(func(peer *health.MemberStatus) bool { return peer.ID < s.Self.ID && isEligible(peer) }) == 0
 }
 
+// isSilenceRepeated reports whether the leader has been silent for takeoverTime, after earlier delays of half of that.
+func (t *takeover) isSilenceRepeated(s *Signals) bool {
+	return s.LeaderInactivity >= takeoverTime && t.earlierDelayTime >= takeoverTime/2
+}
+
 func (t *takeover) measureLeader(s *Signals, elapsed time.Duration) {
 	delay := getExcess(s.Delays.LeaderRoundTrip, s.Delays.LeaderDistance, slowDelay)
 	var addition time.Duration
@@ -136,9 +144,12 @@ func (t *takeover) measureLeader(s *Signals, elapsed time.Duration) {
 		addition = elapsed * min(max(delay, severeDelay), redirectAllDelay) / severeDelay
 	}
 	if s.LeaderInactivity < 2*health.DefaultProbeInterval {
-		t.inactivityTime = 0
+		t.inactivityTime, t.earlierDelayTime = 0, t.delayTime
 	} else {
-		addition = min(addition, maxInactivityTime-t.inactivityTime)
+		addition = max(min(addition, maxInactivityTime-t.inactivityTime), 0)
+		if t.isSilenceRepeated(s) {
+			addition = max(min(s.LeaderInactivity, 2*maxInactivityTime)-t.inactivityTime, 0)
+		}
 		t.inactivityTime += addition
 	}
 	t.delayTime = scaleDuration(t.delayTime, getDecay(elapsed, severeTimePeriod)) + addition
