@@ -43,14 +43,37 @@ An applier or an export that cannot read the value uses the hint for that versio
 The cost is one read of each compared value on the proposer, and about 20 bytes for each.
 
 **What remains.** There is no valid hint if the key changes between the proposal and the entry, if the proposer lags behind its last change, beyond 128 keys or 4 MiB of values in one transaction, or below cluster version 5.
-Rejecting such a transaction for a new proposal would close that, but a compare of order on a busy key, or one of many keys, could then be rejected for ever on healthy disks.
+
+**Attempt: reject a transaction without current hints.** In a prototype of 15 lines, the applier computed the hints again and rejected the command if they differed, and the proposer repeated it with new ones.
+A follower of three processes served ten compares of order with a timeout of 1 s, in one run each on a busy machine:
+
+| Delay towards the follower | Writes of the compared key a second | Median before | With the attempt |
+|---|---|---|---|
+| None | 0 | 4 ms | 11 ms |
+| None | 260-340 | 16 ms | 82 ms |
+| 30 ms | 0 | 34 ms | 34 ms |
+| 30 ms | 350-500 | 36 ms | All ten time out |
+
+So one sequential writer and one slow link fail a valid transaction for good, on healthy disks. It was not kept, and is not committed.
+
+**Left to try.** By the proof above, the result, or something that decides it, must be durable on a majority before any client sees it. It can be stored at three times:
+
+| Time | Result |
+|---|---|
+| With the value | Only the value itself decides `<` and `>` for every operand, and the fault destroys each of its copies. |
+| With the entry | That is a hint. Whoever writes it must know the version that the entry will meet. A proposer that guesses can starve, as above. A leader knows it only after it has applied all earlier entries, so each such compare would empty the pipeline, and wait for the leader's disk if the value is not in memory. |
+| After the entry | Every read, event and response behind it waits for a second commit; see the first attempt. |
+
+Hints by the leader and the second commit remain unbuilt. Each would close the bug, but make every client wait for each value compare, to save a store that has already lost a value on all of its disks.
+No running member answers wrongly, and the export names its assumption.
 
 **Tests.** `TestReplayRepeatsComparesOfCorruptedValue`, `TestCompareOfLostValueWithoutLoggedResult` and `TestExportReportsAssumedCompareAndKeepsLaterWrites` in `internal/storage`,
 `sim.TestLaggingMemberImportsResultOfCollidingCompare` and `sim.TestNoMemberGuessesResultOfCompareOfLostValue`. The last one replaces `TestCompareOfLostValueStopsNoWrites`, which demanded the guess.
 A random run that reaches this state ends there, after the simulator has confirmed that its faults destroyed every copy.
 
 `sim.TestHintDecidesCompareOfLostValue`, `storage.TestHintsDecideComparesOfLostValueWithoutLoggedResult` and `mvcc.TestHintDecidesOnlyItsOwnVersion` cover the hints.
-The simulator's other scenarios omit them, except `TestValueCorruptionWithCompareHints`, and `sim.TestWritesContinueAfterACompareOfALostValueWithoutAHint` is an expected failure.
+The simulator adds them as production does. Only the scenarios of a compare without a hint omit them, including the two of blocked appliers, which a hint keeps from waiting.
+`sim.TestWritesContinueAfterACompareOfALostValueWithoutAHint` is an expected failure.
 
 **Replaced tests.** The new record changes the simulator's schedules. `TestOperatorLosesNoWriteOfMemberWithHungDisk` no longer reached the operator's command with its seed; it now runs that seed and seven more.
 In `TestLossyFollowerRedirectsCallsAfterOneStall`, a simulated watch client had read 1,977 of 2,049 revisions at the limit, while the member waited for room in its queue. Such a client now polls faster after the workload; the limit is unchanged.

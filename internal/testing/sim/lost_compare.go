@@ -11,7 +11,7 @@ import (
 const lostCompareCounter = "result of a compare lost"
 
 func (p *process) addCompareHints(command state.Command) state.Command {
-	if !p.parameters.addsCompareHints {
+	if p.parameters.omitsCompareHints {
 		return command
 	}
 	return p.machine.AddCompareHints(command)

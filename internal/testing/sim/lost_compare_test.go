@@ -57,7 +57,7 @@ func TestNoMemberGuessesResultOfCompareOfLostValue(t *testing.T) {
 // Bug 120.
 func TestHintDecidesCompareOfLostValue(t *testing.T) {
 	for _, isMemberDown := range []bool{false, true} {
-		runConfigured(t, 3, func(p *parameters) { configureLostCompare(p); p.addsCompareHints = true }, func(s *simulation) {
+		runConfigured(t, 3, func(p *parameters) { configureLostCompare(p); p.omitsCompareHints = false }, func(s *simulation) {
 			s.requireCommitAfterLostCompare(isMemberDown)
 		})
 	}
@@ -71,7 +71,7 @@ func (s *simulation) requireCommitAfterLostCompare(isMemberDown bool) {
 }
 
 func configureLostCompare(p *parameters) {
-	p.keyCount, p.raft.MaxLogBytes, p.holdProbability = 48, 8<<20, 0
+	p.keyCount, p.raft.MaxLogBytes, p.holdProbability, p.omitsCompareHints = 48, 8<<20, 0, true
 }
 
 // loseResultOfCompare corrupts every copy of a value, commits a compare of it, and restarts all members before they apply that.
@@ -131,7 +131,7 @@ func TestValueCorruptionWithCompareHints(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
 		result := runScenario(seed, newTestOptions(), func(s *simulation) {
-			s.parameters.addsCompareHints, s.parameters.holdProbability = true, 0
+			s.parameters.holdProbability = 0
 			runValueCorruptionScenario(s)
 		})
 		if result.Violation != nil {

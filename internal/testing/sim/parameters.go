@@ -41,8 +41,8 @@ type parameters struct {
 	triggerProbability float64
 	// holdProbability is the chance that a process holds the cluster version at version.MinCluster, so that it rises during the faults or never.
 	holdProbability float64
-	// addsCompareHints makes proposers add the hints of value compares. Without it, every hint is missing, as an outdated one is.
-	addsCompareHints bool
+	// omitsCompareHints makes every hint of a compare missing, as an outdated one is.
+	omitsCompareHints bool
 	// checkpointProbability is the chance that a process has the LeaseCheckpoint gate.
 	checkpointProbability float64
 	// initialCopyLimit, unless nil, founds the cluster at version.MaxCluster with that limit.

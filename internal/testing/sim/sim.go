@@ -24,8 +24,6 @@ type Options struct {
 	Trace io.Writer
 	// defect is planted in the wiring by the tests of the checks.
 	defect defect
-	// addsCompareHints sets that parameter, as in production. Tests with a pinned seed need the schedule without hints.
-	addsCompareHints bool
 }
 
 // Result describes one run.
@@ -115,7 +113,6 @@ func runScenario(seed uint64, options Options, scenario func(*simulation)) (resu
 		result.Digest, result.Counters = s.digest, s.counters
 	}()
 	s.parameters = s.drawParameters()
-	s.parameters.addsCompareHints = options.addsCompareHints
 	s.parameters.sharesClientInterface = seed%2 == 0
 	s.parameters.checkpointProbability = [...]float64{0, 0, 0, 0.7, 1}[seed%5]
 	s.logger.Info("starting", "parameters", fmt.Sprintf("%+v", s.parameters))

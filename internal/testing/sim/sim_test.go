@@ -54,9 +54,7 @@ func newTestOptions() (options Options) {
 
 func TestSeeds(t *testing.T) {
 	totals, failureCount := map[string]int{}, 0
-	options := newTestOptions()
-	options.addsCompareHints = true
-	runSeeds(*firstSeed, *seedCount, options, func(seed uint64, result Result) bool {
+	runSeeds(*firstSeed, *seedCount, newTestOptions(), func(seed uint64, result Result) bool {
 		for name, count := range result.Counters {
 			totals[name] += count
 		}

@@ -105,6 +105,8 @@ func (s *simulation) blockAppliers(leader *process, followers []*host) {
 		h.process.machine.Store().SetPeers(nil)
 		s.waitUntil("the member is promoted", func() bool { return h.process.status.IsPromoted })
 	}
+	// An applier needs the value only for a compare without a valid hint.
+	s.parameters.omitsCompareHints = true
 	leader.submitCompares()
 	s.workload.isPaused = false
 	s.runFor(500 * time.Millisecond)
