@@ -10,3 +10,16 @@ Both come from the project's own documents, and etcd has both. [Resuming idle wa
   That leaves progress at a revision without a change, which the commit "Prototype empty revisions for clientv3's resumption" adds whenever a watch has an event at the current one.
   kube-apiserver requests progress for its consistent lists, so reads then raise the revision, and etcd's validator rejected the history of its Kubernetes traffic as not linearizable (one run). No header tells 3.5.7 from 3.5.8, so all of 3.5 would pay. It was removed.
   `clients.TestClient357RepeatsNoEventAfterRequestedProgress` is expected to fail. The proxy hides a member's kill: `clients.TestClient357ThroughTheProxyRepeatsNoEventAfterAKillOfItsMember`.
+
+## Why no fix is left
+
+The repeated event needs a watch that has received the event of the latest revision R, and then requests progress. The kill follows the response directly, so no later response helps. A fix can change three things:
+
+| What | Result |
+|---|---|
+| The response | At R or below, clientv3 3.5.7 resumes at or before the event. Above R, it claims events that do not exist yet. Without one, a consistent list of kube-apiserver waits for ever in an idle cluster. |
+| The history | An empty revision was built, and failed etcd's validator. |
+| The answer to the resumption | Its request has the bytes of a new watch from R. Omitting R loses an event for that one. |
+
+The end as compacted is no wrong answer: the client asks for a revision that has been compacted, and gets the error that the guarantees name. A server can omit it only with an idle record.
+No member can write one for a disconnected client, because it does not know that range. To answer for every range, it would have to keep the deletions that the compaction is meant to free.

@@ -10,4 +10,5 @@
 
 A member that has auth disabled creates watches on a confirmation from the last 600 ms, which `auth enable` outwaits. If a freeze stops all its clocks, it does so for the rest of that time after it resumes.
 The process then sees what it would without the freeze, so only a read index for every watch would help, and clientv3 resumes its watches one round trip at a time.
-Such a watch can read history from before `auth enable`, which was public, and is canceled before any later event. No test shows it, because the monotonic clock of a process cannot be stopped.
+Such a watch can read history from before `auth enable`, which was public, and is canceled before any later event. The monotonic clock of a process cannot be stopped,
+so `api.TestFrozenMemberDoesNotRelyOnAConfirmationFromBeforeAuthEnable` gives the two members separate simulated clocks. It is expected to fail.

@@ -52,8 +52,13 @@ That caused [bug 1880](bug-1880-timeout-loop-behind-proxies.md), since which onl
   would commit one write in a round trip. That excludes only this rule; see also [bug 747](bug-747-timed-out-write-is-appended-late.md).
 - The package's writes at a proxy of 0.5.0, and its changes of users and alarms at a member of 0.5.0. Those programs drop the ID, so the entry has the bytes of another client's write.
 
-**Left to try.** Refuse only a write that another one has overtaken on the same key, or ask its proxy whether the caller still waits before it is applied. That may cost only the writers of a contended key. It does not order writes to different keys.
+**Attempt.** A member asked the proxy with a PING whether it still waited, and held each write until every earlier answer had expired. The canceled put of clientv3 then never entered the log.
+But each write took 54 instead of 3 ms, and none succeeded behind a link of 30 ms. Bug 747 has the table. Without the hold, the link can delay the answer as it delayed the write.
+
+**Why no fix is left.** For other clients, the proof of bug 747 applies, with the failed proxy as the member. It also excludes a rule for writes of the same key.
+The two programs of 0.5.0 cannot be changed, and pass on only etcd's request. To void that, the package could only wait for a delay that has no bound, or guard it by a compare of a key that it then writes.
+That adds a key and a revision that the program did not write, and a change of users has no compare. Refusing to use those programs would prevent the rolling upgrade that ends both cases.
 
 **Tests.** `failover_test.TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember` fail without the fix.
 So do the two tests with a balancer and `TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAPut` without the second fix.
-`TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyOfTheLatestReleaseDoesNotOvertake` are expected to fail. The other tests of `proxy_order_test.go` cover frequent cancellations, a lost quorum, a recovery and a proxy of 0.5.0.
+`TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy`, `TestPutCanceledAtAFailedProxyOfTheLatestReleaseDoesNotOvertake` and `TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAtAMemberOfTheLatestRelease` are expected to fail. The other tests of `proxy_order_test.go` cover frequent cancellations, a lost quorum, a recovery and a proxy of 0.5.0.

@@ -26,7 +26,19 @@
   | 2,000 | 51-60 | 0 | 0.5-1.7 | 0-2 |
 
   Missing it is linearizable, because `Watch` had not returned. But a program that starts its watch in the background would lose an event without any fault, to save an earlier one after a kill. It was not kept, and is not committed.
-- **Left to try.** Create the watch at once, hold only its "created" response, and raise that response's revision if one passes without an event. That loses nothing, but delays the stream's other responses, and helps only in a busy cluster.
 - **A related effect.** If that revision is compacted meanwhile, the watch ends as compacted although it has missed nothing. An idle record cannot cover a revision with a matching change.
 - **Test.** `faults.TestIdleWatchGetsNoEarlierWriteAfterAKill` and `TestIdleWatchGetsNoEarlierWriteAfterAKillOfTheProxy` are expected to fail. `faults.TestFirstResponseOfAWatchIsItsFirstEvent` fails with the attempt.
 - **Not affected.** A watch with a start revision, a member's kill behind the proxy, and a graceful stop of a member or the proxy (bug 682). [Resuming idle watches](../idle-watches.md) shows why no memory in a server can help either.
+
+## Why no fix is left
+
+Take an idle cluster whose latest revision R has changed the key, and a watch of it without a start revision. The kill follows the "created" response directly. A fix can change four things:
+
+| What | Result |
+|---|---|
+| The answer to the resumption | Its request has the bytes of a new watch from R. Omitting R loses an event for that one. |
+| The "created" response | With R, the client resumes at R. Above R, or with an event, a program that reads it is wrong without any fault (second attempt). |
+| Its time | No other revision comes, so a wait ends with the same choice, or `Watch` never returns (fourth attempt). |
+| The history | A revision without a change fails etcd's validator (third attempt). One with a change is a write that nobody made. |
+
+Holding only the "created" response until a revision passes without an event belongs to the third row. It was not built: it changes nothing in this case, nor for a watch that matches every write.

@@ -1,4 +1,4 @@
-# Bug 747: a write is first appended long after its timeout (fixed)
+# Bug 747: a write is first appended long after its timeout (fixed, except for direct clients that cancel or are delayed)
 
 **Found by** a model tester, on real processes. 04687cf and etcd have it too.
 
@@ -75,5 +75,34 @@ It was not kept. It gives callers no bound, and it frees the send window while t
 One batch for each deadline would fix the second row. No deadline alone can fix the third: `grpc-timeout` is a duration, so a request that
 TCP delivers late looks like a new one. A cancellation or a broken connection has no time that the leader could know in advance.
 
-**Left to try** for a direct client's delayed write. The argument above excludes only a deadline that counts from the arrival. A member could send periodic HTTP/2 PINGs:
-a request that precedes the acknowledgement of one, and follows that of the previous one, was sent after the previous one. That bounds its age, so the member could refuse an old one. It costs traffic on idle connections, and does not cover a cancellation within that bound.
+## Two attempts for direct clients
+
+A model built both, and ran each once on three processes of a busy machine. The client used a follower and a timeout of 1 s. Neither is committed; each is about 20 lines in `grpcserver/arrival.go`.
+
+- **Age.** A request that follows the response to a PING was sent after that PING. The time since the latest answered one became the request's `maxWait`, as after a [pause](bug-1210-pause-extends-a-deadline.md), and a request after 20 ms started another PING.
+- **Hold.** Each write waited for 50 ms, and then for a PING that was answered within 25 ms. Each transmission to the leader had a deadline of 25 ms. So a canceled write expires before a later one may be appended.
+
+| | Unchanged | Age | Hold |
+|---|---|---|---|
+| A put that is canceled during a cut | Overtakes | Overtakes | Does not |
+| A put of clientv3 that is canceled at a failed proxy ([bug 1562](bug-1562-proxy-beside-members.md)) | Overtakes | Overtakes | Never enters the log |
+| Median of consecutive puts, ms | 2.9 | 1.9 | 54 |
+| Median of puts 0.6 s apart, ms | 3.7 | 29 | 55 |
+| Puts of 300 KB by grpc-go, 0.6 s apart, that fail | 0 of 6 | 5 of 6 | 0 of 6 |
+| Puts that fail with 30 ms of delay towards the follower | 0 of 5 | 0 of 5 | 5 of 5 |
+
+The first fails writes in plain use, and leaves the bug. The second closes it, but one slow link stops all writes of a healthy member, and a sequential writer is 18 times slower.
+A longer hold admits slower links only up to 100 ms, beyond which every write misses the promised latency. Neither was kept.
+
+## Why no fix is left
+
+Let a write reach the leader at the age A, which counts from the last moment at which its caller was known to wait. The caller may have canceled it just after that moment, and written through another member, with a request that names no client.
+The leader has seen the same in a run in which the caller still waits and the second write is another client's. It did not know of the first write when the second arrived. So one of three rules must hold:
+
+| Rule | Result |
+|---|---|
+| Every write is held for the largest age that is accepted | The second attempt |
+| Every write waits until all members, proxies and their clients have confirmed that none of theirs is canceled | One slow member or client delays all writes, which the product exists to prevent |
+| A write is refused if another one was appended within its age | At 15,000 writes/s, no follower's write is ever appended. Limited to the same key, it orders no other writes, and misses the lock: the second `Lock` only reads the key that the canceled `Unlock` then deletes |
+
+Only an identity in the client's requests separates the two runs. The proxy and the Go package add one.

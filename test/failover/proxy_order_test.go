@@ -81,9 +81,9 @@ func (l *delayingLink) forwardConnection(ctx context.Context, source net.Conn, a
 type proxyFailure struct {
 	// usesMember replaces the second proxy with the member. addsRole makes the canceled write a change of users.
 	usesMember, addsRole bool
-	// firstBinary, unless it is empty, runs the first proxy.
-	firstBinary string
-	connect     func(clientv3.Config) (*clientv3.Client, error)
+	// firstBinary and memberBinary, unless they are empty, run the first proxy and the member.
+	firstBinary, memberBinary string
+	connect                   func(clientv3.Config) (*clientv3.Client, error)
 }
 
 // checkOrderAfterProxyFailure cancels a write while the link behind its proxy holds it, kills that proxy, and writes at the other endpoint.
@@ -95,6 +95,7 @@ func checkOrderAfterProxyFailure(t *testing.T, test proxyFailure) {
 	defer cancel()
 	link := startDelayingLink(t, member, cancel)
 	member.Arguments = append(member.Arguments, "--advertise-client-urls="+link.url)
+	member.Binary = cmp.Or(test.memberBinary, member.Binary)
 	cluster.StartMembers(member)
 	first, second := require.Value(cluster.Cluster.NewProxy([]string{link.url})), member
 	first.Binary = cmp.Or(test.firstBinary, first.Binary)
@@ -284,6 +285,18 @@ func TestPutCanceledAtAFailedProxyOfTheLatestReleaseDoesNotOvertake(t *testing.T
 	t.Parallel()
 	knownbug.ExpectFailure(t, 1562, "the canceled put was applied after a later one")
 	checkOrderAfterProxyFailure(t, proxyFailure{firstBinary: harness.LatestRelease.Build(t), connect: connectWithPackage})
+}
+
+func TestPutCanceledAtAFailedProxyDoesNotOvertakeAtAMemberOfTheLatestRelease(t *testing.T) {
+	t.Parallel()
+	checkOrderAfterProxyFailure(t, proxyFailure{memberBinary: harness.LatestRelease.Build(t), connect: connectWithPackage})
+}
+
+// That member drops the request ID of a change of users.
+func TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAtAMemberOfTheLatestRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1562, "the canceled change was applied after a later put")
+	checkOrderAfterProxyFailure(t, proxyFailure{addsRole: true, memberBinary: harness.LatestRelease.Build(t), connect: connectWithPackage})
 }
 
 func TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy(t *testing.T) {
