@@ -17,7 +17,6 @@ import (
 	"steadykv.example/steadykv/internal/api"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -50,7 +49,7 @@ func (m *testMember) openWatchStreams(connectionCount, streamsPerConnection int)
 const movedStreamCount = 8 * routing.MoveBurst
 
 // startMemberWithStreams returns a follower with movedStreamCount watch streams, and its peers.
-// The forwarding targets ignore slowness until the streams are open, because one that stops serving ends them all (bug 2292).
+// The forwarding targets ignore slowness until the streams are open, because one that stops serving ends them.
 func startMemberWithStreams(t *testing.T, connectionCount int, isForwarding bool) (member *testMember, peers []*testMember, endedCount *atomic.Int64) {
 	leader, followers := findLeader(startCluster(t, 3, smallBufferFlag, "--election-timeout=2000"))
 	member, peers = followers[0], []*testMember{leader, followers[1]}
@@ -65,8 +64,8 @@ func startMemberWithStreams(t *testing.T, connectionCount int, isForwarding bool
 }
 
 // checkMoveRate requires that startFault ends all streams, and none faster than routing.ClusterMoveRate.
-// With excludesDetection, the time counts from the last poll before the first end instead of from the fault.
-func checkMoveRate(t *testing.T, endedCount *atomic.Int64, excludesDetection bool, startFault func()) {
+// Unless maxJitter is 0, the time counts from that long before the last poll without an end, instead of from the fault.
+func checkMoveRate(t *testing.T, endedCount *atomic.Int64, maxJitter time.Duration, startFault func()) {
 	startTime, isStarted := time.Now(), make(chan struct{})
 	go func() {
 		defer close(isStarted)
@@ -76,8 +75,8 @@ func checkMoveRate(t *testing.T, endedCount *atomic.Int64, excludesDetection boo
 	waitUntil(t, "all streams have ended", func() bool {
 		pollTime := time.Now()
 		count := endedCount.Load()
-		if count == 0 && excludesDetection {
-			startTime = pollTime
+		if count == 0 && maxJitter > 0 {
+			startTime = pollTime.Add(-maxJitter)
 		}
 		if elapsed := time.Since(startTime); float64(count) > routing.MoveBurst+routing.ClusterMoveRate*elapsed.Seconds() {
 			t.Fatalf("%d streams ended within %v", count, elapsed)
@@ -100,23 +99,23 @@ func TestClientsMoveAtABoundedRate(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			member, _, endedCount := startMemberWithStreams(t, test.connectionCount, test.isForwarding)
-			checkMoveRate(t, endedCount, false, func() { test.startFault(member) })
+			checkMoveRate(t, endedCount, 0, func() { test.startFault(member) })
 		})
 	}
 }
 
-// The symptom is a rate, which a busy machine can lower, so a pass is no error.
+// Bug 2292. An end reaches the client after the target's delay, or after the forwarding member's timeout of 500 ms.
 func TestForwardedStreamsMoveAtABoundedRateFromASlowTarget(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 2292, "streams ended within")
+	const delay, maxJitter = 300 * time.Millisecond, 200 * time.Millisecond
 	member, peers, endedCount := startMemberWithStreams(t, 1, true)
 	targetID := require.Value(newClient(member).Get(newContext(t), "a")).Header.MemberId
 	targetIndex := slices.IndexFunc(peers, func(peer *testMember) bool { return peer.getStatus().ID == targetID })
 	if targetIndex < 0 {
 		t.Fatalf("member %x has answered, expected a peer", targetID)
 	}
-	checkMoveRate(t, endedCount, true, func() {
-		peers[targetIndex].setFaults(api.Faults{Link: transport.LinkFault{Delay: 300 * time.Millisecond}})
+	checkMoveRate(t, endedCount, maxJitter, func() {
+		peers[targetIndex].setFaults(api.Faults{Link: transport.LinkFault{Delay: delay}})
 	})
 }
 
