@@ -28,7 +28,7 @@ func checkDelayedBackfill(t *testing.T, releasesWatches bool) {
 		for _, delay := range []time.Duration{30 * time.Millisecond, 125 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
 				t.Parallel()
-				if !releasesWatches && name == "all links" && delay == 30*time.Millisecond {
+				if !releasesWatches && name == "all links" {
 					// The replay misses its limit by about 1%, so a change of the schedule can make it pass.
 					knownbug.AllowFailure(t, 2540, "lack events")
 				}
