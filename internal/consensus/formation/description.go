@@ -18,7 +18,8 @@ const descriptionVersion = 2
 //	is-serving byte | has-unconfirmed-addition byte | optional token digest uint64 |
 //	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64 |
 //	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name | connected peers |
-//	may-have-reported-other-ID byte | report recipients | cluster version bytes of the two configurations | is-forced byte
+//	may-have-reported-other-ID byte | report recipients | cluster version bytes of the two configurations | is-forced byte |
+//	length-prefixed source configuration, or length 0 | forced cluster ID uint64 | is-unchanged byte
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -60,7 +61,8 @@ func appendDescription(destination []byte, identity Identity, maxVersion version
 	destination = appendUint64s(appendMembers(destination, identity.SourceVoters), identity.ServingPredecessor.ClusterID)
 	destination = appendMembers(wire.AppendString(destination, identity.ServingPredecessor.MemberName), identity.ConnectedPeers)
 	destination = append(appendMembers(wire.AppendBool(destination, identity.MayHaveReportedOtherID), identity.ReportRecipients), versions...)
-	return wire.AppendBool(destination, identity.IsForced)
+	destination = appendSource(wire.AppendBool(destination, identity.IsForced), identity.Source)
+	return wire.AppendBool(appendUint64s(destination, identity.ForcedClusterID), identity.IsUnchanged)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -103,8 +105,15 @@ func DecodeDescription(data []byte) (Identity, error) {
 		versions = [2]byte{reader.Version("cluster", byte(version.MaxCluster)), reader.Version("cluster", byte(version.MaxCluster))}
 	}
 	identity.IsForced = reader.Remaining() > 0 && reader.Bool()
+	var encodedSource []byte
+	if reader.Remaining() > 0 {
+		encodedSource, identity.ForcedClusterID, identity.IsUnchanged = reader.Bytes(), reader.Uint64(), reader.Bool()
+	}
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
+	}
+	if err == nil && len(encodedSource) > 0 {
+		identity.Source, err = raft.DecodeConfiguration(encodedSource)
 	}
 	if err != nil {
 		return Identity{}, err

@@ -55,7 +55,7 @@ type Identity struct {
 	WriteEnd raft.LogEnd
 	// LacksReturnSurvey is true for release 0.5.0, which reports none of the following fields, and a ServingDuration without a survey before it.
 	LacksReturnSurvey bool
-	// SourceVoters has the voters in the backup from which this directory was restored. It is nil for one that etcd wrote, in a clone, and up to release 0.5.0.
+	// SourceVoters has the voters in the backup from which this cluster was restored. It is nil for one that etcd wrote, in a clone, and up to release 0.5.0.
 	SourceVoters []ReplacedMember
 	// ServingPredecessor is zero unless this unformed, restored member is about to exit for it. Releases up to 0.5.0 report none.
 	ServingPredecessor ServingPredecessor
@@ -65,8 +65,13 @@ type Identity struct {
 	MayHaveReportedOtherID bool
 	// ReportRecipients has the initial members that ran when ServingPredecessor was found, with their nonces as generations.
 	ReportRecipients []ReplacedMember
-	// IsForced is true if --force-new-cluster made this directory. It is false up to release 0.5.0.
+	// IsForced is true if --force-new-cluster made this cluster. It is false up to release 0.5.0.
 	IsForced bool
+	// Source and ForcedClusterID are those of Lineage, in a response to a member that joins. They are zero in any other description, and up to release 0.5.0.
+	Source          *raft.Configuration
+	ForcedClusterID uint64
+	// IsUnchanged is true if this process has formed the restored cluster, and no write has raised the revision since.
+	IsUnchanged bool
 }
 
 // AppendIdentity appends the encoding of identity:

@@ -9,14 +9,15 @@ import (
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
-// The second restore is from another file, and runs on a machine without a host record, whose clock is an hour behind.
-func TestRestoreOfAnotherFileWithALateClockStopsOneCluster(t *testing.T) {
+// The first restore is from a file of etcd, which lists no disk generation. The second runs on a machine without a host record, whose clock is an hour behind.
+func TestRestoreFromAnotherSourceWithALateClockStopsOneCluster(t *testing.T) {
 	knownbug.ExpectFailure(t, 1505, "both clusters keep serving")
 	peers := listPeers(3)
 	original := createCluster(t, peers, 1, false, nil, formationTime)[0]
 	first := describeInPhase(createRestore(t, original, peers, 2, formationTime.Add(2*time.Hour))[1], phaseEstablished)
 	second := describeInPhase(createRestore(t, original, peers[:1], 3, formationTime.Add(time.Hour))[0], phaseEstablished)
 	second.StateDigest++
+	first.SourceVoters = nil
 	if !second.IsOverriddenBy(first) && (Survey{Own: first, Responses: []Identity{second}}).FindReplacement() == nil {
 		t.Error("both clusters keep serving")
 	}

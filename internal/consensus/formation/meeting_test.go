@@ -205,3 +205,15 @@ func TestCompatibleDescriptionKeepsClusterVersion(t *testing.T) {
 		t.Errorf("the decoded description is %+v, %v; expected %+v", decoded, err, own)
 	}
 }
+
+// The second restore is from another file, and runs on a machine without a host record, whose clock is an hour behind.
+func TestRestoreOfAnotherFileWithALateClockStopsOneCluster(t *testing.T) {
+	peers := listPeers(3)
+	original := createCluster(t, peers, 1, false, nil, formationTime)[0]
+	first := describeInPhase(createRestore(t, original, peers, 2, formationTime.Add(2*time.Hour))[1], phaseEstablished)
+	second := describeInPhase(createRestore(t, original, peers[:1], 3, formationTime.Add(time.Hour))[0], phaseEstablished)
+	second.StateDigest++
+	if !second.IsOverriddenBy(first) && (Survey{Own: first, Responses: []Identity{second}}).FindReplacement() == nil {
+		t.Error("both clusters keep serving")
+	}
+}

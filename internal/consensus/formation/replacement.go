@@ -25,6 +25,7 @@ import (
 //	serves                     serves                           the earlier
 //	served since before it     has one member, or is confirmed  the later
 //	is established             runs at none of its peer URLs    the later (IsOverriddenBy)
+//	stays established          finds it, but is not found       the later (IsUnnoticedBy)
 //
 // A restore cannot check a cluster whose common peer URL its backup lacks, so it does not replace that one, and may be a drill
 // (IsRestoredAtListedURL). When the two meet, no time before the meeting counts:
@@ -80,6 +81,10 @@ func (i Identity) IsRestoredAtListedURL(other Identity) bool {
 		return false
 	}
 	shared := other.listMembersAtInitialURLs(i)
+	if i.hasGenerationOfSource(other) {
+		// Any other cluster may use a peer URL that i's has left.
+		return i.hasTakenURLOf(other)
+	}
 	if isSource := i.isRestoredFrom(other); isSource != other.isRestoredFrom(i) {
 		return isSource && len(shared) > 0
 	}
@@ -96,8 +101,11 @@ func (i Identity) listsPeerURLOf(other Identity) bool {
 // A URL that the source lists later is therefore no sign of a restore.
 func (i Identity) IsCloneOf(responses []Identity) bool {
 	sources := slices.DeleteFunc(slices.Clone(responses), func(other Identity) bool { return !i.isOtherCluster(other) || !i.isRestoredFrom(other) })
-	hasCommonURL := func(source Identity) bool { return len(source.listMembersAtInitialURLs(i)) > 0 }
-	return !i.continuesVoterOf(i) && slices.ContainsFunc(sources, Identity.isEstablished) && !slices.ContainsFunc(sources, hasCommonURL)
+	// A rival can have the member IDs of the source.
+	isServingSource := func(source Identity) bool {
+		return source.isEstablished() && (!i.continuesVoterOf(i) || i.hasGenerationOfSource(source))
+	}
+	return slices.ContainsFunc(sources, isServingSource) && !slices.ContainsFunc(sources, i.hasTakenURLOf)
 }
 
 // MustReplaceByID reports whether dialer, of release 0.5.0, has just returned and found i serving at a peer URL that i's backup lacks.
@@ -171,16 +179,40 @@ func (i Identity) isHiddenFrom(other Identity) bool {
 	isRunning := func(member raft.Member) bool {
 		return member.ID == i.ID || slices.ContainsFunc(i.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == member.ID })
 	}
-	hasTakenURL := len(listSharedMembers(other.Position.Configuration, cmp.Or(i.FirstConfiguration, i.Position.Configuration))) > 0
-	return i.Replaces(other) && i.descendsFrom(other) && hasTakenURL && !i.listsPeerURLOf(other) &&
-		!slices.ContainsFunc(listSharedMembers(i.Position.Configuration, other.Position.Configuration), isRunning)
+	return i.MustBeFoundBy(other) && !slices.ContainsFunc(listSharedMembers(i.Position.Configuration, other.Position.Configuration), isRunning)
 }
 
-// MergePeerResponses returns i with the successions and sessions in the responses from its cluster. Their senders count as connected.
+// MustBeFoundBy reports whether other's cluster stops once it reaches the member of i's at one of its peer URLs.
+func (i Identity) MustBeFoundBy(other Identity) bool {
+	return i.Replaces(other) && (i.descendsFrom(other) || i.continuesSourceOf(other)) && i.hasTakenURLOf(other) && !i.listsPeerURLOf(other) && !i.isRivalOf(other)
+}
+
+// ListReplacedPeers returns the other members of the established clusters that i's replaces, and that have responded at a peer URL of i's.
+func (i Identity) ListReplacedPeers(responses []Identity) (peers []Peer) {
+	for _, other := range responses {
+		if other.isEstablished() && i.Replaces(other) && i.listsPeerURLOf(other) {
+			peers = append(peers, slices.DeleteFunc(other.ListPeers(), func(peer Peer) bool { return FindByPeerURLs(i.Position.Configuration, peer.PeerURLs) != nil })...)
+		}
+	}
+	return peers
+}
+
+// IsUnnoticedBy reports whether both clusters are established although other's must stop. If that lasts, it cannot reach i's, which must stop instead.
+func (i Identity) IsUnnoticedBy(other Identity) bool {
+	return i.isEstablished() && other.isEstablished() && other.StopsIfReplaced && i.MustBeFoundBy(other)
+}
+
+// hasTakenURLOf reports whether other's cluster lists a peer URL with which i's was formed, even if that has left it.
+func (i Identity) hasTakenURLOf(other Identity) bool {
+	return len(listSharedMembers(other.Position.Configuration, cmp.Or(i.FirstConfiguration, i.Position.Configuration))) > 0
+}
+
+// MergePeerResponses returns i with the successions, serving periods and sessions in the responses from its cluster. Their senders count as connected.
 func (i Identity) MergePeerResponses(responses []Identity) Identity {
 	i.Succession = i.MergeSuccessions(responses)
 	for _, response := range responses {
 		if response.ClusterID == i.ClusterID {
+			i.ServingDuration = max(i.ServingDuration, response.ServingDuration)
 			i.ConnectedPeers = slices.Concat(i.ConnectedPeers, response.ConnectedPeers, []ReplacedMember{{ID: response.ID}})
 		}
 	}
@@ -188,9 +220,9 @@ func (i Identity) MergePeerResponses(responses []Identity) Identity {
 }
 
 // mayHaveLateEpoch reports whether only the clocks keep i's restored cluster from replacing other's, and other is at no peer URL of i,
-// where FindReplacement would find it. A restore of another file is excluded, because it may be a drill whose host names resolve to i's cluster.
+// where FindReplacement would find it. A restore from another source is excluded, because it may be a drill whose host names resolve to i's cluster.
 func (i Identity) mayHaveLateEpoch(other Identity) bool {
-	mayBeEarlier := i.StateDigest != 0 && i.isOtherCluster(other) && (other.StateDigest == 0 || other.StateDigest == i.StateDigest)
+	mayBeEarlier := i.StateDigest != 0 && i.isOtherCluster(other) && (other.StateDigest == 0 || other.StateDigest == i.StateDigest || i.continuesSourceOf(other))
 	return mayBeEarlier && i.listsMemberOf(other) && !i.Replaces(other) && len(other.listMembersAtInitialURLs(i)) > 0 && !i.listsPeerURLOf(other)
 }
 

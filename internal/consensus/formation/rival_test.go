@@ -33,8 +33,15 @@ func TestOnlyOneOfTwoRivalsStops(t *testing.T) {
 			earlier.IsServing, earlier.ServingDuration, later.IsServing, later.ServingDuration = false, 0, false, 0
 		}, stopsEarlier: true},
 		"the later is a drill":     {change: func(_, later *Identity) { later.Succession.Replaced = nil }},
-		"the later was restored":   {change: func(_, later *Identity) { later.IsForced = false }},
-		"the earlier was restored": {change: func(earlier, _ *Identity) { earlier.IsForced = false }},
+		"the later was restored":   {change: func(_, later *Identity) { later.IsForced = false }, stopsLater: true},
+		"the earlier was restored": {change: func(earlier, _ *Identity) { earlier.IsForced = false }, stopsLater: true},
+		"the earlier returns to a restore": {change: func(earlier, later *Identity) {
+			earlier.ServingDuration, later.IsForced = 0, false
+		}, stopsEarlier: true},
+		"that restore has no write": {change: func(earlier, later *Identity) {
+			earlier.ServingDuration, later.IsForced, later.IsUnchanged = 0, false, true
+		}},
+		"both have grown": {change: func(earlier, later *Identity) { addVoter(earlier); addVoter(later) }, stopsLater: true},
 		"the sources are unrelated": {change: func(_, later *Identity) {
 			later.SourceVoters = []ReplacedMember{{1, 21}, {2, 22}}
 			later.Succession.Replaced = later.SourceVoters[1:]

@@ -38,7 +38,7 @@ type Lineage struct {
 	AdoptedAt time.Time
 	// Reinstatement, unless its Epoch is 0, replaces Succession if the operator overrides the stop of this member.
 	Reinstatement Succession
-	// Source is the membership in the backup from which the directory was restored, or nil.
+	// Source is the membership in the backup from which the cluster was restored, or nil.
 	Source *raft.Configuration
 	Forced ForcedState
 }
@@ -54,6 +54,16 @@ func (l Lineage) ListSourceVoters() (voters []ReplacedMember, peers []Peer) {
 		}
 	}
 	return voters, peers
+}
+
+// InheritSource returns i, which has just joined its cluster, with the source that one of that cluster's responses has.
+func (i Identity) InheritSource(responses []Identity) Identity {
+	for _, response := range responses {
+		if response.ClusterID == i.ClusterID && response.Source != nil {
+			i.Source, i.ForcedClusterID = response.Source, response.ForcedClusterID
+		}
+	}
+	return i
 }
 
 // NewSuccession returns the succession of a cluster that forms at now and replaces none.
@@ -146,13 +156,18 @@ func AppendLineage(destination []byte, lineage Lineage) []byte {
 	destination = appendSuccession(append(destination, lineageVersion), lineage.Succession)
 	destination = binary.AppendVarint(destination, lineage.AdoptedAt.UnixMilli()) //nolint:forbidigo // It must outlast the process.
 	destination = appendSuccession(destination, lineage.Reinstatement)
-	var source []byte
-	if lineage.Source != nil {
-		// The new cluster may be held at version 4, and release 0.5.0 must then read this. Only the members matter.
-		source = raft.AppendConfiguration(nil, limitVersion(lineage.Source, version.Cluster4))
-	}
 	forced := lineage.Forced
-	return appendUint64s(wire.AppendBytes(destination, source), forced.ClusterID, forced.LogEnd.Index, forced.LogEnd.Term, forced.WriteEnd.Index, forced.WriteEnd.Term)
+	return appendUint64s(appendSource(destination, lineage.Source), forced.ClusterID, forced.LogEnd.Index, forced.LogEnd.Term, forced.WriteEnd.Index, forced.WriteEnd.Term)
+}
+
+// appendSource appends the length-prefixed source, which may be nil.
+func appendSource(destination []byte, source *raft.Configuration) []byte {
+	var encoded []byte
+	if source != nil {
+		// The new cluster may be held at version 4, and release 0.5.0 must then read this. Only the members matter.
+		encoded = raft.AppendConfiguration(nil, limitVersion(source, version.Cluster4))
+	}
+	return wire.AppendBytes(destination, encoded)
 }
 
 // DecodeLineage decodes the output of AppendLineage.

@@ -113,6 +113,16 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	if err := m.recordIdentity(store, identity, identity); err != nil {
 		return nil, err
 	}
+	// This follows the identity, because an unformed directory with a ForcedState forms a cluster of its own.
+	if identity.Source != nil && m.lineage.current.Load().Source == nil {
+		err := m.lineage.updateLineage(store, func(lineage *formation.Lineage) {
+			lineage.Source, lineage.Forced.ClusterID = identity.Source, identity.ForcedClusterID
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	m.guard.hasFormedRestore.Store(identity.StateDigest != 0 && identity.IsInitialMember())
 	m.config.Logger.Info("became a member of the cluster", "cluster_id", replica.FormatID(identity.ClusterID),
 		"member_id", replica.FormatID(identity.ID), "is_founder", identity.IsInitialMember())
 	n := newNode(m, store, identity, restored, restored.DiskStatus == raft.DiskVerified)
@@ -146,11 +156,12 @@ func (m *Member) describeSelf() *formation.Identity {
 	now := time.Now()
 	identity.SuccessionAge, identity.ServingDuration = max(now.Sub(lineage.AdoptedAt), 0), m.guard.serving.getDuration(now)
 	identity.SourceVoters, _ = lineage.ListSourceVoters()
-	identity.IsForced = lineage.Forced.ClusterID != 0
+	identity.IsForced, identity.Source, identity.ForcedClusterID, identity.IsUnchanged = lineage.Forced.ClusterID != 0, nil, 0, false
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		current := n.replica.GetStatus()
 		status := current.Raft
 		identity.IsServing, identity.HasUnconfirmedAddition = n.isServing(status), !n.identity.IsAddedBy(status.CommittedConfiguration)
+		identity.IsUnchanged = identity.IsServing && n.isUnchanged()
 		position := raft.Position{Index: status.LastIndex, Configuration: status.Configuration}
 		// A member whose addition a single voter lost in a crash would make that voter's directory look outdated.
 		if status.Role == raft.RoleLeader && status.Configuration.CountVoters() == 1 {

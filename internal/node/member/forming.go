@@ -153,7 +153,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.responses, !current.mayForm, current.minInitialMemberCount)
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
-			return f.identity, nil
+			return f.identity.InheritSource(current.responses), nil
 		}
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.

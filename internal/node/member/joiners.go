@@ -25,6 +25,8 @@ func (m *Member) describeToJoiner() []byte {
 		defer m.hostRecords.membershipMutex.Unlock()
 		m.recordJoiners(*description, urls)
 	}
+	lineage := m.lineage.current.Load()
+	description.Source, description.ForcedClusterID = lineage.Source, lineage.Forced.ClusterID
 	return formation.AppendDescription(nil, *description)
 }
 

@@ -12,6 +12,9 @@ import (
 	"steadykv.example/steadykv/internal/peer/transport"
 )
 
+// maxUnnoticedQueries exceeds the queries during which an earlier cluster that can reach this one dials it, surveys it and stops.
+const maxUnnoticedQueries = 15
+
 // overrideGuard collects the inputs of formation.Identity.IsOverriddenBy, YieldsTo and YieldsToRival, and stops a restored cluster on their result.
 type overrideGuard struct{ node *node }
 
@@ -22,26 +25,55 @@ func (g overrideGuard) listSourcePeers() []formation.Peer {
 	return slices.DeleteFunc(peers, func(peer formation.Peer) bool { return formation.FindByPeerURLs(configuration, peer.PeerURLs) != nil })
 }
 
-// detectOverride queries the source peers while an initial member is unconnected, moved or removed. A connected one would get their dials. A rival sends none.
+// detectOverride queries the source peers. A cluster there sends no dials if it is a rival, or cannot reach this one.
 func (g overrideGuard) detectOverride(ctx context.Context) error {
-	isUnconnected := func(member raft.Member) bool {
-		return member.ID != g.node.identity.ID && g.node.transport.GetLinkStats(member.ID).Mode == transport.ModeDown
-	}
-	for g.node.lineage.current.Load().Source != nil && wait.Sleep(ctx, directoryCheckInterval) == nil {
-		own, peers := g.node.member.describeSelf(), g.listSourcePeers()
-		initialMembers := own.ListInitialMembers()
-		hasLeftInitialURL := own.FirstConfiguration != nil && len(initialMembers) < len(own.FirstConfiguration.Members)
-		if len(peers) == 0 || !own.MayHaveRival() && !hasLeftInitialURL && !slices.ContainsFunc(initialMembers, isUnconnected) {
+	for unnoticedCount := 0; g.node.lineage.current.Load().Source != nil && wait.Sleep(ctx, directoryCheckInterval) == nil; {
+		peers := g.listSourcePeers()
+		if len(peers) == 0 {
 			continue
 		}
 		// A peer that runs can lack a session, as after a pause.
 		unconnected, _ := g.node.listUnconnectedPeers()
 		responses, _ := g.node.querier.queryPeers(ctx, append(peers, unconnected...))
+		replaced, _ := g.node.querier.queryPeers(ctx, g.node.member.describeSelf().ListReplacedPeers(responses))
+		responses = append(responses, replaced...)
 		if err := g.checkOverride(responses); err != nil {
 			return err
 		}
+		own := *g.node.member.describeSelf()
+		if index := slices.IndexFunc(responses, own.IsUnnoticedBy); index < 0 {
+			unnoticedCount = 0
+		} else if unnoticedCount++; unnoticedCount > maxUnnoticedQueries {
+			return g.stopAsYielded(own, responses[index])
+		}
+		// The rival may be unable to find this cluster.
+		if index := slices.IndexFunc(responses, func(other formation.Identity) bool { return other.YieldsToRival(own) }); index >= 0 {
+			g.dialVoters(ctx, responses[index].Position.Configuration, own)
+		}
 	}
 	return nil
+}
+
+// checkRivals stops this member if its cluster yields to that of one of descriptions.
+func (g overrideGuard) checkRivals(descriptions []formation.Identity) error {
+	own := g.node.member.describeSelf().MergePeerResponses(descriptions)
+	if !slices.ContainsFunc(descriptions, own.YieldsToRival) {
+		return nil
+	}
+	// The cluster can be established without this member.
+	responses, _ := g.node.querier.queryPeers(g.node.ctx, g.node.config.listOthers(own.ListPeers()))
+	own = own.MergePeerResponses(responses)
+	index := slices.IndexFunc(descriptions, own.YieldsToRival)
+	if index < 0 || g.node.ctx.Err() != nil {
+		return nil
+	}
+	rival, origin := descriptions[index], "restored"
+	if rival.IsForced {
+		origin = "forced"
+	}
+	reason := fmt.Sprintf("member %q was %s from the same cluster, and runs cluster %x; each may have writes that the other lacks; "+
+		"for a drill, use peer URLs that the backup does not list", rival.Name, origin, rival.ClusterID)
+	return g.node.member.recordConflict(g.node.storage, reason, own.PlanReinstatement(rival))
 }
 
 // checkRestoreMistake stops this member if it yields to the cluster of other, which has answered or dialed.
@@ -70,6 +102,13 @@ func (g overrideGuard) stopAsYielded(own, other formation.Identity) error {
 // may be the later one must also respond: at its own peer URL, or, for a reinstatement, at one in the backup.
 func (g overrideGuard) checkDialOfPredecessor(dialer formation.Identity) error {
 	own := g.node.member.addConnectedPeers(*g.node.member.describeSelf())
+	if own.YieldsToRival(dialer) {
+		rivals := []formation.Identity{dialer}
+		if dialer.IsLaterRivalOf(own) {
+			rivals, _ = g.node.querier.queryPeers(g.node.ctx, dialer.ListPeers())
+		}
+		return g.checkRivals(rivals)
+	}
 	if own.MustReplaceByID(dialer) {
 		// AdoptedAt stays, or a single member would yield to the dialer's short period.
 		g.updateLineage(func(lineage *formation.Lineage) {
@@ -99,13 +138,11 @@ func (g overrideGuard) checkDialOfPredecessor(dialer formation.Identity) error {
 
 // checkOverride stops this member, and then its peers, if the cluster of one of descriptions overrides its own.
 func (g overrideGuard) checkOverride(descriptions []formation.Identity) error {
+	if err := g.checkRivals(descriptions); err != nil {
+		return err
+	}
 	// A member that was down can lack a reinstatement and sessions.
 	own := g.node.member.addConnectedPeers(*g.node.member.describeSelf()).MergePeerResponses(descriptions)
-	if index := slices.IndexFunc(descriptions, own.YieldsToRival); index >= 0 {
-		rival := descriptions[index]
-		reason := fmt.Sprintf("member %q was forced from the same cluster, and runs cluster %x; each may have writes that the other lacks", rival.Name, rival.ClusterID)
-		return g.node.member.recordConflict(g.node.storage, reason, own.PlanReinstatement(rival))
-	}
 	index := slices.IndexFunc(descriptions, own.IsOverriddenBy)
 	if index < 0 {
 		if own.IsCloneOf(descriptions) {
@@ -123,16 +160,21 @@ func (g overrideGuard) checkOverride(descriptions []formation.Identity) error {
 
 // reportOverride sends each voter a dial of other, because other's cluster dials only the peer URLs that it lists.
 func (g overrideGuard) reportOverride(own, other formation.Identity) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(g.node.ctx), discoveryTimeout)
+	g.dialVoters(context.WithoutCancel(g.node.ctx), own.Position.Configuration, other)
+}
+
+// dialVoters sends a dial of other to the voters of configuration, except this member.
+func (g overrideGuard) dialVoters(ctx context.Context, configuration *raft.Configuration, other formation.Identity) {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	dial := transport.MismatchedDial{ClusterID: other.ClusterID, DialerID: other.ID, Description: formation.AppendDescription(nil, other)}
 	var dials sync.WaitGroup
-	for _, member := range own.Position.Configuration.Members {
-		if member.IsLearner || member.ID == own.ID {
+	for _, member := range configuration.Members {
+		if member.IsLearner || member.ID == g.node.identity.ID {
 			continue
 		}
 		for _, url := range member.PeerURLs {
-			// A voter that misses it queries the source peers, now that this member is unconnected.
+			// A voter that misses it queries the source peers.
 			dials.Go(func() { _ = g.node.transport.RepeatDial(ctx, url, dial) })
 		}
 	}

@@ -29,6 +29,9 @@ type identityGuard struct {
 	mismatchedPeerFound chan struct{}
 	// hasYielded is set if this member has stopped for the cluster that it was to replace.
 	hasYielded atomic.Bool
+	// hasFormedRestore is set if this process has formed a restored cluster. firstRevision is 0 until that has made its revision jump.
+	hasFormedRestore atomic.Bool
+	firstRevision    atomic.Int64
 	// formationWait, unless nil, is why the member has not formed or joined a cluster.
 	formationWait atomic.Pointer[string]
 	// rollbackWait, unless nil, is why the host record has made the disk stale.
@@ -44,6 +47,17 @@ func (m *Member) GetSuccession() formation.Succession { return m.lineage.getSucc
 func (m *Member) IsRestored() bool {
 	n := m.node.Load()
 	return n != nil && (n.identity.StateDigest != 0 || m.GetSuccession().IsReinstated)
+}
+
+// isUnchanged implements formation.Identity.IsUnchanged for a member that serves.
+func (n *node) isUnchanged() bool {
+	// The restored state is at index 1, and the next entry makes the jump.
+	if !n.guard.hasFormedRestore.Load() || n.machine.Applied().Index < 2 {
+		return false
+	}
+	store := n.machine.Store()
+	n.guard.firstRevision.CompareAndSwap(0, max(store.CompactRevision(), store.RevisionGaps().GetLatestEnd(), 1))
+	return store.Revision() == n.guard.firstRevision.Load()
 }
 
 // recordConflict stops the member, and every later one until the operator deletes a file. That one then adopts reinstatement.

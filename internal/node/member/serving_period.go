@@ -57,7 +57,11 @@ func (n *node) measureServingPeriod(ctx context.Context) error {
 		now := time.Now()
 		if n.guard.serving.getDuration(now) == 0 {
 			// A restored cluster stops once this member reports a period, so the survey must come first.
-			if err := n.checkSurvey(ctx, formation.Survey{Responses: n.inheritServingPeriod(ctx), IsResuming: true}); err != nil {
+			responses, sourceResponses := n.inheritServingPeriod(ctx)
+			if err := n.checkSurvey(ctx, formation.Survey{Responses: responses, IsResuming: true}); err != nil {
+				return err
+			}
+			if err := (overrideGuard{n}).checkRivals(append(responses, sourceResponses...)); err != nil {
 				return err
 			}
 		}
@@ -66,17 +70,22 @@ func (n *node) measureServingPeriod(ctx context.Context) error {
 	return nil
 }
 
-// inheritServingPeriod makes the period that of the cluster, so that a rolling restart does not end it. It returns the peers' responses.
-func (n *node) inheritServingPeriod(ctx context.Context) []formation.Identity {
+// inheritServingPeriod makes the period that of the cluster, so that a rolling restart does not end it. It returns the responses of the peers and of possible rivals.
+func (n *node) inheritServingPeriod(ctx context.Context) (responses, sourceResponses []formation.Identity) {
 	// An unreachable peer must not cause a gap in this member's own period.
 	ctx, cancel := context.WithTimeout(ctx, maxServingGap/2)
 	defer cancel()
-	responses, _ := splitResults(n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(response formation.Identity) bool {
+	var sourceQuery sync.WaitGroup
+	if n.member.describeSelf().MayHaveRival() {
+		sourceQuery.Go(func() { sourceResponses, _ = n.querier.queryPeers(ctx, overrideGuard{n}.listSourcePeers()) })
+	}
+	responses, _ = splitResults(n.querier.queryEach(ctx, n.config.listOthers(n.member.describeSelf().ListPeers()), func(response formation.Identity) bool {
 		if response.ClusterID == n.identity.ClusterID && response.ServingDuration > 0 {
 			n.guard.serving.recordServing(time.Now())
 			n.guard.serving.extendStart(time.Now().Add(-response.ServingDuration))
 		}
 		return false
 	}))
-	return responses
+	sourceQuery.Wait()
+	return responses, sourceResponses
 }
