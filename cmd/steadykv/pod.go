@@ -28,7 +28,8 @@ func newPodCommand() *cobra.Command {
 		Long: `Run a member whose cluster follows the replica count of its StatefulSet.
 
 --name is the pod's name, and begins the hosts of its advertised URLs. The service account must be
-able to get the StatefulSet's scale, to list claims, and to get and patch the ConfigMap STATEFULSET-formation.
+able to get the StatefulSet's scale and the service account STATEFULSET, to list claims,
+and to get, create and patch the ConfigMap STATEFULSET-formation.
 The flags before -- are for the calls that add and remove members.`,
 		RunE: func(command *cobra.Command, memberFlags []string) error {
 			settings, err := config.Load(memberFlags, os.Environ())

@@ -12,7 +12,6 @@ import (
 	corev1 "k8s.io/api/core/v1"
 
 	"steadykv.example/steadykv/internal/base/wait"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -32,8 +31,8 @@ func (r *release) requireNoReadyPod() {
 func (r *release) waitForFormationRecord() {
 	harness.WaitUntil(r.t, "the ConfigMap has the annotation", func() bool {
 		var record corev1.ConfigMap
-		harness.RequireNoError(r.t, r.exchangeJSON(http.MethodGet, namespacePath+"/configmaps/"+formationRecordName, nil, &record))
-		return record.Annotations["steadykv/has-formed"] != ""
+		err := r.exchangeJSON(http.MethodGet, namespacePath+"/configmaps/"+formationRecordName, nil, &record)
+		return err == nil && record.Annotations["steadykv/has-formed"] != ""
 	})
 }
 
@@ -90,11 +89,12 @@ func TestRunningPodRewritesFormationRecordAfterItsReplacement(t *testing.T) {
 		r.waitForFormationRecord()
 		r.upgradeChart("--force-replace", "--server-side=false")
 		r.waitForFormationRecord()
+		r.runKubectl("deleted", "delete", "configmap", formationRecordName)
+		r.waitForFormationRecord()
 	})
 }
 
 func TestChartServesNoEmptyClusterAfterAReplacementWithoutPods(t *testing.T) {
-	knownbug.ExpectFailure(t, 2332, "the empty pods at")
 	runWithControlPlane(t, func(r *release) {
 		r.upgradeChart("--set=replicas=1")
 		r.waitForFormationRecord()

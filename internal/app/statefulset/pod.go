@@ -179,7 +179,7 @@ func (p *pod) runMember(ctx context.Context) error {
 	return err
 }
 
-// recordFormation writes the record whenever it is missing, as after a replacement of the ConfigMap, until ctx ends.
+// recordFormation writes the record whenever it is missing, as after a deletion of the ConfigMap, until ctx ends.
 // The member serves meanwhile, because it must not depend on the Kubernetes API.
 func (p *pod) recordFormation(ctx context.Context) {
 	for isLogged := false; ; {

@@ -32,9 +32,9 @@ var errInaccessible = errors.New("the resource or the permission does not exist"
 
 // scaleReader reads one StatefulSet's scale subresource, claims and formation record with the pod's service account.
 type scaleReader struct {
-	client                     *http.Client
-	setName, setURL, claimsURL string
-	recordURL, tokenPath       string
+	client                           *http.Client
+	setName, setURL, claimsURL       string
+	recordURL, accountURL, tokenPath string
 }
 
 func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
@@ -46,12 +46,13 @@ func newScaleReader(setName, accountDirectory string) (*scaleReader, error) {
 	host := net.JoinHostPort(os.Getenv("KUBERNETES_SERVICE_HOST"), os.Getenv("KUBERNETES_SERVICE_PORT"))
 	namespacePath := "namespaces/" + strings.TrimSpace(string(namespace))
 	return &scaleReader{
-		client:    &http.Client{Timeout: scaleTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
-		setName:   setName,
-		setURL:    fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s", host, namespacePath, setName),
-		claimsURL: fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
-		recordURL: fmt.Sprintf("https://%s/api/v1/%s/configmaps/%s", host, namespacePath, setName+formationRecordSuffix),
-		tokenPath: filepath.Join(accountDirectory, "token"),
+		client:     &http.Client{Timeout: scaleTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}},
+		setName:    setName,
+		setURL:     fmt.Sprintf("https://%s/apis/apps/v1/%s/statefulsets/%s", host, namespacePath, setName),
+		claimsURL:  fmt.Sprintf("https://%s/api/v1/%s/persistentvolumeclaims", host, namespacePath),
+		recordURL:  fmt.Sprintf("https://%s/api/v1/%s/configmaps/%s", host, namespacePath, setName+formationRecordSuffix),
+		accountURL: fmt.Sprintf("https://%s/api/v1/%s/serviceaccounts/%s", host, namespacePath, setName),
+		tokenPath:  filepath.Join(accountDirectory, "token"),
 	}, nil
 }
 
@@ -128,7 +129,7 @@ func (r *scaleReader) getJSON(ctx context.Context, address string, result any) e
 	return r.requestJSON(ctx, http.MethodGet, address, "", result)
 }
 
-// requestJSON sends patch as a JSON merge patch, and decodes the response into result.
+// requestJSON sends patch as a server-side apply, and decodes the response into result.
 func (r *scaleReader) requestJSON(ctx context.Context, method, address, patch string, result any) error {
 	// The kubelet rotates the token.
 	token, err := os.ReadFile(r.tokenPath)
@@ -140,7 +141,7 @@ func (r *scaleReader) requestJSON(ctx context.Context, method, address, patch st
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
-	request.Header.Set("Content-Type", "application/merge-patch+json")
+	request.Header.Set("Content-Type", "application/apply-patch+yaml")
 	response, err := r.client.Do(request)
 	if err != nil {
 		return err
@@ -151,7 +152,7 @@ func (r *scaleReader) requestJSON(ctx context.Context, method, address, patch st
 		return err
 	}
 	switch response.StatusCode {
-	case http.StatusOK:
+	case http.StatusOK, http.StatusCreated:
 		return json.Unmarshal(body, result)
 	case http.StatusNotFound, http.StatusUnauthorized, http.StatusForbidden:
 		return fmt.Errorf("%s %s: %w: status %s: %s", method, address, errInaccessible, response.Status, body)

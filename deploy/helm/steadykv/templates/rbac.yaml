@@ -17,10 +17,15 @@ rules:
   - apiGroups: [""]
     resources: [persistentvolumeclaims]
     verbs: [list]
+  # A pod creates this record once it serves, so that pods which have lost all volumes form no empty cluster. The service account owns it.
   - apiGroups: [""]
     resources: [configmaps]
     resourceNames: [{{ include "steadykv.name" . }}-formation]
-    verbs: [get, patch]
+    verbs: [get, create, patch]
+  - apiGroups: [""]
+    resources: [serviceaccounts]
+    resourceNames: [{{ include "steadykv.name" . }}]
+    verbs: [get]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
