@@ -36,7 +36,7 @@ Start every member that you can, and list them in --endpoints. If a data directo
 replaced by an older one, acknowledged writes that no running voter has are lost. The command
 fails while a running member's log is unknown, or the member with the longest log cannot lead,
 as a replica cannot. It asks the members outside --endpoints at their advertised client URLs.
-A voter whose machine does not answer may still run, so name it in --ignore-members.
+A member whose machine does not answer may still run, so name it in --ignore-members.
 A recovery skips revisions. Watches that have seen lost writes end as compacted, and in
 cluster version 3 all others do too.`,
 		Args: cobra.NoArgs,

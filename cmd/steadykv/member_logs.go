@@ -74,8 +74,9 @@ func hasOnlySharedURLs(known member.MemberStatus, members []member.MemberStatus)
 	})
 }
 
-// checkSilentVoters fails for the voters without a status in running whose host may be silent, unless --ignore-members has their names.
+// checkSilentVoters fails for the members without a status in running whose host may be silent, unless --ignore-members has their names.
 // An isolated machine sends the same packets as a destroyed one, so only the operator can give up its writes.
+// A learner counts too: it can have the longest log, and the running disks can lack its promotion.
 func (o *acceptOptions) checkSilentVoters(running, probes []endpointStatus) error {
 	var names []string
 	members := listKnownMembers(running)
@@ -85,7 +86,7 @@ func (o *acceptOptions) checkSilentVoters(running, probes []endpointStatus) erro
 			return probe.isSilent && (slices.Contains(known.ClientURLs, probe.Endpoint) || slices.Contains(o.endpoints, probe.Endpoint))
 		})
 		name := cmp.Or(known.Name, formatMemberName(known))
-		if isSilent && known.Role != "learner" && !hasStatusOf(running, known.ID) && !slices.Contains(o.ignoredMembers, name) {
+		if isSilent && !hasStatusOf(running, known.ID) && !slices.Contains(o.ignoredMembers, name) {
 			names = append(names, name)
 		}
 	}
@@ -95,7 +96,7 @@ func (o *acceptOptions) checkSilentVoters(running, probes []endpointStatus) erro
 	joinNames := func(names []string) string {
 		return strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ",")
 	}
-	return fmt.Errorf("the voters %s do not answer, and may be running with writes that only they have; "+
+	return fmt.Errorf("the members %s do not answer, and may be running with writes that only they have; "+
 		"restore the links or list them in --endpoints, or give up those writes with --ignore-members=%s",
 		escapeText(joinNames(names)), escapeText(shell.Quote(joinNames(slices.Concat(names, o.ignoredMembers)))))
 }

@@ -46,7 +46,7 @@ func TestRecoveryNeedsConsentForASilentVoter(t *testing.T) {
 		"voter with a shared URL":   {sharedURL, "follower", "--ignore-members=", "absent"},
 		"ignored silent voter":      {silentURL, "follower", "--ignore-members=absent", ""},
 		"ignored with a shared URL": {sharedURL, "follower", "--ignore-members=absent", ""},
-		"silent replica":            {silentURL, "learner", "--ignore-members=other", ""},
+		"silent replica":            {silentURL, "learner", "--ignore-members=other", "absent,other"},
 		"stopped voter":             {refusingURL, "follower", "--ignore-members=other", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
