@@ -94,6 +94,8 @@ func TestForcedMemberWaitsForPausedMember(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3})
 	forced, paused := cluster.Members[0], cluster.Members[1]
+	// A member can be ready before its first sync, and cannot be forced without a state.
+	putOnAll(t, cluster, "kept")
 	forced.Kill()
 	putOnAll(t, cluster, "later")
 	cluster.Members[2].Kill()

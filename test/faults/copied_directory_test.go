@@ -365,3 +365,12 @@ func copyPausedSingleVoter(t *testing.T) (cluster *harness.Cluster, original, co
 	copied.Arguments = original.Arguments
 	return cluster, original, copied
 }
+
+// Bug 1200.
+func TestCopyThatReachesItselfGetsNoSessionWhileTheOriginalIsDown(t *testing.T) {
+	t.Parallel()
+	harness.RunInPrivateNetwork(t, func() {
+		cluster, _, copied := prepareCopyAtListedURL(t)
+		requireNoSession(t, cluster, copied, "kept")
+	})
+}

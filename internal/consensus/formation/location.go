@@ -22,6 +22,8 @@ type Location struct {
 	sessionReportCounts map[uint64]int
 
 	PeerURLs []string
+	// IsOnNewHost is set unless the host record shows that the member has had sessions on this machine.
+	IsOnNewHost bool
 }
 
 // NewLocation returns the location of the formed member own, according to its own description.
@@ -55,12 +57,14 @@ func (l *Location) Update(description Identity) {
 }
 
 // RecordSessionReport takes a response to a process that has started no session, so a session that it reports is another process's.
+// On a new host, a serving peer's response counts as such a report for a voter, because the original may be down.
 // A peer can withdraw its report until it has repeated it finalSessionReportCount times.
 func (l *Location) RecordSessionReport(response Identity) {
 	if l.findPeerURLs(response) == nil {
 		return
 	}
-	if slices.ContainsFunc(response.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == l.id }) {
+	needsDial := l.IsOnNewHost && response.IsServing && response.ID != l.id && response.Position.Configuration.IsVoter(l.id)
+	if needsDial || slices.ContainsFunc(response.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == l.id }) {
 		l.sessionReportCounts[response.ID]++
 	} else if l.sessionReportCounts[response.ID] < finalSessionReportCount {
 		delete(l.sessionReportCounts, response.ID)

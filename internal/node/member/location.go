@@ -17,6 +17,7 @@ import (
 // the member. Until then it has no session, UDP path, relay or service, and sends only queries, which change nothing on a peer.
 // The flags alone are no evidence: a copy can have the original's, and a moved member those of its first start.
 // A copy can also reach itself at that URL, so while a peer has a session with another process of the member, only a peer's dial counts.
+// The same holds for a voter on a new machine while its cluster serves.
 
 // locationGuard is safe for concurrent use.
 type locationGuard struct {
@@ -35,8 +36,9 @@ type locationGuard struct {
 func (g *locationGuard) recognizeOriginal() {
 	record, _ := g.node.hostRecords.readMembershipRecord()
 	path, err := filepath.Abs(g.node.config.DataDirectory)
-	g.isOriginal = err == nil && record.DataDirectory == path && record.ClusterID == g.node.identity.ClusterID && record.ID == g.node.identity.ID &&
-		g.node.startStatus.DiskStatus == raft.DiskVerified
+	isVerified := g.node.startStatus.DiskStatus == raft.DiskVerified
+	hasRecord := record.ClusterID == g.node.identity.ClusterID && record.ID == g.node.identity.ID
+	g.isOriginal, g.listed.IsOnNewHost = err == nil && record.DataDirectory == path && hasRecord && isVerified, !hasRecord && !isVerified
 }
 
 // updateLocation takes descriptions of any members.
@@ -140,9 +142,9 @@ func (g *locationGuard) describeLocation() []string {
 		return nil
 	}
 	if len(g.listReportingIDs()) > 0 {
-		return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process from its peers, which have had a session with another one since this one started; "+
+		return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process from its peers, which serve without it, or have had a session with another one since this one started; "+
 			"its data directory may be a copy, so it connects to no peer; if it is no copy, stop the other process, run `etcdctl member update %[2]x --peer-urls NEW_URLS` "+
-			"unless those URLs are right, and restart this one", strings.Join(listedURLs, ","), g.node.identity.ID)}
+			"unless those URLs are right, and restart this one; if no peer can dial it, empty its data directory", strings.Join(listedURLs, ","), g.node.identity.ID)}
 	}
 	return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process, so its data directory may be a copy, and it connects to no peer; "+
 		"if it is no copy, repair those URLs, or run `etcdctl member update %[2]x --peer-urls NEW_URLS`", strings.Join(listedURLs, ","), g.node.identity.ID)}
