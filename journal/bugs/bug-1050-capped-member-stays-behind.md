@@ -33,3 +33,6 @@ a simulated TCP that takes half of the link reached 0.69 to 0.90.
 **Wrong guesses.** Entry forwarding was on in only three of the five runs. Suspending copies only while both protocols lose packets gave 0.52 to 0.85 in an earlier form of the simulation, because stalls start them too.
 
 **Test.** `TestChannelDrainsBacklogUnderSharedCap`, which fails without the fix. Its simulated TCP takes 40% of the link beside UDP, as the real one did.
+
+`faults.TestStarvedMemberThatIsKilledCatchesUpOverACappedLink` may fail for the rest. It has a link of 1.3 times the write rate, two kills, and pauses for a fifth of the time.
+At this small scale the bug has not shown: the lag fell steadily and ended after about 9 s of its 14. No further fix was tried.

@@ -5,4 +5,5 @@
 - **Probable cause,** from the code alone. A source copies its state to one replica at a time, and pauses for up to 100 ms after each response of 1 MiB while it lacks processors (`snapshot/learner_pacer.go`).
   At the measured rate, 24 imports of 110 MB from four followers take 150 s. Those bounds protect the voters, so a change needs a measurement with a starved fleet.
   The import's pacer [has stayed low](../fleet-separate-machines.md#what-the-machines-revealed) on this network before.
-- **Test.** None.
+- **Left to try.** Several streams of a source could share one pacer, which keeps the bound on its processor. That helps only where the link or the receiver is the limit. No fix was tried.
+- **Test.** `snapshot.TestIdleSourceSendsItsStateToASecondReplica`, an expected failure, shows that an idle source serves one replica at a time. No test has the starved fleet.

@@ -1,11 +1,13 @@
 package snapshot
 
 import (
+	"net"
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/version"
 	"steadykv.example/steadykv/internal/kv/state"
 	"steadykv.example/steadykv/internal/testing/knownbug"
+	"steadykv.example/steadykv/internal/testing/require"
 )
 
 // The leader compacts the revisions that are in the gaps of all members.
@@ -36,4 +38,21 @@ func TestSecondImportAfterOldClusterVersionKeepsKeysAcrossLosslessRecovery(t *te
 	log.raiseClusterVersion(version.Cluster4)
 	log.elect(recoveryTerm, 1000)
 	member.requireImportWithoutDiscard(log)
+}
+
+// A source sends its state to one replica at a time, even while it only waits for that one. The time for all is the sum of their imports.
+func TestIdleSourceSendsItsStateToASecondReplica(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 1082, "replica 1 gets no state")
+	log := newTestLog(t, 1)
+	log.commitPuts(0, 5, 10)
+	listener := startSource(t, &Source{Machine: log.machine, IsFromLearner: func(net.Conn) bool { return true }})
+	for index := range 2 {
+		connection := require.Value(net.Dial("tcp", listener.Addr().String()))
+		defer connection.Close()
+		require.NoError(t, writeFrame(connection, newFirstRequest(t)))
+		if _, err := readFrame(connection, maxMessageBytes); err != nil {
+			t.Errorf("replica %d gets no state: %v", index, err)
+		}
+	}
 }
