@@ -40,8 +40,8 @@ type Config struct {
 	// Open then also deletes an unreadable record of the last segment.
 	// The caller sets it once a device error has outlasted one Open.
 	DeletesUnreadableFiles bool
-	// IsReplaceable, unless nil, is asked after a read error in the checkpoint or the log. If it
-	// returns true for the directory's identity, Open quarantines the data as if it were corrupt.
+	// IsReplaceable, unless nil, is asked after a read error. If it returns true for the
+	// directory's identity, which is nil if that is unreadable, Open quarantines the data as if it were corrupt.
 	IsReplaceable func(identity []byte) bool
 	// CheckMemory, unless nil, precedes each block and record that Open loads into the machine. Its error ends Open.
 	CheckMemory func(*state.Machine) error

@@ -61,9 +61,14 @@ func (s *Storage) open() error {
 func (s *Storage) load() error {
 	started := s.config.Now()
 	end, err := s.recoverData()
-	if needsQuarantine(err) || s.isUnreadableAndReplaceable(err) {
+	if isUnreadable := s.isUnreadableAndReplaceable(err); isUnreadable || needsQuarantine(err) {
 		if err := s.directory.markCorrupt(err.Error()); err != nil {
 			return err
+		}
+		if isUnreadable && s.identity == nil {
+			if err := s.directory.quarantineIdentity(); err != nil {
+				return err
+			}
 		}
 		s.closeData()
 		s.log = nil

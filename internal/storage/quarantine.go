@@ -14,6 +14,10 @@ import (
 // maxQuarantineCount bounds the directories that did not open and await one repair.
 const maxQuarantineCount = 8
 
+// maxUnreadableQuarantineCount is the number of quarantines from which a read error causes no further one.
+// A failing device would otherwise use up the names that corrupt data needs.
+const maxUnreadableQuarantineCount = maxQuarantineCount / 2
+
 // maxScanSteps bounds the reads of one DiscardQuarantinesIfRepaired, in units of mvcc.Config.StepBytes.
 const maxScanSteps = 64
 
@@ -185,13 +189,26 @@ func (d directory) discardQuarantine(subdirectory string) error {
 }
 
 // isUnreadableAndReplaceable reports whether the read error err, from recovery, justifies a quarantine.
-// It never justifies a second one, which a failing device would repeat until no name is free.
 func (s *Storage) isUnreadableAndReplaceable(err error) bool {
-	if s.config.IsReplaceable == nil || s.identity == nil || !vfs.IsDeviceFailure(err) || errors.Is(err, vfs.ErrSyncFailed) {
+	if s.config.IsReplaceable == nil || s.identity == nil && !s.directory.hasUnreadableIdentity() || !vfs.IsDeviceFailure(err) || errors.Is(err, vfs.ErrSyncFailed) {
 		return false
 	}
 	quarantines, _, err := s.directory.listQuarantines()
-	return err == nil && len(quarantines) == 0 && s.hasSpaceForCopy() && s.config.IsReplaceable(s.identity)
+	return err == nil && len(quarantines) < maxUnreadableQuarantineCount && s.hasSpaceForCopy() && s.config.IsReplaceable(s.identity)
+}
+
+func (d directory) hasUnreadableIdentity() bool {
+	_, err := d.readSmallFile(identityName)
+	return vfs.IsDeviceFailure(err)
+}
+
+// quarantineIdentity moves the identity to where finishQuarantine, which keeps an unreadable one, moves the other files.
+func (d directory) quarantineIdentity() error {
+	_, destination, err := d.listQuarantines()
+	if err != nil {
+		return err
+	}
+	return d.moveFiles([]string{identityName}, destination)
 }
 
 // hasSpaceForCopy reports whether the segments fit on the file system a second time.

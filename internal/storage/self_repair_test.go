@@ -183,11 +183,15 @@ func TestUnreadableDataIsQuarantinedOnlyIfReplaceable(t *testing.T) {
 		if f.storage.GetQuarantineReason() == "" {
 			t.Fatalf("%s: the directory has no quarantine", name)
 		}
-		f.commitOperations()
-		f.requireNoError(f.storage.maintenance.writeCheckpointNow())
-		f.failReads(filepath.Join(testStateDirectory, checkpointName))
-		if err := f.open(); !vfs.IsDeviceFailure(err) {
-			t.Fatalf("%s: Open returned %v, expected EIO instead of a second quarantine", name, err)
+		for quarantineCount := 1; quarantineCount <= maxUnreadableQuarantineCount; quarantineCount++ {
+			f.commitOperations()
+			f.requireNoError(f.storage.maintenance.writeCheckpointNow())
+			f.failReads(filepath.Join(testStateDirectory, checkpointName))
+			if err := f.open(); quarantineCount < maxUnreadableQuarantineCount {
+				f.requireNoError(err)
+			} else if !vfs.IsDeviceFailure(err) {
+				t.Fatalf("%s: Open returned %v after %d quarantines, expected EIO instead of a further one", name, err, quarantineCount)
+			}
 		}
 	}
 }

@@ -14,7 +14,10 @@ An unreadable `format` failed the check for a later release's directory, which p
 
 **Cost.** A member that quarantines its data needs a whole catch-up, and space for both copies.
 
-**Limit.** Without that majority, with peers of an earlier release, with an existing quarantine, or if `identity` is unreadable, the member keeps trying, and status names the replacement.
-Without its identity it cannot tell whether the peers that serve are its own cluster, and a device that fails twice within one repair needs a replacement. `TestMemberRepairsItselfWhicheverFileIsUnreadable` expects those two failures.
+An unreadable `identity` leads to it too, and moves with the data, as a corrupt one does. The member then asks the peers of `--initial-cluster`, which it would join.
+They must be one cluster that lists its name and peer URL, and a majority of its voters must serve. Read errors can cause up to four quarantines before one repair ends, where they could cause one.
 
-**Tests.** `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/storage/backup`.
+**Limit.** Without that majority, with peers of an earlier release, without space for a copy, or after four quarantines, the member keeps trying, and status names the replacement.
+A device that fails so often needs one. Without its identity, a member cannot tell its own cluster from a later one with the same names and URLs, and joins that.
+
+**Tests.** `storage.TestMemberRepairsItselfWhicheverFileIsUnreadable`, `TestUnreadableIdentityIsQuarantinedOnlyWhileTheOthersServe` and `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/storage/backup`.

@@ -22,6 +22,9 @@ func (n *node) isServing(status raft.Status) bool {
 // of storage that the members share, too few of them serve, so each keeps its files.
 func (m *Member) canPeersReplaceData(encodedIdentity []byte, rejectionLog *rate.Sometimes) bool {
 	identity, err := formation.DecodeIdentity(encodedIdentity)
+	if encodedIdentity == nil {
+		identity, err = m.findIdentityAtPeers(), nil
+	}
 	if err != nil || !identity.IsFormed {
 		return false
 	}
@@ -37,4 +40,20 @@ func (m *Member) canPeersReplaceData(encodedIdentity []byte, rejectionLog *rate.
 		})
 	}
 	return hasQuorum
+}
+
+// findIdentityAtPeers stands in for an unreadable identity, with the member that has this one's name and peer URL in
+// the cluster of --initial-cluster, which it would join. The result is unformed unless those peers are one cluster that lists it.
+func (m *Member) findIdentityAtPeers() formation.Identity {
+	responses, _ := m.querier.queryPeers(m.ctx, m.config.listOthers(m.config.InitialCluster))
+	responses = slices.DeleteFunc(responses, func(response formation.Identity) bool { return !response.IsFormed })
+	if len(responses) == 0 || slices.ContainsFunc(responses, func(other formation.Identity) bool { return other.ClusterID != responses[0].ClusterID }) {
+		return formation.Identity{}
+	}
+	newest := responses[0].FindNewestResponse(responses)
+	self := formation.FindByPeerURLs(newest.Position.Configuration, m.config.getOwnURLs())
+	if self == nil || self.Name != m.config.Name {
+		return formation.Identity{}
+	}
+	return formation.Identity{Name: self.Name, ID: self.ID, ClusterID: newest.ClusterID, IsFormed: true, Position: newest.Position}
 }

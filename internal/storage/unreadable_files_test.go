@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/vfs"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 func TestMemberRepairsItselfWhicheverFileIsUnreadable(t *testing.T) {
@@ -13,9 +12,6 @@ func TestMemberRepairsItselfWhicheverFileIsUnreadable(t *testing.T) {
 		"format": {formatName}, "identity": {identityName}, "checkpoint after a quarantine": {checkpointName, checkpointName},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name != "format" {
-				knownbug.ExpectFailure(t, 311, "does not repair itself")
-			}
 			f := newRunningFixture(t)
 			f.writeHistory(60, 3)
 			f.config.IsReplaceable = func([]byte) bool { return true }
