@@ -31,11 +31,13 @@ type limitedCluster struct {
 	versions []string
 }
 
+func limitDescriptors(member *harness.Member) {
+	member.CommandPrefix = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}
+}
+
 func startLimitedCluster(t *testing.T) *limitedCluster {
 	t.Parallel()
-	options := harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=262144"}, ConfigureMember: func(member *harness.Member) {
-		member.CommandPrefix = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}
-	}}
+	options := harness.Options{MemberCount: 5, Arguments: []string{"--segment-bytes=262144"}, ConfigureMember: limitDescriptors}
 	c := &limitedCluster{Cluster: harness.StartCluster(t, options), t: t}
 	harness.RequireNoError(t, c.putVersions(harness.NewContext(t), c.NewClient()))
 	for _, member := range c.Members {

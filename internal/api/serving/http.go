@@ -143,7 +143,7 @@ func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Requ
 	conn.RecordGatewayCall(time.Now())
 	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
 	if request.ProtoMajor == 1 {
-		arrival = arrival.LimitWait(conn.MeasureRequestAge())
+		arrival = arrival.AddWait(conn.TakeUnreadDuration()).LimitWait(conn.MeasureRequestAge())
 		// This runs after cancel, so a later request finds this one either watched or ended.
 		defer c.Frontend.WatchForClose(conn.Connection, cancel)()
 	} else {

@@ -304,7 +304,9 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		}
 		// A held client waits for this server.
 		if err = socket.evictor.setPhase(socket, phaseExempt); err == nil {
+			startTime := time.Now()
 			admitted, err = f.holdConnection(conn)
+			socket.arrivals.unreadDuration += time.Since(startTime)
 		}
 		return err
 	}
@@ -312,6 +314,8 @@ func (f *Frontend) routeConnection(socket *socket, owner *listener) (err error) 
 		if err := f.startTLS(conn, portTLS, hold); err != nil {
 			return fmt.Errorf("TLS handshake: %w", err)
 		}
+		// No request precedes the handshake.
+		socket.arrivals.unreadDuration = 0
 	}
 	var isGRPC bool
 	if conn.prefix, isGRPC, err = readPreface(conn.Conn); err != nil {
@@ -405,6 +409,7 @@ func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 
 // attachConnection requires the mutex.
 func (f *Frontend) attachConnection(ctx context.Context, conn *Connection, server *grpcserver.Server) {
+	ctx = grpcserver.WithUnreadDuration(ctx, conn.TakeUnreadDuration())
 	if f.poller != nil && f.poller.addConnection(conn) == nil {
 		conn.grpc = server.AddTransport(ctx, conn)
 	} else {

@@ -15,6 +15,8 @@ type arrivalBounds struct {
 	connectTime, idleTime time.Time
 	// segmentCount is the number of segments that had arrived at the latest MeasureRequestAge.
 	segmentCount uint32
+	// unreadDuration is for how long the first requests may have waited in the listener's queue and in a hold.
+	unreadDuration time.Duration
 }
 
 // initialize takes a socket that has sent nothing.
@@ -22,8 +24,14 @@ func (b *arrivalBounds) initialize(raw descriptorOwner) {
 	now := time.Now()
 	if activity, ok := readActivity(raw); ok {
 		b.connectTime = now.Add(-activity.sinceSent)
-		b.idleTime = b.connectTime
+		b.idleTime, b.unreadDuration = b.connectTime, activity.sinceSent
 	}
+}
+
+// TakeUnreadDuration returns for how long the first request may have waited before the server began to read. Later calls return 0.
+func (c *Connection) TakeUnreadDuration() (duration time.Duration) {
+	duration, c.socket.arrivals.unreadDuration = c.socket.arrivals.unreadDuration, 0
+	return duration
 }
 
 // GetAge returns an upper bound on the time since the connection was established.

@@ -19,6 +19,8 @@ import (
 //  2. If that would take over half of its timeout, it is rejected without an effect. A gRPC client then sends
 //     it again with the time that really remains.
 //  3. Unless a deadline of rule 1 ends it in time, it waits for the response to a PING, which follows its cancellation.
+//
+// Rules 1 and 2 also hold for the first requests of a connection that has waited before the server began to read it.
 
 var errUnknownArrival = status.Error(codes.Unavailable,
 	"steadykv: the server was paused, and cannot tell how much of this request's timeout remains; it had no effect, so send it again")
@@ -39,6 +41,25 @@ func (s *Server) GetArrival(ctx context.Context) Arrival {
 	}
 	now := time.Now()
 	return Arrival{readTime: now, maxWait: s.pauses.findPause(now).getMaxWait(now)}
+}
+
+type unreadDurationKey struct{}
+
+// WithUnreadDuration returns the context for a new Connection whose input may have waited for duration.
+// That applies to the calls that precede the client's acknowledgement of the server's SETTINGS.
+func WithUnreadDuration(ctx context.Context, duration time.Duration) context.Context {
+	if duration < minPauseDuration {
+		return ctx
+	}
+	return context.WithValue(ctx, unreadDurationKey{}, duration)
+}
+
+// AddWait adds the time for which the request may have waited before the server began to read its connection.
+func (a Arrival) AddWait(duration time.Duration) Arrival {
+	if duration >= minPauseDuration {
+		a.maxWait += duration
+	}
+	return a
 }
 
 // LimitWait applies another bound on the age of the request.
@@ -80,7 +101,7 @@ func (s *stream) recordArrival(now time.Time) Arrival {
 	if c.server.config.OrdersCancellations {
 		s.addOpenWrite()
 	}
-	return Arrival{now, c.checkForPause(now), s}
+	return Arrival{now, c.checkForPause(now), s}.AddWait(c.unreadDuration)
 }
 
 // waitForCancellation implements rule 3. It returns nil unless the client has canceled the call in a pause.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 
+	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/internal/testing/testhttp2"
 )
 
@@ -149,5 +151,23 @@ func TestSilentClientNeedNotAnswerThePing(t *testing.T) {
 	case <-deadlines:
 	case <-time.After(testTimeout):
 		t.Error("the call has not started")
+	}
+}
+
+// Bug 2571.
+func TestUnreadDurationCountsUntilTheSettingsAreAcknowledged(t *testing.T) {
+	handle, deadlines := newDeadlineReporter()
+	server := newTestServer(Config{IsRepeatable: func(string) bool { return false }}, handle, nil)
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	c := testhttp2.Dial(t, listener.Addr().String())
+	defer server.pauses.stop()
+	defer server.AddConnection(WithUnreadDuration(t.Context(), time.Hour), require.Value(listener.Accept())).Close()
+	for index, expected := range []time.Duration{2 * time.Hour, 3 * time.Hour} {
+		writeUnaryCall(c, uint32(2*index+1), "grpc-timeout", "3H")
+		if timeout := time.Until(<-deadlines).Round(time.Hour); timeout != expected {
+			t.Errorf("call %d has the timeout %v, expected %v", index, timeout, expected)
+		}
+		_ = c.WriteSettingsAck()
 	}
 }

@@ -43,6 +43,8 @@ type Connection struct {
 	lastStreamID, lastAcceptedID uint32
 	// lastLargeStreamID is the latest stream that had maxReplayedBytes of data, or 0.
 	lastLargeStreamID uint32
+	// unreadDuration is that of WithUnreadDuration until the client has acknowledged the settings, and then 0.
+	unreadDuration time.Duration
 	// authority is the :authority of the first call.
 	authority string
 	// isBalancer is set by a setting for which isBalancerSetting holds.
@@ -69,6 +71,7 @@ func newConnection(ctx context.Context, server *Server, transport Transport) *Co
 		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{},
 		sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
 	}
+	c.unreadDuration, _ = ctx.Value(unreadDurationKey{}).(time.Duration)
 	settings := []http2.Setting{
 		{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 		{ID: http2.SettingMaxHeaderListSize, Val: grpcwire.MaxHeaderListBytes},
