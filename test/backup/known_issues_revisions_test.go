@@ -87,30 +87,13 @@ func TestRestoreOnANewMachineExceedsAClusterThatFollowedABumpedDrill(t *testing.
 	h.restore(path, true)
 }
 
-// The long election timeout of the other voters makes the voter of 0.5.0 win, unless it starts slowly or has a shorter log.
-func TestRollbackToClusterVersion3RaisesTheRevisionUnderALeaderOfTheLatestRelease(t *testing.T) {
-	knownbug.AllowFailure(t, 2421, "the revision fell by")
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=3"}})
-	putKey(t, cluster.NewClient(), "key")
-	harness.RequireNoError(t, cluster.Terminate(time.Minute))
-	for _, member := range cluster.Members {
-		cluster.CopyData(member)
-		member.Arguments = append(member.Arguments, "--max-cluster-version=4")
-	}
-	cluster.Members[0].Binary = harness.LatestRelease.Build(t)
-	cluster.StartMembers(cluster.Members...)
-	lostRevision := putKey(t, cluster.NewClient(), "key")
-	cluster.Kill()
-	for _, member := range cluster.Members {
-		cluster.RollBackData(member)
-		cluster.DeleteMarkers(member)
-	}
-	for _, member := range cluster.Members[1:] {
-		member.Arguments = append(member.Arguments, "--election-timeout=5000")
-	}
-	cluster.StartMembers(cluster.Members...)
-	if revision := putKey(t, cluster.NewClient(), "key"); revision <= lostRevision {
-		t.Errorf("the revision fell by %d", lostRevision-revision)
-	}
+// A single member has no host record, so it has the files of a reboot at the time of the copy.
+func TestRollbackInAHeldClusterVersion3WithoutAHostRecordRaisesTheRevision(t *testing.T) {
+	knownbug.ExpectFailure(t, 2120, "the revision fell by")
+	h := startRevisionHistory(t, "--max-cluster-version=3")
+	h.restart("copy of the volume", h.CopyData)
+	h.restart("return to the copy", func(member *harness.Member) {
+		h.RollBackData(member)
+		h.DeleteMarkers(member)
+	})
 }

@@ -7,13 +7,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/formation"
 	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/storage"
 	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -347,4 +350,74 @@ func TestRollbackToClusterVersion3WithoutHoldRaisesTheRevision(t *testing.T) {
 		h.RollBackData(member)
 		h.DeleteMarkers(member)
 	})
+}
+
+// Bug 2120: the host records show the commits of the restart that followed the copies.
+func TestRollbackThatStaysInClusterVersion3RaisesTheRevision(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=3"}})
+	putKey(t, cluster.NewClient(), "key")
+	cluster.Kill()
+	for _, member := range cluster.Members {
+		cluster.CopyData(member)
+		// Each record is then later than the copies.
+		cluster.ReinstallMachine(member)
+	}
+	cluster.StartMembers(cluster.Members...)
+	lostRevision := putKey(t, cluster.NewClient(), "key")
+	for _, member := range cluster.Members {
+		// No commit waits for the record.
+		harness.WaitUntil(t, member.Name+" has recorded a commit", func() bool {
+			return slices.ContainsFunc(harness.ListHostRecords(member, "membership"), func(path string) bool {
+				content, _ := storage.ReadHostRecord(path)
+				record, _ := formation.DecodeHostRecord(content)
+				return record.CommitIndex > 0
+			})
+		})
+	}
+	cluster.Kill()
+	for _, member := range cluster.Members {
+		cluster.RollBackData(member)
+		cluster.DeleteMarkers(member)
+	}
+	cluster.StartMembers(cluster.Members...)
+	if revision := putKey(t, cluster.NewClient(), "key"); revision <= lostRevision {
+		t.Errorf("the revision fell by %d", lostRevision-revision)
+	}
+}
+
+// Bug 2421. The other voters have a longer election timeout, so the voter of 0.5.0 polls first.
+func TestRollbackToClusterVersion3RaisesTheRevisionUnderALeaderOfTheLatestRelease(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=3"}})
+	putKey(t, cluster.NewClient(), "key")
+	harness.RequireNoError(t, cluster.Terminate(time.Minute))
+	for _, member := range cluster.Members {
+		cluster.CopyData(member)
+		member.Arguments = append(member.Arguments, "--max-cluster-version=4")
+	}
+	cluster.Members[0].Binary = harness.LatestRelease.Build(t)
+	cluster.StartMembers(cluster.Members...)
+	lostRevision := putKey(t, cluster.NewClient(), "key")
+	cluster.Kill()
+	for _, member := range cluster.Members {
+		cluster.RollBackData(member)
+		cluster.DeleteMarkers(member)
+	}
+	for _, member := range cluster.Members[1:] {
+		member.Arguments = append(member.Arguments, "--election-timeout=5000")
+	}
+	cluster.StartMembers(cluster.Members...)
+	if revision := putKey(t, cluster.NewClient(), "key"); revision <= lostRevision {
+		t.Errorf("the revision fell by %d", lostRevision-revision)
+	}
+}
+
+// Bug 1203: the bump must take the revision beyond the clock, because etcd has served one there.
+func TestUsualBumpExceedsAHistoryThatOnlyEtcdServed(t *testing.T) {
+	h := startRevisionHistory(t)
+	h.reboot()
+	path := saveSnapshot(t, h.Cluster)
+	h.revision = putKey(t, harness.RestoreEtcd(t, harness.Etcd37, path, usualBumpFlags...).NewClient(), "key")
+	h.restore(path, true, usualBumpFlags...)
 }

@@ -59,8 +59,8 @@ func finishImport(t *testing.T, cluster *harness.Cluster, replica *harness.Membe
 	}
 }
 
-// putTermAheadOfClock restores a single voter into cluster version 3, in which the term follows a bumped revision.
-func putTermAheadOfClock(t *testing.T, cluster *harness.Cluster) {
+// putTermAheadOfClock restores a single voter into cluster version 3, in which the term follows a bumped revision. It then rises to finalVersion.
+func putTermAheadOfClock(t *testing.T, cluster *harness.Cluster, finalVersion version.Cluster) {
 	t.Helper()
 	voter, path := cluster.Members[0], filepath.Join(t.TempDir(), "snapshot.db")
 	killMembers(voter)
@@ -70,20 +70,24 @@ func putTermAheadOfClock(t *testing.T, cluster *harness.Cluster) {
 	harness.RequireNoError(t, voter.Erase())
 	harness.RunCommand(t, exec.Command(voter.Binary, "snapshot", "restore", path, "--data-dir", voter.DataDirectory, "--bump-revision=1000000000"))
 	arguments := voter.Arguments
-	for _, maxVersion := range []version.Cluster{version.Cluster3, version.MaxCluster} {
+	for _, maxVersion := range []version.Cluster{version.Cluster3, finalVersion} {
 		killMembers(voter)
 		voter.Arguments = append(slices.Clip(arguments), fmt.Sprintf("--max-cluster-version=%d", maxVersion))
 		cluster.StartMembers(voter)
 	}
-	cluster.WaitForStatus(voter, "has left cluster version 3", func(status harness.Status) bool { return status.ClusterVersion > 3 })
+	cluster.WaitForStatus(voter, "has the final cluster version", func(status harness.Status) bool { return int(status.ClusterVersion) == int(finalVersion) })
 }
 
 // Bug 1700: while the term is ahead of the clock, each reboot adds to it, so the rollback gets a lower one.
 func TestImportAcrossRollbackToLowerTermHasVotersHistory(t *testing.T) {
 	cluster := startClusterWithGenerations(t, 1)
-	putTermAheadOfClock(t, cluster)
+	putTermAheadOfClock(t, cluster, version.MaxCluster)
 	harness.RequireNoError(t, cluster.StartReplicas(harness.NewContext(t), 1, nil))
-	voter, replica := cluster.Members[0], cluster.Replicas[0]
+	importAcrossRollbackToLowerTerm(t, cluster, cluster.Members[0], cluster.Replicas[0])
+}
+
+func importAcrossRollbackToLowerTerm(t *testing.T, cluster *harness.Cluster, voter, replica *harness.Member) {
+	t.Helper()
 	killMembers(voter)
 	cluster.CopyData(voter)
 	for range 20 {
@@ -120,4 +124,19 @@ func TestImportAcrossPlannedRebootRepeatsNoKeys(t *testing.T) {
 	if receivedBytes < storeBytes || receivedBytes >= 2*storeBytes {
 		t.Errorf("the replica has received %.0f bytes, expected about %d", receivedBytes, storeBytes)
 	}
+}
+
+// Bug 1700 in cluster version 3, in which the voter's host record makes the rollback compact the history.
+func TestImportAcrossRollbackToLowerTermInClusterVersion3HasVotersHistory(t *testing.T) {
+	cluster := startClusterWithGenerations(t, 1)
+	putTermAheadOfClock(t, cluster, version.Cluster3)
+	voter := cluster.Members[0]
+	learner, err := cluster.NewMember()
+	harness.RequireNoError(t, err)
+	_, err = cluster.NewClient(voter).MemberAddAsLearner(harness.NewContext(t), []string{learner.PeerURL})
+	harness.RequireNoError(t, err)
+	learner.InitialClusterState = "existing"
+	cluster.StartMembers(learner)
+	cluster.Members, cluster.Replicas = cluster.Members[:1], append(cluster.Replicas, learner)
+	importAcrossRollbackToLowerTerm(t, cluster, voter, learner)
 }

@@ -11,14 +11,22 @@ import (
 )
 
 func TestRollbackBesideUncommittedWriteFailsStaleCompare(t *testing.T) {
-	cluster := startClusterWithGenerations(t, 3)
-	knownbug.AllowFailure(t, 104, "succeeded on another write")
-	leader, lostRevision := loseWriteBesideUncommittedOne(t, cluster)
-	for _, member := range cluster.ListOthers(leader) {
-		cluster.RollBackData(member)
+	t.Parallel()
+	for _, clusterVersion := range []string{"3", "4", "5"} {
+		t.Run("version "+clusterVersion, func(t *testing.T) {
+			t.Parallel()
+			knownbug.AllowFailure(t, 104, "succeeded on another write")
+			cluster := harness.StartCluster(t, harness.NewFaultOptions(3, "--max-cluster-version="+clusterVersion))
+			putKey(t, cluster, "first", cluster.Members...)
+			waitForGenerations(cluster)
+			leader, lostRevision := loseWriteBesideUncommittedOne(t, cluster)
+			for _, member := range cluster.ListOthers(leader) {
+				cluster.RollBackData(member)
+			}
+			startAfterReboot(t, cluster, cluster.Members...)
+			requireFailedCompare(t, cluster, lostRevision, cluster.Members...)
+		})
 	}
-	startAfterReboot(t, cluster, cluster.Members...)
-	requireFailedCompare(t, cluster, lostRevision, cluster.Members...)
 }
 
 func TestForcedRecoveryWithUncommittedWriteFailsStaleCompare(t *testing.T) {

@@ -193,7 +193,7 @@ func (e *elector) handlePreVoteRequest(request *Message) {
 	}
 	// A grant promises a prompt vote, which needs a working disk.
 	canVote := !e.isDiskStalled() && (isHandoff || e.clock >= e.rejectionDeadline)
-	isGranted := !hasLeader && canVote && request.Term >= e.term && e.isAcceptableCandidate(request)
+	isGranted := !hasLeader && canVote && request.Term >= e.term && e.isAcceptableCandidate(request) && (isHandoff || !e.delaysEarlierRelease(request))
 	if !hasLeader && e.shorterPollTime <= e.leaderContactTime && e.log.compareWith(request) < 0 {
 		e.shorterPollTime = e.clock
 	}

@@ -37,6 +37,8 @@ type elector struct {
 	shorterPollTime time.Duration
 	// quorumPollTime, if after leaderContactTime, is when awaitsVersionReports first saw a poll with a quorum since then.
 	quorumPollTime time.Duration
+	// earlierReleasePollTime, if after leaderContactTime, is when delaysEarlierRelease first rejected a poll since then.
+	earlierReleasePollTime time.Duration
 	// nextDiskCheckTime is the earliest time for the next sync of checkIdleDisk.
 	nextDiskCheckTime time.Duration
 	// grantedPolls has the latest granted pre-vote request of each peer.

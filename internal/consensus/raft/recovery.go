@@ -399,8 +399,8 @@ func (s *stallTracker) recordRecovery(promotion *Configuration, isAccepted bool)
 		s.recoverySuffix = recoverySuffix{cmp.Or(s.getUncommittedRecovery(), entry), s.term}
 	}
 	next := cmp.Or(promotion, s.members.getLatest().clone())
-	// In cluster version 3, a new RecoveryEntry compacts the history, which a power loss must not.
-	if isAccepted || next.GetVersion() != version.Cluster3 {
+	// In cluster version 3, a new RecoveryEntry skips revisions and compacts the history. A power loss must not, and never loses a recorded commit.
+	if isAccepted || next.GetVersion() != version.Cluster3 || s.findLostCommit().Index != 0 {
 		entry, next.RecoveryEntry = next.RecoveryEntry, entry
 	}
 	if entry.Index != 0 {

@@ -27,12 +27,21 @@ type RevisionJump struct {
 	ClockMicros uint64
 }
 
-// RevisionRecord is a machine's record of a revision that was ahead of the clock.
+// RevisionRecord is a machine's record of a history that its data directory may lack.
 type RevisionRecord interface {
-	// GetRecordedRevision returns 0 without a record.
+	// GetRecordedCommit returns the zero value without a record.
+	GetRecordedCommit() RecordedCommit
+	// GetRecordedRevision returns a revision that was ahead of the clock, or 0.
 	GetRecordedRevision() uint64
 	// RaiseClock returns clockMicros, or a later Unix time if a jump to it might not exceed recordedRevision.
 	RaiseClock(clockMicros, recordedRevision uint64) uint64
+}
+
+// RecordedCommit is a commit that an earlier process of this member had synced. Only a copy of a disk lacks it.
+type RecordedCommit struct {
+	Index uint64
+	// HasJumped says that its configuration has a RevisionJump.
+	HasJumped bool
 }
 
 func (c *Config) getRecordedRevision() uint64 {
@@ -40,6 +49,14 @@ func (c *Config) getRecordedRevision() uint64 {
 		return 0
 	}
 	return c.RevisionRecord.GetRecordedRevision()
+}
+
+// findLostCommit returns, on a leader, the RecordedCommit if its election found the log without it. Otherwise it returns the zero value.
+func (m *memberState) findLostCommit() RecordedCommit {
+	if record := m.config.RevisionRecord; record != nil && record.GetRecordedCommit().Index >= m.leadership.firstIndex {
+		return record.GetRecordedCommit()
+	}
+	return RecordedCommit{}
 }
 
 // readWallClock returns the Unix time in microseconds, or 0 without a clock or before 1970.

@@ -191,8 +191,8 @@ func TestWaitForStartingMembersBeginsWithTheFirstQuorum(t *testing.T) {
 	}
 }
 
+// Bug 2441.
 func TestWaitForStartingMembersBeginsAgainAfterASecondOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, 2441, "has risen past the replica")
 	c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
 	c.addLearners(1)
 	c.runFor(time.Second)
@@ -209,6 +209,55 @@ func TestWaitForStartingMembersBeginsAgainAfterASecondOutage(t *testing.T) {
 	}
 }
 
+// commitRecord is a RevisionRecord without a revision.
+type commitRecord RecordedCommit
+
+func (r commitRecord) GetRecordedCommit() RecordedCommit     { return RecordedCommit(r) }
+func (commitRecord) GetRecordedRevision() uint64             { return 0 }
+func (commitRecord) RaiseClock(clockMicros, _ uint64) uint64 { return clockMicros }
+
+// Bug 2120. The higher version allows any number of copies, so the cluster then needs the last voter or the operator.
+func TestUnverifiedElectionLeavesClusterVersion3WithoutOneVoterAfterALostJump(t *testing.T) {
+	for _, returnsVoter := range []bool{false, true} {
+		c := newClusterForJumps(t, 5, Config{MaxVersion: version.Cluster3})
+		c.runFor(time.Second)
+		record := commitRecord{Index: c.getLeader().core.log.getLastIndex() + 1, HasJumped: true}
+		c.cutPower(c.nodes...)
+		c.template.MaxVersion, c.template.RevisionRecord = version.MaxCluster, record
+		c.start(c.nodes[:4]...)
+		c.runFor(8 * time.Second)
+		c.waitForRecoveryAction(RecoveryAcceptUnverified, c.nodes[:4]...)
+		if returnsVoter {
+			c.start(c.nodes[4])
+		} else {
+			c.nodes[0].core.AcceptUnverifiedDisks()
+		}
+		if len(c.listJumps()) == 0 {
+			t.Errorf("returnsVoter=%t: no revision was skipped", returnsVoter)
+		}
+	}
+}
+
+// Bug 2120.
+func TestUnverifiedElectionInClusterVersion3CompactsOnlyIfTheLogLacksARecordedCommit(t *testing.T) {
+	for _, test := range []struct{ voterCount, startedCount, heldCount int }{{3, 3, 1}, {3, 3, 3}, {5, 4, 0}} {
+		for lostCount := range uint64(2) {
+			c := newClusterForJumps(t, test.voterCount, Config{MaxVersion: version.Cluster3})
+			c.runFor(time.Second)
+			c.template.RevisionRecord = commitRecord{Index: c.getLeader().core.log.getLastIndex() + lostCount}
+			c.cutPower(c.nodes...)
+			c.start(c.nodes[:test.heldCount]...)
+			c.template.MaxVersion = version.MaxCluster
+			c.start(c.nodes[test.heldCount:test.startedCount]...)
+			c.commitCommand()
+			committed := c.getLeader().core.members.getCommitted()
+			if committed.GetVersion() != version.Cluster3 || committed.RecoveryEntry.Index > 0 != (lostCount > 0) {
+				t.Errorf("%+v, lostCount=%d: the RecoveryEntry is %+v in cluster version %d", test, lostCount, committed.RecoveryEntry, committed.GetVersion())
+			}
+		}
+	}
+}
+
 func TestUnverifiedElectionInClusterVersion3JumpsWithoutOneVoter(t *testing.T) {
 	knownbug.ExpectFailure(t, 2120, "skipped no revision")
 	c := newClusterForJumps(t, 5, Config{MaxVersion: version.Cluster3})
@@ -217,5 +266,56 @@ func TestUnverifiedElectionInClusterVersion3JumpsWithoutOneVoter(t *testing.T) {
 	c.start(c.nodes[:4]...)
 	if len(c.listJumps()) == 0 {
 		t.Error("4 of 5 voters skipped no revision")
+	}
+}
+
+// rebootBesideEarlierRelease restarts all voters in cluster version 3. The messages of earlier are those of release 0.5.0, and it polls first.
+func (c *testCluster) rebootBesideEarlierRelease(earlier *testNode, isBlocked func(*Message) bool) {
+	c.cutPower(c.nodes...)
+	c.block(func(message *Message) bool {
+		if message.From == earlier.id && message.IsDatagram() {
+			message.Extension.Release = "0.5.0"
+		}
+		return isBlocked(message)
+	})
+	c.start(c.nodes...)
+	for _, node := range c.getOtherNodes(earlier) {
+		node.core.SetDegraded(true)
+	}
+}
+
+// Bug 2421.
+func TestEarlierReleaseLosesUnverifiedElectionInClusterVersion3(t *testing.T) {
+	for _, voterCount := range []int{2, 3, 5} {
+		c := newClusterForJumps(t, voterCount, Config{MaxVersion: version.Cluster3})
+		c.runFor(time.Second)
+		c.rebootBesideEarlierRelease(c.nodes[0], func(*Message) bool { return false })
+		if c.commitCommand(); c.getLeader() == c.nodes[0] {
+			t.Errorf("the earlier release leads %d voters", voterCount)
+		}
+	}
+}
+
+func TestEarlierReleaseWinsAfterATimeoutIfNoOtherVoterCan(t *testing.T) {
+	c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+	c.runFor(time.Second)
+	earlier := c.nodes[0]
+	c.rebootBesideEarlierRelease(earlier, func(message *Message) bool { return message.From != earlier.id && message.To != earlier.id })
+	c.runUntil("the earlier release leads", 12*time.Second, func() bool { return c.getLeader() == earlier })
+	c.commitCommand()
+}
+
+func TestEarlierReleaseWithTheLongestLogLosesUnverifiedElectionInClusterVersion3(t *testing.T) {
+	knownbug.ExpectFailure(t, 2421, "the earlier release leads")
+	c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+	earlier := c.getLeader()
+	c.isolate(earlier)
+	if err := c.propose(earlier, 1); err != nil {
+		t.Fatal(err)
+	}
+	c.runFor(50 * time.Millisecond)
+	c.rebootBesideEarlierRelease(earlier, func(*Message) bool { return false })
+	if c.commitCommand(); c.getLeader() == earlier {
+		t.Error("the earlier release leads, and skips no revision")
 	}
 }

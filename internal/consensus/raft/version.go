@@ -15,7 +15,8 @@ const maxSenders = 2 * maxMembers
 // sender is what the latest messages from a member said about its software. Its disk is described by peer.
 type sender struct {
 	id, incarnation uint64
-	contactTime     time.Duration
+	// firstContactTime and contactTime are those of the incarnation's first and latest message.
+	firstContactTime, contactTime time.Duration
 	// release is empty while it is unknown.
 	release string
 	// maxVersion is that of the incarnation's latest extension.
@@ -45,12 +46,12 @@ func (t senderTable) findIndex(id uint64) int {
 func (t *senderTable) observe(message *Message, clock time.Duration) {
 	index := t.findIndex(message.From)
 	if index < 0 {
-		*t = append((*t)[max(0, len(*t)+1-maxSenders):], sender{id: message.From})
+		*t = append((*t)[max(0, len(*t)+1-maxSenders):], sender{id: message.From, firstContactTime: clock})
 		index = len(*t) - 1
 	}
 	known := &(*t)[index]
 	if known.incarnation != message.Incarnation {
-		*known = sender{id: message.From, incarnation: message.Incarnation}
+		*known = sender{id: message.From, incarnation: message.Incarnation, firstContactTime: clock}
 	}
 	known.contactTime, known.maxVersion = clock, message.Extension.MaxVersion
 	if message.Extension.Release != "" {
@@ -230,23 +231,48 @@ func (e *elector) awaitsVersionReports(isRecovery bool) bool {
 	if e.quorumPollTime <= e.leaderContactTime {
 		e.quorumPollTime = e.clock
 	}
-	startTime := e.quorumPollTime
+	if target, unresponsive := e.versions.findJumpVersion(latest); target <= version.Cluster3 || len(unresponsive) == 0 {
+		return false
+	}
+	minStartTime := e.clock - e.versions.getVersionReportTimeout()
 	if isRecovery {
 		// The operator has decided not to wait for the absent members.
-		startTime = e.leaderContactTime
+		return e.leaderContactTime >= minStartTime
 	}
-	target, unresponsive := e.versions.findJumpVersion(latest)
-	return target > version.Cluster3 && len(unresponsive) > 0 && e.clock-startTime <= e.versions.getVersionReportTimeout()
+	// A voter that has restarted during the wait may have lost power together with the absent member.
+	return e.quorumPollTime >= minStartTime || !e.hasElectionQuorum(func(p *peer) *voteRecord {
+		if e.versions.senders.find(p.id).firstContactTime >= minStartTime {
+			return &voteRecord{}
+		}
+		return &p.preVote
+	}, false)
+}
+
+// earlierReleaseDelayFactor times getVersionReportTimeout outlasts awaitsVersionReports and the election that follows.
+const earlierReleaseDelayFactor = 2
+
+// delaysEarlierRelease reports whether this member rejects request, an acceptable poll, so that it can win itself. In cluster version 3,
+// a leader of an earlier release skips no revision after a reboot. The first such poll starts a timeout, in case no other member can win.
+func (e *elector) delaysEarlierRelease(request *Message) bool {
+	if e.members.getLatest().GetVersion() != version.Cluster3 || !e.versions.senders.find(request.From).lacksVersion(version.Cluster5) ||
+		e.getOwnVoteStatus() != DiskUnverified || !e.canCampaign() || e.log.compareWith(request) > 0 || request.Flags.has(FlagCannotCampaign) {
+		return false
+	}
+	if e.earlierReleasePollTime <= e.leaderContactTime {
+		e.earlierReleasePollTime = e.clock
+	}
+	return e.clock-e.earlierReleasePollTime <= earlierReleaseDelayFactor*e.versions.getVersionReportTimeout()
 }
 
 // raiseVersionForJump returns the configuration of the first entry of a leader without a verified majority: next, which may be nil, or
-// one that has left cluster version 3, if every member allows that. A later rise would follow writes that reuse revisions.
+// one that has left cluster version 3, if every member allows that. A later rise would follow writes that may be below the lost revisions.
 // As in raiseVersion, an absent permanent learner does not count. The campaign has waited for it.
+// Nor does an absent voter if the lost history has jumped, because no entry of version 3 exceeds that.
 func (r *reconfigurer) raiseVersionForJump(next *Configuration) *Configuration {
 	current := cmp.Or(next, r.members.getLatest())
 	target, unresponsive := r.versions.findJumpVersion(current)
 	if current.GetVersion() != version.Cluster3 || target <= version.Cluster3 ||
-		slices.ContainsFunc(unresponsive, func(member *Member) bool { return !member.IsPermanentLearner() }) {
+		!r.findLostCommit().HasJumped && slices.ContainsFunc(unresponsive, func(member *Member) bool { return !member.IsPermanentLearner() }) {
 		return next
 	}
 	next = current.clone()

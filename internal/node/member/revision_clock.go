@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"math/bits"
 	"os"
 	"path/filepath"
@@ -40,17 +41,22 @@ type revisionClock struct {
 	store      *mvcc.Store
 	// recordedRevision is 0 without a record.
 	recordedRevision atomic.Int64
+	// recordedCommit is that of this member's formation.HostRecord at the start.
+	recordedCommit raft.RecordedCommit
 }
 
-// newRevisionClock reads the record of this member's peer URLs. A restore can take over the clients of any URLs, so it reads every record.
+// newRevisionClock reads the records of this member's peer URLs. A restore can take over the clients of any URLs, so it reads every record.
 func newRevisionClock(m *Member, identity formation.Identity, machine *state.Machine) *revisionClock {
 	records, succession := m.hostRecords, m.lineage.current.Load().Succession
 	c := &revisionClock{records: records, recordName: revisionRecordPrefix + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
+	if record, _ := records.readMembershipRecord(); record.IsFormed && record.ClusterID == identity.ClusterID && record.ID == identity.ID {
+		c.recordedCommit = raft.RecordedCommit{Index: record.CommitIndex, HasJumped: record.Position.Configuration.RevisionJump.Index != 0}
+	}
 	for _, directory := range records.directories {
 		// recordRevisions reports a directory that cannot be used.
 		files, _ := os.ReadDir(directory)
 		for _, file := range files {
-			if file.Name() != c.recordName && (!machine.AwaitsRestoreJump() || !strings.HasPrefix(file.Name(), revisionRecordPrefix)) {
+			if !strings.HasPrefix(file.Name(), c.recordName) && (!machine.AwaitsRestoreJump() || !strings.HasPrefix(file.Name(), revisionRecordPrefix)) {
 				continue
 			}
 			content, _ := storage.ReadHostRecord(filepath.Join(directory, file.Name()))
@@ -62,6 +68,9 @@ func newRevisionClock(m *Member, identity formation.Identity, machine *state.Mac
 	}
 	return c
 }
+
+// GetRecordedCommit implements raft.RevisionRecord.
+func (c *revisionClock) GetRecordedCommit() raft.RecordedCommit { return c.recordedCommit }
 
 // GetRecordedRevision implements raft.RevisionRecord.
 func (c *revisionClock) GetRecordedRevision() uint64 { return uint64(c.recordedRevision.Load()) }
@@ -94,6 +103,11 @@ func computeRevisionClock(revision, recordedRevision, clockMicros int64) int64 {
 	return raft.RevisionClockEpoch + state.ComputeJumpTarget(highest, clockMicros)
 }
 
+// writeRecord uses one file for each cluster, so that a cluster that ignores a higher record does not overwrite it.
+func (c *revisionClock) writeRecord(record formation.RevisionRecord) error {
+	return c.records.writeRecord(fmt.Sprintf("%s-%016x", c.recordName, record.ClusterID), formation.AppendRevisionRecord(nil, record))
+}
+
 // recordRevisions keeps the record until ctx ends. No commit waits for it, and a failure only loses evidence.
 func (n *node) recordRevisions(ctx context.Context) error {
 	c, failureLog := n.revisionClock, rate.Sometimes{First: 1}
@@ -105,7 +119,7 @@ func (n *node) recordRevisions(ctx context.Context) error {
 		}
 		c.recordedRevision.Store(revision)
 		record := formation.RevisionRecord{Revision: uint64(revision), ClusterID: n.identity.ClusterID, Epoch: n.member.lineage.current.Load().Succession.Epoch}
-		if err := c.records.writeRecord(c.recordName, formation.AppendRevisionRecord(nil, record)); err != nil {
+		if err := c.writeRecord(record); err != nil {
 			failureLog.Do(func() {
 				n.logger.Warn("cannot record a revision that is ahead of the clock in --host-record-dir or --marker-dir, so a restore may reuse revisions", "error", err)
 			})
