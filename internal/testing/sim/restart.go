@@ -122,7 +122,7 @@ func (s *simulation) acceptDisksIfSafe() (isRejected bool) {
 		case action == raft.RecoveryAcceptUnverified && slices.ContainsFunc(s.hosts, mayBeOld) && !s.isBlockedOnlyByMismatchedCopy():
 			// The command must lose no write of a running voter, even if that voter is too faulty to lead.
 			isRejected = true
-			if s.faults.isStopped && !s.faults.changesMembership || s.isHealed() && !s.isVoterChangePending() {
+			if s.faults.isStopped && !s.faults.changesMembership || s.isHealed() {
 				p.acceptDisksBesideCopy()
 			}
 		case action == raft.RecoveryAcceptUnverified:
@@ -148,21 +148,19 @@ func (p *process) acceptDisksBesideCopy() {
 			longest = other.status.WriteEnd
 		}
 	}
-	// An entry can be committed before any member has applied it.
+	// An entry can be committed before any member has applied it, also by the voters of a pending change.
+	voterCount := p.oracle.configuration.CountVoters()
+	for _, possible := range p.oracle.listPossibleConfigurations() {
+		voterCount = min(voterCount, possible.CountVoters())
+	}
 	for _, entry := range p.oracle.appended {
-		if bits.OnesCount(entry.syncedBy) > p.oracle.configuration.CountVoters()/2 && longest.Compare(raft.LogEnd{Index: entry.index, Term: entry.term}) < 0 {
+		if bits.OnesCount(entry.syncedBy) > voterCount/2 && longest.Compare(raft.LogEnd{Index: entry.index, Term: entry.term}) < 0 {
 			return
 		}
 	}
 	if p.replica.AcceptDisksForLog(longest) == nil {
 		p.count("operator accepted disks beside a copy")
 	}
-}
-
-func (s *simulation) isVoterChangePending() bool {
-	return slices.ContainsFunc(s.oracle.listPossibleConfigurations(), func(possible *raft.Configuration) bool {
-		return possible.CountVoters() != s.oracle.configuration.CountVoters()
-	})
 }
 
 // isHealed reports whether every member runs without a fault.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/consensus/raft"
+	"steadykv.example/steadykv/internal/node/replica"
 	"steadykv.example/steadykv/internal/storage"
 )
 
@@ -27,4 +29,33 @@ func TestOperatorRecoversBesideTwoStaleDisksWithTheLongestLog(t *testing.T) {
 		}
 		s.runFor(time.Second)
 	})
+}
+
+// Bug 2543: all lose power while the leader's removal is uncommitted, and a follower returns with an earlier disk.
+func TestOperatorRecoversBesideACopyWhileARemovalIsPending(t *testing.T) {
+	counters := runScripted(t, 5, func(s *simulation) {
+		s.faults.changesMembership = true
+		leader := s.findLeader()
+		copied := s.getHost(leader.id%5 + 1)
+		backup := copied.disk.Clone()
+		s.runFor(time.Second)
+		leader.replica.ChangeMembership(raft.Change{Type: raft.ChangeRemove, Member: leader.describeMember()}, func(replica.Response, error) {})
+		for leader.status.Configuration.IsVoter(leader.id) {
+			s.runFor(10 * time.Microsecond)
+		}
+		for _, h := range s.hosts {
+			if h != leader.host {
+				h.losePower()
+				h.downUntil = s.now + time.Second
+			}
+		}
+		s.runFor(50 * time.Millisecond)
+		leader.losePower()
+		copied.installDisk(backup)
+		copied.corruption = corruption{isLost: true, isUndetected: true}
+		s.runFor(2 * time.Second)
+	})
+	if counters["operator accepted disks beside a copy"] == 0 {
+		t.Error("the cluster recovered without the operator")
+	}
 }
