@@ -21,7 +21,10 @@ func TestFloodOfLargePutsDoesNotHoldUpOtherWrites(t *testing.T) {
 	for _, usesProxy := range []bool{false, true} {
 		t.Run(fmt.Sprint("usesProxy=", usesProxy), func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, harness.NewFaultOptions(3))
+			// With the race detector, the flood would saturate the CPU instead of the links.
+			options := harness.NewFaultOptions(3)
+			options.IsUninstrumented = true
+			cluster := harness.StartCluster(t, options)
 			endpoint := cluster.WaitForLeader()
 			if usesProxy {
 				endpoint = cluster.StartProxy()

@@ -100,10 +100,11 @@ func TestLargePutsThatSaturateSlowLinksKeepTheLeader(t *testing.T) {
 	}
 }
 
+// The race detector would make this put cost each member seconds of CPU time, which justifies a handoff.
 func TestPutOf30MegabytesCausesNoElection(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 30_000_000
-	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-request-bytes=33000000"}})
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--max-request-bytes=33000000"}, IsUninstrumented: true})
 	for _, member := range cluster.Members {
 		cluster.SetFault(member, harness.Fault{Link: transport.LinkFault{BytesPerSecond: 50_000_000}})
 	}

@@ -20,11 +20,14 @@ import (
 
 var (
 	buildSteadykv = sync.OnceValues(func() (string, error) {
+		if os.Getenv("STEADYKV_TEST_RACE") == "1" && os.Getenv("STEADYKV_TEST_BINARY") == "" {
+			return buildBinary(".", "./cmd/steadykv", "race/steadykv", "-race")
+		}
+		return buildUninstrumented()
+	})
+	buildUninstrumented = sync.OnceValues(func() (string, error) {
 		if path := os.Getenv("STEADYKV_TEST_BINARY"); path != "" {
 			return filepath.Abs(path)
-		}
-		if os.Getenv("STEADYKV_TEST_RACE") == "1" {
-			return buildBinary(".", "./cmd/steadykv", "race/steadykv", "-race")
 		}
 		return buildBinary(".", "./cmd/steadykv", "steadykv")
 	})

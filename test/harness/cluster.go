@@ -50,6 +50,8 @@ type Options struct {
 	// UseEtcd starts etcd instead of steadykv.
 	UseEtcd   bool
 	Arguments []string
+	// IsUninstrumented omits the race detector from members and proxies, for a load that it would make CPU-bound.
+	IsUninstrumented bool
 	// Authority, if set, enables mutual TLS for clients and peers. The harness's
 	// clients present the common name "root".
 	Authority *testcert.Certificate
@@ -70,6 +72,7 @@ type Cluster struct {
 	t                 testing.TB
 	machines          *testbed.Machines
 	isEtcd            bool
+	buildServer       func() (string, error)
 	authority         *testcert.Certificate
 	clientCertificate *testcert.Certificate
 	rebootCount       atomic.Int64
@@ -87,12 +90,15 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 // panic or data race in a member's log fails it, and a failed test prints the logs.
 func NewCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, authority: options.Authority, isEtcd: options.UseEtcd}
+	c := &Cluster{t: t, authority: options.Authority, isEtcd: options.UseEtcd, buildServer: buildSteadykv}
+	if options.IsUninstrumented {
+		c.buildServer = buildUninstrumented
+	}
 	config := localcluster.Config{MemberCount: max(options.MemberCount, 1), Directory: t.TempDir()}
 	if options.UseEtcd {
 		config.Binary = BuildEtcd(t)
 	} else {
-		config.Binary = BuildSteadykv(t)
+		config.Binary = requireBinary(t, c.buildServer)
 	}
 	if authority := options.Authority; authority != nil {
 		c.clientCertificate = authority.Issue(t, "root")

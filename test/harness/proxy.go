@@ -8,7 +8,7 @@ func (c *Cluster) NewProxy(arguments ...string) *Member {
 	c.t.Helper()
 	proxy, err := c.Cluster.NewProxy(c.Endpoints())
 	RequireNoError(c.t, err)
-	proxy.Binary = BuildSteadykv(c.t)
+	proxy.Binary = requireBinary(c.t, c.buildServer)
 	if c.authority != nil {
 		identity := c.authority.Issue(c.t, proxy.Name, "127.0.0.1", "localhost")
 		proxy.ClientURL = strings.Replace(proxy.ClientURL, "http:", "https:", 1)
