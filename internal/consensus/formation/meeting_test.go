@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/consensus/raft"
 )
 
 // createRestore returns the descriptions of a cluster that is restored from a backup of source at peers, on machines without a host record.
@@ -215,5 +216,22 @@ func TestRestoreOfAnotherFileWithALateClockStopsOneCluster(t *testing.T) {
 	second.StateDigest++
 	if !second.IsOverriddenBy(first) && (Survey{Own: first, Responses: []Identity{second}}).FindReplacement() == nil {
 		t.Error("both clusters keep serving")
+	}
+}
+
+// This is a test of bug 2560. The new cluster has the token, and so the member ID, of the source's member at its peer URL.
+func TestNewClusterOnARetiredMachineDoesNotStopRestoredCluster(t *testing.T) {
+	peers := listPeers(6)
+	source := createCluster(t, peers[:3], 1, false, nil, formationTime)[0]
+	for name, restoredPeers := range map[string][]Peer{"at the URLs of the source": peers[:3], "at other URLs": peers[3:]} {
+		own := createRestore(t, source, restoredPeers, 2, formationTime.Add(time.Hour))[1]
+		remaining := slices.DeleteFunc(slices.Clone(own.Position.Configuration.Members), func(member raft.Member) bool { return haveCommonURL(member.PeerURLs, peers[0].PeerURLs) })
+		own.Position.Configuration = raft.NewConfiguration(remaining)
+		unrelated := createCluster(t, peers[:1], 3, false, nil, formationTime.Add(2*time.Hour))[0]
+		for _, added := range []Peer{restoredPeers[2], {PeerURLs: restoredPeers[2].PeerURLs}} {
+			if own.IsOverriddenBy(describeInPhase(addPeer(unrelated, added), phaseEstablished)) {
+				t.Errorf("the cluster that was restored %s stops after the other has added %v", name, added)
+			}
+		}
 	}
 }

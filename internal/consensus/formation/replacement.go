@@ -86,7 +86,8 @@ func (i Identity) IsRestoredAtListedURL(other Identity) bool {
 		return i.hasTakenURLOf(other)
 	}
 	if isSource := i.isRestoredFrom(other); isSource != other.isRestoredFrom(i) {
-		return isSource && len(shared) > 0
+		// A later cluster with the token of the source has its member IDs too.
+		return isSource && len(shared) > 0 && i.isLaterThan(other)
 	}
 	// The clusters may be unrelated. A mistyped `member add` in one must not stop the other, and neither must the reuse of a dead member's machine.
 	return i.isLaterThan(other) && slices.ContainsFunc(shared, hasStarted) && !i.listsPeerURLOf(other)
@@ -223,7 +224,9 @@ func (i Identity) MergePeerResponses(responses []Identity) Identity {
 // where FindReplacement would find it. A restore from another source is excluded, because it may be a drill whose host names resolve to i's cluster.
 func (i Identity) mayHaveLateEpoch(other Identity) bool {
 	mayBeEarlier := i.StateDigest != 0 && i.isOtherCluster(other) && (other.StateDigest == 0 || other.StateDigest == i.StateDigest || i.continuesSourceOf(other))
-	return mayBeEarlier && i.listsMemberOf(other) && !i.Replaces(other) && len(other.listMembersAtInitialURLs(i)) > 0 && !i.listsPeerURLOf(other)
+	// A member that other's cluster has added at a peer URL of i's has another ID than the one that i's has replaced there.
+	shared := Identity{Position: raft.Position{Configuration: &raft.Configuration{Members: other.listMembersAtInitialURLs(i)}}}
+	return mayBeEarlier && i.listsMemberOf(shared) && !i.Replaces(other) && !i.listsPeerURLOf(other)
 }
 
 // getPeerURLs returns those of the member that i describes.
