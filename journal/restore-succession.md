@@ -52,7 +52,7 @@ and a restored member stops when a voter with such a period dials it. The two co
 | Question | Answer |
 |---|---|
 | Which one is the restored cluster? | The one whose backup has a voter of the other. A description lists those voters. If neither or both have one, the epochs decide, and the listed member must have started, so that a mistyped `member add` stops no stranger. |
-| Only one restored member is dialed. | It repeats the dial to the other voters. They also query the backup's voters while an initial member is unconnected. |
+| Only one restored member is dialed. | It repeats the dial to the other voters. They also query the backup's voters. |
 | Why not always stop the restored side? | Lost machines that boot again would stop every real restore of this kind, and serve its clients older data. |
 | The backup has the common URL, but no restored member runs there. | The old cluster cannot find the restored one, so that stops once its query finds the old one established ([bug 2300](bugs/bug-2300-return-without-conflict-file.md)). |
 | The old cluster runs 0.5.0, which lacks the survey. | A restored member that it dials in its first 4 s of serving lists the displaced ID, for which that release stops ([bug 2301](bugs/bug-2301-old-release-stops-restore.md)). |
@@ -63,7 +63,7 @@ and a restored member stops when a voter with such a period dials it. The two co
 The price is that an old cluster that was cut off, or that returned while the restored member at its URL was down, stops a real restore. Both keep their data, and the error names the step that confirms the restore.
 A restored cluster of release 0.5.0 never stops this way, so the old one stops at its next outage.
 
-`formation.TestOneClusterServesAfterMeeting` explores every order of crashes, pauses and link changes with the real predicates, and treats a cluster as one member. `model/` and the simulator have no formation.
+`formation.TestOneClusterServesAfterMeeting` explores every order of crashes, pauses and link changes with the real predicates, and treats a cluster as one member. `TestHistoriesLeaveOneClusterAndNoDrillStopsProduction` runs 20,000 seeded histories of restores, drills, membership changes, crashes and returns through them. `model/` and the simulator have no formation.
 
 ## Cost
 

@@ -11,8 +11,9 @@
 - **Silent voters:** An isolated machine and a destroyed one send the same packets, none, so no rule can detect which it is. The command used to count both as stopped.
   It now refuses until `--ignore-members` names each voter whose client URL neither accepts nor refuses the connection, or does not resolve. Its error has that flag with all such names.
   A recovery is still one command, but a script of 0.5.0 needs the flag when a machine is off. The test is `TestRecoveryNeedsConsentForASilentVoter`.
+- **Silent learners:** They need `--ignore-members` too. A learner can have the longest log, and the running disks can lack its promotion. The case "silent replica" of that test fails without the fix.
 - **Open:** A running voter still counts as stopped if its advertised client URL refuses or resets the connection, as behind a rejecting firewall, a TCP proxy or a loopback URL that no other member advertises ([bug 2391](bug-2391-silent-voter-with-shared-url.md)).
-  So does a silent one that the running disks list as a replica, or not at all. The HTTP request alone checks nothing. The command prints the members that count as stopped.
+  So does a silent one that the running disks do not list. The HTTP request alone checks nothing. The command prints the members that count as stopped.
   `faults.TestRecoveryGivesUpNoWriteOfARunningVoterThatIsUnreachable` is the expected failure.
 - **Left to try:** Require the name of every absent voter, also after a refused connection. That breaks every recovery script of 0.5.0 beside a stopped voter.
   Keep the log of a voter that returns with given-up writes, so that they can be exported. A proof that excludes detection excludes neither.

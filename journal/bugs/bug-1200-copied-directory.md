@@ -28,5 +28,7 @@
   A peer withdraws that report within a second of a crash, and dials the restarted member anyway. After five reports it is final, so the copy stays out when the original later stops. Nothing is recorded, so an intended successor joins at the first dial.
   The test is `faults.TestCopyThatReachesItselfAtTheListedURLGetsNoSession`. It costs 16 bytes for each peer in a description, and up to 2 s at the restart of a member that has no marker and that no peer can dial.
 - **Rejected.** An acceptor that refuses a second session: one short pause of the original would let the copy in, which the same rule would then defend.
-- **Open.** The copy joins if the original is down at its start or within about 4 s, or if it reaches no peer of this release in its first second. `faults.TestCopyThatReachesItselfGetsNoSessionWhileTheOriginalIsDown` is the expected failure.
-  It then has the files and messages of a member whose volume has moved to a machine that its peers cannot dial, and that one joins today. A required confirmation is **left to try**, and would cost such a move an outage of that member.
+- **Third fix, for an original that is down.** A voter without a host record or a verified disk counts the response of a serving peer like such a report, so it needs a peer's dial. That also covers peers of 0.5.0.
+  The test is `faults.TestCopyThatReachesItselfGetsNoSessionWhileTheOriginalIsDown`. A pod, which has no durable record, rejoins a serving cluster only once a peer has resolved its new address. A moved voter that no peer can dial must be emptied.
+- **Open.** A copy that reaches itself at the listed URL still joins if the original is down and it has that machine's host record or marker, is a replica, or finds no serving peer. `faults.TestCloneOfAMachineGetsNoSessionWhileTheOriginalIsDown` is the expected failure.
+- **Left to try.** A peer's dial at every start. A clone has the inputs of a restarted member that no peer can dial, so that rule ends the support of those, and delays each restart by a dial. It was not built.

@@ -11,4 +11,4 @@
   If the two never ran together, the original has the files of a single voter's former directory after a move without `member update`, whose successor has acknowledged writes.
   Serving from that one loses them, and the copy has that successor's inputs. So every rule that lets the original start also loses writes there. A marker for each path or peer URL is such a rule.
   The argument does not cover a copy that has found the original serving. Left to try: it moves to a marker of its own, which must outlast its restarts.
-- **Test.** `faults.TestCopyOfSingleVoterOnItsMachineLeavesItsMarker`, an expected failure.
+- **Test.** `faults.TestCopyOfSingleVoterOnItsMachineLeavesItsMarker` and `TestCopyOfSingleVoterThatOutlastsItsOriginalLeavesItsMarker` are the expected failures.

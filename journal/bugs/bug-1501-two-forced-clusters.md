@@ -10,12 +10,13 @@
 If one of them was forced from the same source, which the random generations show, one cluster stops and keeps its directory. The order is that of other restores:
 the earlier stops, unless it has served since before the later one formed. A single voter also stops for a cluster that has grown. Deleting the conflict file reverses the order.
 
-**Cost.** Such a single voter sends those queries until it has a second voter. A volume snapshot that is forced at a lost voter's peer URL is such a cluster too. A restored backup [is not](bug-2330-drill-stops-forced-member.md).
+**Cost.** A volume snapshot that is forced at a lost voter's peer URL is such a cluster too.
 
 **Limit.** While they cannot reach each other, both serve. No rule can prevent that: each has the files, flags and messages of the only survivor, for which the flag exists.
-Two clusters that have both grown to several voters by then ask nobody, and keep serving.
 
-**Left to try.** The forced member of a grown cluster could keep asking, and stop its peers too. That needs an order for two grown clusters that no drill can win.
+**Second fix.** Grown clusters keep asking, and [the first meeting](bug-2392-unrecognized-rivals.md) orders two of them (`backup.TestOneOfTwoGrownForcedClustersStops`).
+
+**Why no fix is left.** Without a message between the two, each has the inputs of the only survivor, so a rule that stops one also stops that survivor. Once both have left all peer URLs of the source, neither has an address of the other.
 
 **Tests.** `backup.TestEarlierForcedMemberDoesNotStartBesideALaterOne`, `TestEarlierForcedMemberStopsOnceItReachesALaterOne` and `formation.TestOnlyOneOfTwoRivalsStops`.
 `backup.TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster` is the expected failure for the limit. It drops the peer traffic between the two, and both acknowledge a write.

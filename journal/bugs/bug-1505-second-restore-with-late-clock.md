@@ -12,5 +12,10 @@
 once a member of the other cluster has dialed it and responds at its own URL. Deleting `conflict` then makes it the later one. The same holds beside a cluster that was never restored.
 `backup.TestTwoRestoresOfOneFileDoNotBothServeWithALateClock` replaces the test above.
 
-**Open.** If the first cluster was restored from another file, both serve. It then has the messages of a drill from production's backup with a host name that resolves to production, which must not stop it.
-`formation.TestRestoreOfAnotherFileWithALateClockStopsOneCluster` is the expected failure.
+**Second fix.** Two restores of different files count too, if both have taken a peer URL of one source, which the disk generations show (`formation.TestRestoreOfAnotherFileWithALateClockStopsOneCluster`).
+It costs a stop of production for a drill of an older backup that lists one of its peer URLs and dials it, as for a drill of the same file.
+
+**Open.** If the files are of different clusters or of etcd, both serve. `formation.TestRestoreFromAnotherSourceWithALateClockStopsOneCluster` is the expected failure.
+
+**Why no fix is left.** No identifier links the two, and the clocks show the wrong order. The second cluster therefore has the inputs of a production that an unrelated, later restore dials, and the first those of that later one.
+A rule that stops either lets any restore whose host name resolves to production stop it, or stop itself in the history in which it is the real one.

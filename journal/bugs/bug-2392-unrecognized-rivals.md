@@ -1,14 +1,18 @@
-# Bug 2392: a forced member serves beside a later cluster that it reaches (open)
+# Bug 2392: a forced member serves beside a later cluster that it reaches (fixed)
 
 - **Found by** a model tester of the fixes of [bug 1501](bug-1501-two-forced-clusters.md) and bug 2330.
 - **Symptom.** A member is forced and dies. The operator forms a second cluster from the same source at the other peer URLs, and the first member returns.
   Both clusters acknowledge writes, so one side's are lost. There are two cases:
   1. The second cluster was restored from a backup.
   2. It was forced and has grown, and its forced member is down. Replacing that member should make this permanent, which was not run.
-- **Cause.** `Identity.YieldsToRival` requires `IsForced` and `SourceVoters` of the other member. Only a forced directory has both, so neither a restored nor an added member counts.
+- **Cause.** `Identity.YieldsToRival` required `IsForced` and `SourceVoters` of the other member. Only a forced directory has both, so neither a restored nor an added member counts.
   The fix of bug 2330 excluded restored clusters, because a drill at a lost voter's peer URL stopped production.
-- **Attempts.** None, for lack of time.
-- **Left to try.** For case 2, pass both fields to added members with the succession, so that each member of a forced cluster counts as a rival.
-  For case 1, make a restore state whether it is a drill, or have the forced member refuse to start beside a later restore until the operator chooses one. The second brings back a part of bug 2330.
-- **Test.** The expected failures are `backup.TestForcedMemberDoesNotServeBesideALaterRestore` and `backup.TestForcedMemberDoesNotServeBesideAddedMembersOfARival`.
-  The first has the steps of `backup.TestDrillAtALostVotersPeerURLDoesNotStopForcedMember` and the opposite expectation, so a fix must tell them apart.
+- **Fix** (`formation/rival.go`). Added members [inherit the source](bug-2440-missed-members-that-keep-running.md). Any two clusters that have taken peer URLs of one source's voters are rivals, also two restores.
+  Unless both were forced and one is single, the first meeting decides: an earlier cluster that is established stays, and one that starts or resumes stops. The one that stays dials the other, which may be unable to find it.
+  A later cluster without a write stops no earlier one, because its own stop hides no write. Only the process that formed it knows that.
+- **Cost.** A drill at a lost voter's peer URL, from a backup older than production's recovery, now exits. It stops production if it first answers while that is down, and has had a write or a restart ([bug 1893](bug-1893-drill-after-earlier-pause.md)).
+  A forgotten drill at such a URL that never found its source stops a real restore of that backup as it forms. Each stop keeps the data.
+- **Rejected.** Always stopping the restore: a returning forced member would stop a real one, and serve its clients older data.
+- **Found on the way.** The first version let any running drill at a URL that its source had left stop a later recovery. The seeded test showed it in 313 of 20,000 histories. Such a drill now forgets a source that it finds serving.
+- **Tests.** `backup.TestForcedMemberDoesNotServeBesideALaterRestore`, `TestForcedMemberDoesNotServeBesideAddedMembersOfARival`, `TestEarlierRestoreDoesNotStartBesideALaterOneAtAnotherVotersURL`
+  and `formation.TestHistoriesLeaveOneClusterAndNoDrillStopsProduction`. The last treats a cluster's members as one, and has no host records, wrong clocks or reinstatements.

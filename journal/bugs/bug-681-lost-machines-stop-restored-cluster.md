@@ -24,7 +24,13 @@ The [record in the marker directory](bug-112-wiped-founders.md) shows which clus
 
 **Fourth fix.** Restored members that reach the serving old cluster stop, if it cannot find them ([bug 2300](bug-2300-return-without-conflict-file.md)).
 
+**Fifth fix** (`Identity.IsUnnoticedBy`). A restored cluster that finds the old one established in 16 consecutive queries stops, because the old one evidently cannot reach it (`TestRestoredMemberStopsIfTheOldClusterCannotReachIt`).
+If an old member answers at one of its own peer URLs, it also asks that member's peers. Added members [inherit the backup's voters](bug-2440-missed-members-that-keep-running.md).
+
 **What remains** is an old majority that exchanges no message with a restored member. It has the files and messages of a majority whose other members are down, which must serve,
-and the restored members have those of a restore whose old cluster is down. That argument covers no case in which a message passes. These stay open without a proof:
-a running restored member at a reused URL that can query the old cluster but cannot be reached by it, and members that have no backup's voters to query.
-With no common peer URL, the restored members learn only what a drill learns of production.
+and the restored members have those of a restore whose old cluster is down. 
+
+**Why no fix is left** for that case: every rule has the same inputs in both histories. With no common peer URL, the restored members learn only what a drill learns of production.
+
+**Left to try** where a message could pass: members without the backup's voters (a file of etcd, or a member that joined in 0.5.0) could take them from a host record or from their peers at a start.
+An old cluster that has replaced every disk of the backup is recognized only while a restored member has a peer URL that it lists.
