@@ -33,7 +33,7 @@ Otherwise the status and the log name the peers and one `rm` command, which take
 | An old copy exits | Rejected. Without a reboot the marker makes it stale, and it catches up by itself. The record now does the same. |
 
 The record's commit index is one that the data directory had synced, so an intact directory is never behind it. It makes a disk stale only if it also has a member that the log lacks.
-Other rollbacks are left to the [restart rules](restart-rules.md). A disk that is not verified never overwrites its cluster's record, or a second start on the copy would serve.
+Other rollbacks are left to the [restart rules](restart-rules.md), except that they [skip revisions in cluster version 3](bugs/bug-2120-rollback-to-version-3.md#with-an-absent-voter-or-a-hold). A disk that is not verified never overwrites its cluster's record, or a second start on the copy would serve.
 
 ## What no server can tell
 

@@ -110,6 +110,8 @@ Each cell has three alternating runs of 8 s, in ms. No write failed, and the CPU
 **It was rejected.** Without a fault the p99 is within the noise. With a stalling disk, which is the main job, no write can take the path of all voters, and the p99 rose by 7-8 ms in each pair, past the goal of 20 ms.
 Every write would pay that for a wrong answer that needs a majority of disks from copies, and so follows a loss of acknowledged writes anyway.
 
+A later prototype had the rule of recovery, and showed that the second round only moves the wrong answer. [The proof](bugs/bug-104-recovery-reuses-revisions.md#why-no-fix-closes-it) now covers changes of normal operation too.
+
 [Bug 104](bugs/bug-104-recovery-reuses-revisions.md) has the later trial of the first, and of this idea, which was also removed. Each member could note in its [host record](host-record.md), once per term, where a committed term began. If only data volumes are rolled back, B's record would then prove that *e* never committed,
 at no cost to writes. Recovery would have to elect a shorter log over A's, and images of whole machines would remain undetected.
 

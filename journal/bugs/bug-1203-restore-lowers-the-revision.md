@@ -46,11 +46,22 @@
 - **Tests.** `backup.TestRandomRestoresAndRecoveriesExceedAllLostRevisionsAndTerms` replaces the sequences of restores and reboots. It adds both recovery commands, rollbacks, returns to etcd and 0.4.0, cluster version 3 and the terms, on one member.
   `TestRestoreRejectsLargeBumpAheadOfTheClock` has the refusal.
 
+## Bumps beyond the clock
+
+The usual bump exceeds the clock only within 17 minutes of the backup's last jump. A restore can then serve that revision, serve a lower one, or not serve. The other two were built, each as one line of `planRevision` or `computeMaxBump`:
+
+| Rule | Result, in one run |
+|---|---|
+| Drop a bump that exceeds the clock | The four expected failures that begin with a bump by this release passed, including those of bugs 1891 and 1953. But the revision fell by 994,449,284 after an operator had used the bump rightly, to exceed one by etcd (`backup.TestUsualBumpExceedsAHistoryThatOnlyEtcdServed`). |
+| Refuse it | etcd's usual restore command failed in five tests, including that one. Without the flag, that operator gets the same wrong answer. With it, the cluster is down until the clock has caught up. |
+
+Both were removed. The first moves the wrong answer. The second breaks the scripts that etcd's manual and release 0.5.0 allow, during a disaster, and neither helps a default restore after a bump by etcd.
+`test/backup/known_issues_revisions_test.go` has the expected failures for etcd, 0.4.0 and a late voter.
+
 ## Left to try
 
-None of these has been built. `test/backup/known_issues_revisions_test.go` has the expected failures for etcd, 0.4.0 and a late voter.
+None of these closes it, and none has been built.
 
-- **Refuse or shorten every bump beyond the clock.** That removes the leads that this release creates, and with them bugs 1891 and 1953. A refusal fails etcd's usual restore command for any recent backup, and both remove the remedy for a bump by etcd.
-- **Cancel a watch that starts beyond the clock and the revision** as compacted, if the cluster was restored. Its client then lists again, but a stale compare can still succeed later. etcd accepts such a watch.
+- **Cancel a watch that starts beyond the clock and the revision** as compacted, if the cluster was restored. Its client then lists again, but the revision has still fallen. etcd accepts such a watch, and a member cannot tell it from one for a future revision.
 - **Jump again when a voter with a higher record arrives.** Only a vote carries the record now. The writes until then have low revisions, so that shortens the wrong answer without removing it.
 - **Accept a large bump if the operator confirms it.** It was the only remedy for a history that 0.4.0 put 12 days ahead, and the refusal leaves only the restart of all clients (bug 2313).

@@ -10,10 +10,10 @@ No local record helps, because a copy of the whole machine includes it, and the 
 | Every disk that has a write returns from an earlier copy, after a reboot. | The power failed at the time of the copies. | No server can keep the write. The election [skips revisions](../revision-gaps.md), so clients notice. |
 | A and C commit a write. A resumes from a snapshot of its running VM beside B, and C is down. | A was paused at the time of the snapshot. | No server can tell. |
 
-The last row is no complete proof, as a model tester noted: it shows only that A cannot tell a snapshot from a pause. Two fixes are left to try, and neither has been built.
+In the last row, no other member can tell either. Let C have led while B was cut off, and let the hypervisor stop A's clocks. A and B then have the inputs of a plain partition, followed by C's crash.
+A rule elects a leader in both histories or in neither, and a majority must survive that crash. Treating a disk as unverified after a long pause fails in the same way, and misses a snapshot that restores the clocks.
 
-- Treat a disk as unverified after every long pause of its machine. The cluster then waits for C or the operator in both histories, which also stops it after a plain pause beside a failed voter.
-- Read a hypervisor's generation ID. That needs VMs, and the member can vote before the notification arrives.
+**Left to try.** Only a new input helps: a hypervisor's generation ID. That needs VMs to test, and the member can vote before the notification arrives. It has not been built.
 
 Even below the default, two copies do not outvote a running member that has recorded later commits. Poll answers carry the commit index, and an election that needs
 unverified disks waits up to 50 ms for them.

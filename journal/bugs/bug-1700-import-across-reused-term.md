@@ -22,6 +22,10 @@
 
 - **Remains: cluster version 3.** A rollback there reuses revisions as well as terms, and members of 0.4.0 record none, so neither the data nor a message that they understand tells the histories apart.
   `snapshot.TestImportKeepsNoAbandonedVersionOfReusedTerm` is the expected failure.
+- **Narrowed.** If the leader's host record shows the rollback, it now compacts the history ([bug 2120](bug-2120-rollback-to-version-3.md#with-an-absent-voter-or-a-hold)), so no old revision is served.
+  `faults.TestImportAcrossRollbackToLowerTermInClusterVersion3HasVotersHistory` has the tester's steps in that version. Before the change its learner exited, in one run, so it did not show the wrong values themselves.
+  Compacting after every reboot was built and removed: it deleted history after a plain power loss, and that learner never caught up.
+- **Left to try.** In version 3, discard the keys after any change of the source's term. Each leader change would then restart a catch-up, which is promised to resume. That has not been built.
 - **Checks.** `model/abandoned_entries.go` checks the rule without assuming that a recovery has a higher term, and has a counterexample for a recovery that skips no revision.
   In 1,200 seeds of the simulator, 5 of 3,288 imports discarded their keys, all by the older rules. So the new one raised no false alarm there, and no seed needed it.
 - **Tests.** `snapshot.TestImportKeepsNoVersionOfSkippedRevision`, `snapshot.TestImportFromSkippedRevisionOmitsNoHistory`, and `faults.TestImportAcrossRollbackToLowerTermHasVotersHistory`, which repeats the tester's steps.

@@ -18,5 +18,5 @@
 A higher revision is never a wrong answer. It exposes the cluster to the limit of bug 1203 for as long as the lead lasts, and the bump of 12 days that showed this bug is now refused (`backup.TestRestoreRejectsLargeBumpAheadOfTheClock`).
 
 **The reboot was then fixed again**, after a model tester showed it with the usual bump. The record has the cluster's ID and epoch, and a cluster that began empty ignores one of an earlier cluster (`RevisionRecord.PrecedesEmptyCluster`).
-A restore still exceeds every record, because it may take over that cluster's clients. [Bug 1203](bug-1203-restore-lowers-the-revision.md#left-to-try) has what is left to try.
+A restore still exceeds every record, because it may take over that cluster's clients. Ignoring some was bug 1952, and preventing the lead was [built and removed](bug-1203-restore-lowers-the-revision.md#bumps-beyond-the-clock).
 `backup.TestRebootIgnoresTheRecordOfAnUnrelatedCluster` tests the fix, and `TestRestoreOnANewMachineExceedsAClusterThatFollowedAnUnrelatedBump` and `TestRestoreIgnoresTheRecordOfAnUnrelatedClusterAtAnotherPeerURL` are the expected failures.

@@ -6,5 +6,6 @@
 - **Why it stays.** The inputs are those of [bug 1556](bug-1556-record-of-one-voter.md): a bumped restore, and then another at other peer URLs. Nothing tells the member whether the first had clients.
   Ignoring the record lowers the revision at once in that case. This one needs a further restore on new machines within the lead. A drill with its own `--host-record-dir` avoids it.
 - **Narrowed.** A bump above 10^9 that would exceed the clock is refused, so one bump of a drill passes on at most 36 minutes instead of 12 days or more. The wrong answer within that time is the limit of [bug 1203](bug-1203-restore-lowers-the-revision.md).
-- **Left to try.** Refuse every bump beyond the clock, as bug 1203 describes.
+- **Why no fix is left.** A rule must prevent the drill's lead, ignore its record, or exceed the lead on new machines. Dropping and refusing the bump were [built and removed](bug-1203-restore-lowers-the-revision.md#bumps-beyond-the-clock),
+  ignoring the record is bug 1556, and new machines have the same inputs with and without the drill.
 - **Tests.** `backup.TestRestoreRejectsLargeBumpAheadOfTheClock`. `TestRestoreOnANewMachineExceedsAClusterThatFollowedABumpedDrill` is the expected failure.

@@ -25,5 +25,6 @@ That member has the same disk, flags and messages as the copy.
 
 **Second fix.** The [host record](../host-record.md) shows the promotions, so these limits hold only for an image of the whole machine (`TestCopyOfSingleVoterDoesNotServeWhileItsPromotedLearnersAreDown`).
 
-**Left to try.** The failed attempt is no proof, as a model tester noted. The sole voter could wait for every learner in its log until an operator overrides that with `accept-unverified-disks`.
-That closes the wrong answer. It costs an outage after each reboot while a learner is down, and the command would have to work on a member that is still `forming`. It has not been built.
+**Why only an outage is left.** The image has the files, flags and messages of a sole voter that has rebooted while its learners are down. A rule therefore serves in both histories, which is this bug, or in neither, which is the failed attempt.
+An override by the operator would end that outage, but a learner's failure would still stop a cluster whose only voter is intact, and the operator could still start the image. That variant has not been built.
+An image from just before the addition lists no learner, so [bug 113](bug-113-sole-voter-disk.md) would remain.
