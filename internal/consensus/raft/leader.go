@@ -19,18 +19,12 @@ type leaderRole struct {
 	replication  replicator
 	handoff      leaderHandoff
 	reconfigurer reconfigurer
-	// recordedIndex is that of this term's latest commit record.
-	recordedIndex uint64
 }
 
 func formatID(id uint64) string { return strconv.FormatUint(id, 16) }
 
 // beginTerm follows a won election. isRecovery says that the election counted accepted disks.
 func (l *leaderRole) beginTerm(isRecovery bool) {
-	var movedCommands [][]byte
-	if l.recordedIndex = 0; isRecovery || !l.reconfigurer.hasVerifiedVotes() {
-		movedCommands = l.takeUnrecordedCommands()
-	}
 	l.leadership = leadership{firstIndex: l.log.getLastIndex() + 1, startTime: l.clock}
 	l.monitor.startTimers()
 	l.rounds.confirmedRound = l.rounds.round
@@ -42,9 +36,6 @@ func (l *leaderRole) beginTerm(isRecovery bool) {
 	}
 	l.config.Logger.Info("became leader", "term", l.term, "reason", l.changeReason.String(), "last_index", l.log.getLastIndex())
 	l.reconfigurer.appendFirstEntry(isRecovery)
-	for _, command := range movedCommands {
-		l.appendEntry(EntryCommand, command)
-	}
 	l.replication.sendHeartbeats()
 }
 
@@ -87,7 +78,7 @@ func (l *leaderRole) checkCanAppend() error {
 // on a quorum, or that fences allow. The leader need not be part of that quorum.
 func (c *Core) advanceLeaderCommit() {
 	index := c.quorum.getQuorumValue(c.log.disk.durableIndex, func(p *peer) uint64 { return p.durableIndex })
-	index = c.leader.findVisibleIndex(max(index, c.leader.fences.findCommittableIndex()))
+	index = max(index, c.leader.fences.findCommittableIndex())
 	if index > c.log.commitIndex && index >= c.leadership.firstIndex {
 		c.leader.monitor.observeCommit()
 		// The operator's command has had its effect. It does not cover the disks of a later outage.
