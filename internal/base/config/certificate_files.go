@@ -54,15 +54,33 @@ func readCertificateFile(path string) (encoded []byte, err error) {
 
 // ReadAuthorities returns the certificates in the PEM file at path.
 func ReadAuthorities(path string) (*x509.CertPool, error) {
+	authorities, err := readAuthoritySet(path)
+	return authorities.pool, err
+}
+
+// authoritySet has the same certificates twice, because a pool does not list them.
+type authoritySet struct {
+	pool         *x509.CertPool
+	certificates []*x509.Certificate
+}
+
+func readAuthoritySet(path string) (authoritySet, error) {
 	content, err := readCertificateFile(path)
 	if err != nil {
-		return nil, err
+		return authoritySet{}, err
 	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%q has no PEM certificate", path)
+	authorities := authoritySet{pool: x509.NewCertPool()}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		// As in AppendCertsFromPEM, a bundle may have keys, and certificates that Go does not support.
+		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && block.Type == certificateType {
+			authorities.pool.AddCert(certificate)
+			authorities.certificates = append(authorities.certificates, certificate)
+		}
 	}
-	return pool, nil
+	if len(authorities.certificates) == 0 {
+		return authoritySet{}, fmt.Errorf("%q has no PEM certificate", path)
+	}
+	return authorities, nil
 }
 
 // ReadKeyPair is tls.LoadX509KeyPair, but rejects a chain with a malformed certificate.

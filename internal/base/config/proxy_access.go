@@ -71,9 +71,11 @@ func (p *Proxy) LoadTLS(logger *slog.Logger) (ProxyTLS, error) {
 	}
 	loaded.Members = &tls.Config{MinVersion: p.ClientTLS.MinVersion, MaxVersion: p.ClientTLS.MaxVersion, CipherSuites: p.ClientTLS.CipherSuites}
 	if t.TrustedCAFile != "" {
-		if loaded.GetAuthorities, err = t.loadAuthorities(logger); err != nil {
+		getAuthoritySet, err := t.loadAuthorities(logger)
+		if err != nil {
 			return ProxyTLS{}, fmt.Errorf("--cacert: %w", err)
 		}
+		loaded.GetAuthorities = func() *x509.CertPool { return getAuthoritySet().pool }
 		loaded.Members.RootCAs = loaded.GetAuthorities()
 	}
 	if t.CertFile == "" {

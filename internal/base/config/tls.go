@@ -146,7 +146,7 @@ type LoadedTLS struct {
 	Server, Client *tls.Config
 	// GetAuthorities, if not nil, returns the RootCAs for the next use of Client.
 	GetAuthorities func() *x509.CertPool
-	// MayBeClient, if not nil, reports whether the client port trusts a certificate that the peer port has accepted.
+	// MayBeClient, if not nil, reports whether the client port may trust a certificate that the peer port has accepted.
 	MayBeClient func(tls.ConnectionState) bool
 }
 
@@ -177,17 +177,18 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 	if t.TrustedCAFile == "" {
 		return LoadedTLS{Server: server, Client: client}, nil
 	}
-	getAuthorities, err := t.loadAuthorities(logger)
+	getAuthoritySet, err := t.loadAuthorities(logger)
 	if err != nil {
 		return LoadedTLS{}, fmt.Errorf("--%strusted-ca-file: %w", t.flagPrefix, err)
 	}
+	getAuthorities := func() *x509.CertPool { return getAuthoritySet().pool }
 	server.ClientAuth, server.ClientCAs, client.RootCAs = tls.RequireAndVerifyClientCert, getAuthorities(), getAuthorities()
-	mayBeClient, err := t.loadClientTest(logger)
+	isClient, mayBeClient, err := t.loadClientTests(getAuthoritySet, logger)
 	if err != nil {
 		return LoadedTLS{}, err
 	}
-	if mayBeClient != nil {
-		rejectClientCertificates(server, getClientCertificate, mayBeClient)
+	if isClient != nil {
+		rejectClientCertificates(server, getClientCertificate, isClient)
 	}
 	template := server.Clone()
 	// A connection retains its configuration, so they share one until the authorities change.
@@ -209,8 +210,8 @@ func (t *TLS) Load(logger *slog.Logger) (LoadedTLS, error) {
 	return LoadedTLS{Server: server, Client: client, GetAuthorities: getAuthorities, MayBeClient: mayBeClient}, nil
 }
 
-func (t *TLS) loadAuthorities(logger *slog.Logger) (func() *x509.CertPool, error) {
-	return watchFiles([]string{t.TrustedCAFile}, logger, func() (*x509.CertPool, error) { return ReadAuthorities(t.TrustedCAFile) })
+func (t *TLS) loadAuthorities(logger *slog.Logger) (func() authoritySet, error) {
+	return watchFiles([]string{t.TrustedCAFile}, logger, func() (authoritySet, error) { return readAuthoritySet(t.TrustedCAFile) })
 }
 
 func (t *TLS) loadCertificate(certFile, keyFile string, logger *slog.Logger) (func() *tls.Certificate, error) {

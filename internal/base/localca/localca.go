@@ -27,8 +27,13 @@ type Identity struct {
 
 // NewAuthority returns a self-signed identity that can issue others.
 func NewAuthority() (*Identity, error) {
-	return createIdentity(nil, &x509.Certificate{
-		Subject: pkix.Name{CommonName: "test authority"}, IsCA: true, BasicConstraintsValid: true,
+	return CreateAuthority(nil, "test authority")
+}
+
+// CreateAuthority returns an identity that can issue others. It is self-signed if issuer is nil.
+func CreateAuthority(issuer *Identity, commonName string) (*Identity, error) {
+	return createIdentity(issuer, &x509.Certificate{
+		Subject: pkix.Name{CommonName: commonName}, IsCA: true, BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	})
 }

@@ -1,0 +1,68 @@
+package config
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"steadykv.example/steadykv/internal/base/localca"
+	"steadykv.example/steadykv/internal/testing/require"
+)
+
+func writeAuthorityFile(t *testing.T, authorities []*localca.Identity) string {
+	var content []byte
+	for _, authority := range authorities {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: authority.Parsed.Raw})...)
+	}
+	path := filepath.Join(t.TempDir(), "authorities.pem")
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+// In each case the dialer presents no intermediate (bug 2570).
+func TestPeerKeyIsCheckedIfAClientAuthorityMayBeAboveThePeers(t *testing.T) {
+	createAuthority := func(issuer *localca.Identity, commonName string) *localca.Identity {
+		authority, err := localca.CreateAuthority(issuer, commonName)
+		require.NoError(t, err)
+		return authority
+	}
+	root, otherRoot, sameNameRoot := createAuthority(nil, "root"), createAuthority(nil, "other root"), createAuthority(nil, "root")
+	policy := createAuthority(root, "policy")
+	issuing, sibling := createAuthority(policy, "issuing"), createAuthority(policy, "sibling")
+	type authorities = []*localca.Identity
+	for name, test := range map[string]struct {
+		peers, clients authorities
+		isChecked      bool
+	}{
+		"one authority":             {authorities{root}, authorities{root}, true},
+		"issuer":                    {authorities{issuing}, authorities{policy}, true},
+		"missing intermediate":      {authorities{issuing}, authorities{root}, true},
+		"intermediate in peer file": {authorities{issuing, policy}, authorities{root}, true},
+		"sibling and root":          {authorities{issuing}, authorities{sibling, root}, true},
+		"sibling":                   {authorities{issuing}, authorities{sibling}, false},
+		"other root":                {authorities{root}, authorities{otherRoot}, false},
+		"root of the same name":     {authorities{root}, authorities{sameNameRoot}, false},
+		"complete separate chain":   {authorities{issuing, policy, root}, authorities{otherRoot}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			identity, err := test.peers[0].Issue("member", "127.0.0.1")
+			require.NoError(t, err)
+			certFile, keyFile := filepath.Join(t.TempDir(), "member.pem"), filepath.Join(t.TempDir(), "member.key")
+			require.NoError(t, identity.WriteFiles(certFile, keyFile))
+			settings := load(t, fmt.Sprintf("--listen-peer-urls=https://127.0.0.1:1 --peer-cert-file=%s --peer-key-file=%s --peer-trusted-ca-file=%s --trusted-ca-file=%s "+
+				"--listen-client-urls=https://127.0.0.1:2 --advertise-client-urls=https://127.0.0.1:2 --cert-file=%[1]s --key-file=%[2]s",
+				certFile, keyFile, writeAuthorityFile(t, test.peers), writeAuthorityFile(t, test.clients)))
+			loaded, err := settings.PeerTLS.Load(slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			state := tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{identity.Parsed, test.peers[0].Parsed}}}
+			if isChecked := loaded.MayBeClient(state); isChecked != test.isChecked {
+				t.Errorf("MayBeClient returned %t, expected %t", isChecked, test.isChecked)
+			}
+		})
+	}
+}
