@@ -15,7 +15,8 @@
 - **Open:** A running voter still counts as stopped if its advertised client URL refuses or resets the connection, as behind a rejecting firewall, a TCP proxy or a loopback URL that no other member advertises ([bug 2391](bug-2391-silent-voter-with-shared-url.md)).
   So does a silent one that the running disks do not list. The HTTP request alone checks nothing. The command prints the members that count as stopped.
   `faults.TestRecoveryGivesUpNoWriteOfARunningVoterThatIsUnreachable` is the expected failure.
-- **Left to try:** Require the name of every absent voter, also after a refused connection. That breaks every recovery script of 0.5.0 beside a stopped voter.
+- **Left to try:** Require the name of every absent voter, also after a refused connection. A model built that, by deleting the condition `isSilent`: the expected failure then passes, as do 15 other recovery tests of `test/faults`.
+  It is not adopted, because the command of 0.5.0's manual then fails beside every stopped voter, and an operator who names the unreachable voter loses the same writes.
   Keep the log of a voter that returns with given-up writes, so that they can be exported. A proof that excludes detection excludes neither.
 - **TLS:** A failed TLS handshake shows a running process, so the command refuses beside an unlisted voter whose certificate it rejects.
 - **Scripts:** Three scripts of bugs 101 and 103 leave a cut-off, running voter out of `--endpoints`. The command now refuses that, so they end in their set-up. With `--ignore-members` added, all three hold.

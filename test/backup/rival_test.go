@@ -3,6 +3,8 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -199,4 +201,16 @@ func TestRestoredMemberStopsIfTheOldClusterCannotReachIt(t *testing.T) {
 	cluster.StartMembers(returning...)
 	waitForConflict(t, restored)
 	requireServing(t, cluster, returning...)
+}
+
+// This is a test of bug 2500. The quarantine takes the identity, and leaves the lineage.
+func TestMemberOfForcedClusterRepairsItsCorruptIdentity(t *testing.T) {
+	t.Parallel()
+	cluster, _, forced := forceTwoMembersInTurn(t, false)
+	grown := addVoters(t, cluster, forced, cluster.Members[2], createMember(t, cluster))
+	damaged := grown[2]
+	harness.RequireNoError(t, damaged.Terminate(harness.Timeout))
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(damaged.DataDirectory, "member", "identity"), []byte("corrupt content"), 0o600))
+	cluster.StartMembers(damaged)
+	putKey(t, cluster.NewClient(damaged), "repaired")
 }

@@ -113,8 +113,8 @@ func (m *Member) prepareNode(store *storage.Storage) (*node, error) {
 	if err := m.recordIdentity(store, identity, identity); err != nil {
 		return nil, err
 	}
-	// This follows the identity, because an unformed directory with a ForcedState forms a cluster of its own.
-	if identity.Source != nil && m.lineage.current.Load().Source == nil {
+	// A restored directory has its own source. Any other can have an outdated one, which a quarantine has left.
+	if store.Machine().Origin() == 0 && identity.Source != m.lineage.current.Load().Source {
 		err := m.lineage.updateLineage(store, func(lineage *formation.Lineage) {
 			lineage.Source, lineage.Forced.ClusterID = identity.Source, identity.ForcedClusterID
 		})

@@ -64,7 +64,8 @@ func (m *Member) newForming(store *storage.Storage, recorded formation.Identity)
 		ownURLs = slices.Concat(ownURLs, m.config.AdvertisePeerURLs)
 	}
 	peers := formation.ListRestoredPeers(recorded, m.config.Name, ownURLs)
-	if lineage := m.lineage.current.Load(); lineage.Forced.ClusterID != 0 {
+	// A quarantine leaves the lineage without the forced state.
+	if lineage := m.lineage.current.Load(); lineage.Forced.ClusterID != 0 && store.Machine().Origin() != 0 {
 		peers = m.listForcedPeers(lineage.Source)
 	}
 	if peers == nil {
