@@ -37,7 +37,12 @@ func (e *elector) isNeededAsCandidate() bool {
 func (e *elector) getDeclineDuration() time.Duration {
 	duration := e.getTimeout(1) + (declineTimeouts-1)*(e.config.getMarginUnit()+e.getTimeout(0))
 	if e.stall.hasFailedAsLeader {
-		duration += (failedLeaderDeclineTimeouts - declineTimeouts) * e.getTimeout(1)
+		extension := (failedLeaderDeclineTimeouts - declineTimeouts) * e.getTimeout(1)
+		// Another voter can have failed as leader under a fault that has ended, and have the longest log of a healthy majority.
+		if e.isDegraded {
+			extension *= 2
+		}
+		duration += extension
 	}
 	return duration
 }

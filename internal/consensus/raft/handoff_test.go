@@ -145,6 +145,24 @@ func TestDegradedMembersCampaignBeforeFailedLeaders(t *testing.T) {
 	}
 }
 
+// Bug 2544.
+func TestHealthyFailedLeaderCampaignsBeforeDegradedOnes(t *testing.T) {
+	for seed := range uint64(50) {
+		c, leader := newRunningCluster(t, 5, seed, Config{})
+		others := c.getOtherNodes(leader)
+		c.cutPower(leader)
+		for index, node := range others {
+			node.core.stall.hasFailedAsLeader = true
+			node.core.SetDegraded(index > 0)
+		}
+		c.runUntil("another member leads", 5*time.Second, func() bool { return slices.Contains(others, c.getLeader()) })
+		if c.getLeader() != others[0] {
+			c.failf("the degraded member %d leads, expected member %d", c.getLeader().id, others[0].id)
+		}
+		c.commitCommand()
+	}
+}
+
 // setSyncLatency gives every disk, and every core's measurement of the quorum, the same latency.
 func (c *testCluster) setSyncLatency(latency time.Duration) {
 	for _, node := range c.nodes {
