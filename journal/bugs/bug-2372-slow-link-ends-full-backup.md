@@ -8,7 +8,7 @@ Four buffers hid the upload's progress from the two timeouts:
 | Buffer | Fix | Test |
 |---|---|---|
 | The compressor's queued output, during which nothing reset the writer's timer | Each read by the destination resets it | `archive.TestStoreTimeoutRestartsAtEachReadByTheStore` |
-| The last two parts, or an object of one request, which are sent after the last read. By the code, an increment of 16 MiB needed 560 kB/s | `Store.Put` reports what it sends | `archive.TestUploadReportsProgressAfterTheContentHasEnded` |
+| The last two parts, or an object of one request, which are sent after the last read. By the code, an increment of 16 MiB needed 560 kB/s | `S3.Put` reports what it sends | `archive.TestUploadReportsProgressAfterTheContentHasEnded` |
 | The compressor took its input in jobs of 16 MiB | Jobs of 1 MiB, through a window of 256 KiB | `backup.TestCompressorReadsInputWhileItsOutputIsUploaded` |
 | gRPC grows its window to 16 MiB, and renews it by quarters | The writer's window is 4 MiB | None |
 

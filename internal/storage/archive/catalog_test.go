@@ -138,7 +138,7 @@ func TestFullBackupWithWrongTimeDoesNotExpireBaseOfRetentionPeriod(t *testing.T)
 	parent := timeline{startTime: testTime, clusterID: 1}
 	revision := addObjects(t, store, parent, 10, testTime)
 	recent := object{timeline: parent, time: now.Add(-time.Minute), startIndex: uint64(revision), endIndex: uint64(revision + 10), revision: revision + 10}
-	if err := store.Put(t.Context(), recent.getName(), strings.NewReader(""), func() {}); err != nil {
+	if err := store.Put(t.Context(), recent.getName(), strings.NewReader("")); err != nil {
 		t.Fatal(err)
 	}
 	addObjects(t, store, parent, recent.revision, time.Date(1970, 1, 1, 0, 0, 0, 0, time.UTC))

@@ -51,7 +51,7 @@ func putObject(t *testing.T, store Store, added object) {
 	}
 	header.End.Index, header.End.Revision = added.endIndex, added.revision
 	require.NoError(t, stream.WriteSegment(&stored))
-	require.NoError(t, store.Put(t.Context(), added.getName(), &stored, func() {}))
+	require.NoError(t, store.Put(t.Context(), added.getName(), &stored))
 }
 
 // newObject returns an object whose revision, and time in seconds, equal endIndex.

@@ -52,7 +52,7 @@ func (d Directory) Open(_ context.Context, name string) (io.ReadCloser, error) {
 }
 
 // Put implements Store.
-func (d Directory) Put(_ context.Context, name string, content io.Reader, _ func()) error {
+func (d Directory) Put(_ context.Context, name string, content io.Reader) error {
 	if err := os.MkdirAll(d.getPath(uploadDirectory), 0o700); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func TestLargeObjectIsUploadedInPartsToGoogleCloudStorage(t *testing.T) {
 		if test.err != nil {
 			content = io.MultiReader(content, iotest.ErrReader(test.err))
 		}
-		err := (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content, func() {})
+		err := (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content)
 		if !errors.Is(err, test.err) || transport.isCompleted != (err == nil) || transport.isAborted != (err != nil) || err == nil && transport.partByteCount != test.byteCount {
 			t.Errorf("%+v: err=%v and the service has %+v", test, err, *transport)
 		}
@@ -93,7 +93,7 @@ func TestContentIsReadWhileAPartIsUploaded(t *testing.T) {
 		return byteCount
 	}}
 	client := require.Value(minio.New("service.invalid", &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), Secure: true, Region: "auto", Transport: transport}))
-	require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content, func() {}))
+	require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", content))
 	if transport.partByteCount != partBytes+partBytes/4 {
 		t.Errorf("the service has %d bytes, expected %d", transport.partByteCount, partBytes+partBytes/4)
 	}
@@ -114,7 +114,7 @@ func TestUploadReportsProgressAfterTheContentHasEnded(t *testing.T) {
 			return receivedBytes
 		}}
 		client := require.Value(minio.New("service.invalid", &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), Secure: true, Region: "auto", Transport: transport}))
-		require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", bytes.NewReader(make([]byte, byteCount)), func() { reportCount.Add(1) }))
+		require.NoError(t, (&S3{client: client, bucket: "bucket"}).Put(t.Context(), "object", reportingContent{bytes.NewReader(make([]byte, byteCount)), func() { reportCount.Add(1) }}))
 		if transport.partByteCount != int64(byteCount) {
 			t.Errorf("the service has %d bytes, expected %d", transport.partByteCount, byteCount)
 		}

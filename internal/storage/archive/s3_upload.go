@@ -60,7 +60,11 @@ func readNextPart(next *bytes.Buffer, content io.Reader, body *partBody, isSent 
 }
 
 // Put implements Store. An object of less than one part takes one request.
-func (s *S3) Put(ctx context.Context, name string, content io.Reader, reportProgress func()) error {
+func (s *S3) Put(ctx context.Context, name string, content io.Reader) error {
+	reportProgress := func() {}
+	if reporting, isReporting := content.(reportingContent); isReporting {
+		reportProgress = reporting.reportProgress
+	}
 	part, next := new(bytes.Buffer), new(bytes.Buffer)
 	isLast, err := extendPart(part, content, partBytes)
 	if err != nil {

@@ -30,12 +30,17 @@ type Store interface {
 	// Open returns the content of an object. The caller closes it. If it does not exist, Open or the first Read fails with fs.ErrNotExist.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// Put creates an object durably if content ends with io.EOF. It replaces one of the same name.
-	// It calls reportProgress whenever it sends a part of what it has buffered.
-	Put(ctx context.Context, name string, content io.Reader, reportProgress func()) error
+	Put(ctx context.Context, name string, content io.Reader) error
 	// Remove deletes an object, if it exists.
 	Remove(ctx context.Context, name string) error
 	// RemoveAbandonedUploads frees what killed calls of Put have left.
 	RemoveAbandonedUploads(ctx context.Context) error
+}
+
+// reportingContent is a content of Store.Put. A Store that buffers it calls reportProgress whenever it sends a part of its buffer.
+type reportingContent struct {
+	io.Reader
+	reportProgress func()
 }
 
 // Entry is an element of a directory.

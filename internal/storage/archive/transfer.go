@@ -68,7 +68,7 @@ func (t *transfer) saveObject(store Store, parent timeline) (object, error) {
 	// The compressor and the Store can have minutes of output queued, during which nothing calls Read.
 	reportProgress := func() { t.storeTimer.Reset(t.storeTimeout) }
 	meter := &progressMeter{report: func(string, float64) { reportProgress() }}
-	err := store.Put(t.ctx, saved.getName(), &meteredReader{ctx: t.ctx, source: content, meter: meter}, reportProgress)
+	err := store.Put(t.ctx, saved.getName(), reportingContent{&meteredReader{ctx: t.ctx, source: content, meter: meter}, reportProgress})
 	if err != nil {
 		err = fmt.Errorf("write %s: %w", saved.getName(), errors.Join(context.Cause(t.ctx), err))
 	}

@@ -14,7 +14,7 @@ type throttledStore struct {
 	readInterval time.Duration
 }
 
-func (s throttledStore) Put(_ context.Context, _ string, content io.Reader, _ func()) error {
+func (s throttledStore) Put(_ context.Context, _ string, content io.Reader) error {
 	for {
 		time.Sleep(s.readInterval)
 		if _, err := content.Read(make([]byte, 1)); err == io.EOF {
