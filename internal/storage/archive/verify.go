@@ -3,6 +3,8 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 )
 
 // Verify reads every object of store, and replays each full backup up to the next one. It calls reportFault for
@@ -26,7 +28,34 @@ func Verify(ctx context.Context, store Store, report ProgressReporter, reportFau
 	if _, err := MakePlan(ctx, store, Target{}); errors.Is(err, errMissingFullBackup) {
 		reportFault(err)
 	}
-	return intactCount, nil
+	return intactCount, reportMissingFulls(ctx, store, timelines, reportFault)
+}
+
+// reportMissingFulls reports each timeline without a full backup that lies between two with one, and beside none.
+// An earlier one may be expired, because retention removes the full backups first.
+func reportMissingFulls(ctx context.Context, store Store, timelines []timeline, reportFault func(error)) error {
+	var restorable, unrestorable []object
+	for _, listed := range timelines {
+		objects, err := listed.listAllObjects(ctx, store)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(objects, object.isFull) {
+			restorable = append(restorable, objects[len(objects)-1])
+		} else if len(objects) > 0 && len(restorable) > 0 {
+			unrestorable = append(unrestorable, objects[len(objects)-1])
+		}
+	}
+	for _, last := range unrestorable {
+		// The timeline of a second writer overlaps this one, and may continue for any time.
+		isParallel := slices.ContainsFunc(restorable, func(other object) bool {
+			return other.timeline.startTime.Before(last.time) && other.time.After(last.timeline.startTime) && last.time.Sub(other.time) <= maxPointAge
+		})
+		if !isParallel && restorable[len(restorable)-1].isLaterThan(last) {
+			reportFault(fmt.Errorf("timeline %s has the state %v, but %w; if no copy of that exists, delete the timeline", last.timeline.getName(), last.getPoint(), errMissingFullBackup))
+		}
+	}
+	return nil
 }
 
 func (t timeline) verifyObjects(ctx context.Context, store Store, report ProgressReporter, reportFault func(error)) (intactCount int, err error) {
