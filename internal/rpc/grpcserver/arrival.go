@@ -17,10 +17,13 @@ import (
 //
 //  1. Its deadline counts from the earliest time at which it may have arrived.
 //  2. If that would take over half of its timeout, it is rejected without an effect. A gRPC client then sends
-//     it again with the time that really remains.
+//     it again with the time that really remains. gRPC's C core does not, so its call starts while minFinalTimeout remains.
 //  3. Unless a deadline of rule 1 ends it in time, it waits for the response to a PING, which follows its cancellation.
 //
 // Rules 1 and 2 also hold for the first requests of a connection that has waited before the server began to read it.
+
+// minFinalTimeout is the latency that a write should not exceed beside a slow member.
+const minFinalTimeout = 100 * time.Millisecond
 
 var errUnknownArrival = status.Error(codes.Unavailable,
 	"steadykv: the server was paused, and cannot tell how much of this request's timeout remains; it had no effect, so send it again")
@@ -32,6 +35,8 @@ type Arrival struct {
 	maxWait  time.Duration
 	// stream is nil for a request that another server has read.
 	stream *stream
+	// isFinalAttempt means that the client does not repeat a rejected request.
+	isFinalAttempt bool
 }
 
 // GetArrival takes the context of a request of HandleHTTP, or that of an HTTP/1 request whose handler has just started.
@@ -69,7 +74,9 @@ func (a Arrival) LimitWait(maxAge time.Duration) Arrival {
 }
 
 // isTooOld implements rule 2. A timeout of 0 or less has expired in any case.
-func (a Arrival) isTooOld(timeout time.Duration) bool { return timeout > 0 && timeout < 2*a.maxWait }
+func (a Arrival) isTooOld(timeout time.Duration) bool {
+	return timeout > 0 && timeout < 2*a.maxWait && (!a.isFinalAttempt || timeout-a.maxWait < minFinalTimeout)
+}
 
 // GetDeadline returns the deadline of a write, which may start only after ConfirmWrite.
 func (a Arrival) GetDeadline(timeout time.Duration) time.Time {
@@ -101,7 +108,16 @@ func (s *stream) recordArrival(now time.Time) Arrival {
 	if c.server.config.OrdersCancellations {
 		s.addOpenWrite()
 	}
-	return Arrival{now, c.checkForPause(now), s}.AddWait(c.unreadDuration)
+	return Arrival{readTime: now, maxWait: c.checkForPause(now), stream: s}.AddWait(c.unreadDuration)
+}
+
+// markFinalAttempt takes a call of gRPC's C core. That computes a timeout as it sends the call, so one that follows its
+// acknowledgement of the settings is no older than the connection. A balancer could have held the call of another client.
+func (c *Connection) markFinalAttempt(arrival Arrival) Arrival {
+	if arrival.isFinalAttempt = true; c.areSettingsAcknowledged && !c.isBalancer {
+		return arrival.LimitWait(arrival.readTime.Sub(c.startTime))
+	}
+	return arrival
 }
 
 // waitForCancellation implements rule 3. It returns nil unless the client has canceled the call in a pause.
@@ -132,6 +148,9 @@ func (s *stream) confirmCall() error {
 	}
 	if err := s.waitForCancellation(!s.call.ctx.deadline.IsZero() && !s.isTooOld); err != nil || !s.isTooOld {
 		return err
+	}
+	if s.isFinalAttempt {
+		return errUnknownArrival
 	}
 	// gRPC repeats a refused call only once, and not a large one. clientv3 repeats any after this error.
 	if _, isClientV3 := s.call.ctx.metadata.Lookup(rpctypes.MetadataClientAPIVersionKey); !isClientV3 {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,5 +170,45 @@ func TestUnreadDurationCountsUntilTheSettingsAreAcknowledged(t *testing.T) {
 			t.Errorf("call %d has the timeout %v, expected %v", index, timeout, expected)
 		}
 		_ = c.WriteSettingsAck()
+	}
+}
+
+const cCoreUserAgent = "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)"
+
+// Bug 2573. That library does not repeat a call after REFUSED_STREAM.
+func TestCallOfTheCCoreStartsWithTheTimeoutThatRemainsAfterAPause(t *testing.T) {
+	handle, deadlines := newDeadlineReporter()
+	server, pauseStartTime := newPausedServer(Config{}, handle)
+	c := dialRaw(t, server)
+	writeUnaryCall(c, 1, "user-agent", cCoreUserAgent, "grpc-timeout", "90M")
+	select {
+	case deadline := <-deadlines:
+		if timeout := deadline.Sub(pauseStartTime); timeout != 90*time.Minute {
+			t.Errorf("the deadline is %v after the start of the pause, expected 90m", timeout)
+		}
+	case <-time.After(testTimeout):
+		t.Fatal("the call has not started")
+	}
+}
+
+func TestCallOfTheCCoreThatMayHaveExpiredInAPauseGetsAnExplanation(t *testing.T) {
+	handle, deadlines := newDeadlineReporter()
+	server, _ := newPausedServer(Config{}, handle)
+	c := dialRaw(t, server)
+	writeUnaryCall(c, 1, "user-agent", cCoreUserAgent, "grpc-timeout", "59M")
+	_ = c.WritePing(true, testhttp2.ReadFrame[*http2.PingFrame](t, c).Data)
+	if trailers := testhttp2.ReadFrame[*http2.MetaHeadersFrame](t, c).Fields; !strings.Contains(trailers[len(trailers)-1].Value, "it had no effect") || len(deadlines) > 0 {
+		t.Errorf("the trailers are %v, and %d calls have started, expected errUnknownArrival and none", trailers, len(deadlines))
+	}
+}
+
+func TestCallOfTheCCoreIsNoOlderThanItsAcknowledgedConnection(t *testing.T) {
+	handle, deadlines := newDeadlineReporter()
+	server, _ := newPausedServer(Config{}, handle)
+	c := dialRaw(t, server)
+	_ = c.WriteSettingsAck()
+	writeUnaryCall(c, 1, "user-agent", cCoreUserAgent, "grpc-timeout", "3H")
+	if timeout := time.Until(<-deadlines).Round(time.Hour); timeout != 3*time.Hour {
+		t.Errorf("the timeout is %v, expected 3h", timeout)
 	}
 }

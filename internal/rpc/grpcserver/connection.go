@@ -43,8 +43,10 @@ type Connection struct {
 	lastStreamID, lastAcceptedID uint32
 	// lastLargeStreamID is the latest stream that had maxReplayedBytes of data, or 0.
 	lastLargeStreamID uint32
-	// unreadDuration is that of WithUnreadDuration until the client has acknowledged the settings, and then 0.
-	unreadDuration time.Duration
+	// unreadDuration is that of WithUnreadDuration. It applies until areSettingsAcknowledged, which follows startTime.
+	unreadDuration          time.Duration
+	startTime               time.Time
+	areSettingsAcknowledged bool
 	// authority is the :authority of the first call.
 	authority string
 	// isBalancer is set by a setting for which isBalancerSetting holds.
@@ -68,7 +70,7 @@ type Connection struct {
 
 func newConnection(ctx context.Context, server *Server, transport Transport) *Connection {
 	c := &Connection{
-		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{},
+		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{}, startTime: time.Now(),
 		sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
 	}
 	c.unreadDuration, _ = ctx.Value(unreadDurationKey{}).(time.Duration)

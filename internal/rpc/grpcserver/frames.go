@@ -187,7 +187,7 @@ func (c *Connection) handleWindowUpdate(f grpcwire.Frame) error {
 
 func (c *Connection) handleSettings(f grpcwire.Frame) error {
 	if f.Flags.Has(http2.FlagSettingsAck) {
-		c.unreadDuration = 0
+		c.unreadDuration, c.areSettingsAcknowledged = 0, true
 		return nil
 	}
 	err := f.DecodeSettings(func(setting http2.Setting) {

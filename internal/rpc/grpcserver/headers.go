@@ -41,6 +41,8 @@ type requestHeaders struct {
 	isPost, isGet, isGRPC bool
 	timeout               time.Duration
 	hasTimeout            bool
+	// isCCore is set for gRPC's C core, which the libraries for Python, C++, Ruby and PHP use.
+	isCCore bool
 	// compressor is nil for the identity encoding.
 	compressor encoding.Compressor
 	// metadata and pausesInput are set by admitCall.
@@ -126,7 +128,9 @@ func (h *requestHeaders) addField(name, value []byte) {
 		}
 	case ":authority":
 		h.authority = append(h.authority[:0], value[:min(len(value), maxAuthorityBytes)]...)
-	case ":scheme", "te", "user-agent", "grpc-accept-encoding":
+	case "user-agent":
+		h.isCCore = bytes.Contains(value, []byte("grpc-c/"))
+	case ":scheme", "te", "grpc-accept-encoding":
 	default:
 		if bytes.HasSuffix(name, []byte("-bin")) {
 			var err error
@@ -287,7 +291,9 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		s.http = &httpStream{stream: s, request: request, arrival: arrival, expectsContinue: strings.EqualFold(request.Header.Get("Expect"), "100-continue")}
 	} else {
 		if headers.method.isUnrepeatable {
-			arrival = s.recordArrival(arrival.readTime)
+			if arrival = s.recordArrival(arrival.readTime); headers.isCCore {
+				arrival, s.isFinalAttempt = c.markFinalAttempt(arrival), true
+			}
 		}
 		if headers.hasTimeout {
 			s.call.ctx.deadline, s.isTooOld = arrival.GetDeadline(headers.timeout), arrival.isTooOld(headers.timeout)

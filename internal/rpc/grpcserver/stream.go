@@ -23,6 +23,8 @@ type stream struct {
 	isConfirmed bool
 	// isTooOld is the result of Arrival.isTooOld for a gRPC call, and isOpenWrite is set by addOpenWrite.
 	isTooOld, isOpenWrite bool
+	// isFinalAttempt is that of the call's Arrival.
+	isFinalAttempt bool
 	// isSuspended excludes an open write from Connection.openWriteCount.
 	isSuspended bool
 	// openTime belongs to Call.GetOpenTime.
