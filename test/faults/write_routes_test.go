@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/testcert"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -26,13 +27,18 @@ type writeRoute struct {
 	protocols []string
 	// callCount puts of valueBytes are canceled at once. HTTP/1 needs a connection for each.
 	callCount, valueBytes int
+	userAgent             string
 }
 
+// cCoreUserAgent marks a gRPC library that repeats no rejected write.
+const cCoreUserAgent = "grpc-python/1.51.1 grpc-c/29.0.0"
+
 var writeRoutes = map[string]writeRoute{
-	"gRPC":                 {false, []string{"h2"}, 300, 2000},
-	"gRPC beside HTTP 1.1": {false, []string{"h2", "http/1.1"}, 300, 2000},
-	"JSON over HTTP 2":     {true, []string{"h2", "http/1.1"}, 100, 2000},
-	"JSON over HTTP 1.1":   {true, []string{"http/1.1"}, 1, 2000},
+	"gRPC":                 {false, []string{"h2"}, 300, 2000, ""},
+	"gRPC beside HTTP 1.1": {false, []string{"h2", "http/1.1"}, 300, 2000, ""},
+	"gRPC of the C core":   {false, []string{"h2"}, 300, 2000, cCoreUserAgent},
+	"JSON over HTTP 2":     {true, []string{"h2", "http/1.1"}, 100, 2000, ""},
+	"JSON over HTTP 1.1":   {true, []string{"http/1.1"}, 1, 2000, ""},
 }
 
 type putFunction func(ctx context.Context, key string, value []byte) error
@@ -62,7 +68,7 @@ func (r writeRoute) connect(t *testing.T, cluster *harness.Cluster, server *harn
 			return nil
 		}
 	} else {
-		conn, err := grpc.NewClient(strings.TrimPrefix(server.ClientURL, "https://"), grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)))
+		conn, err := grpc.NewClient(strings.TrimPrefix(server.ClientURL, "https://"), grpc.WithTransportCredentials(credentials.NewTLS(clientTLS)), grpc.WithUserAgent(r.userAgent))
 		harness.RequireNoError(t, err)
 		t.Cleanup(func() { conn.Close() })
 		put = func(ctx context.Context, key string, value []byte) error {
@@ -220,4 +226,38 @@ func TestWriteThatIsStillAwaitedAfterAPauseSucceeds(t *testing.T) {
 	time.Sleep(pauseDuration)
 	harness.RequireNoError(t, member.Resume())
 	workers.Wait()
+}
+
+// checkWriteAfterLongPause expects a put of the C core to succeed after endPause.
+func checkWriteAfterLongPause(t *testing.T, endPause func(*harness.Cluster, *harness.Member)) {
+	const pauseDuration, timeout = 4 * time.Second, 3 * time.Second
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1, Authority: testcert.NewAuthority(t)})
+	member := cluster.Members[0]
+	put := writeRoutes["gRPC of the C core"].connect(t, cluster, member, true)
+	pauseServer(t, member, cluster.NewClient(member))
+	time.Sleep(pauseDuration)
+	endPause(cluster, member)
+	harness.RequireNoError(t, callWithTimeout(harness.NewContext(t), timeout, func(ctx context.Context) error { return put(ctx, "key", nil) }))
+}
+
+// Bug 2573. The pause is longer than the timeout, but the member has seen the empty socket since.
+func TestWriteOfTheCCoreSucceedsJustAfterAPause(t *testing.T) {
+	t.Parallel()
+	checkWriteAfterLongPause(t, func(cluster *harness.Cluster, member *harness.Member) {
+		harness.RequireNoError(t, member.Resume())
+		// Each response shows that the member runs.
+		for range 10 {
+			cluster.GetHTTP(member, "/version")
+			time.Sleep(40 * time.Millisecond)
+		}
+	})
+}
+
+// The kernel does not keep the arrival time of the request's start, so the write may have waited for the whole pause.
+func TestWriteOfTheCCoreThatArrivesLateInALongPauseSucceeds(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, 2573, "it had no effect")
+	checkWriteAfterLongPause(t, func(_ *harness.Cluster, member *harness.Member) {
+		time.AfterFunc(100*time.Millisecond, func() { _ = member.Resume() })
+	})
 }

@@ -32,6 +32,8 @@ type polledSocket struct {
 	remoteAddress netip.AddrPort
 	// interest holds the readiness that poller reports.
 	interest atomic.Uint32
+	// activityOffset, from pollOrigin, is the time of the latest change of interest, or read of minBacklogBytes.
+	activityOffset atomic.Int64
 	// isHandled is set while a goroutine of poller handles an event. That goroutine owns the next two fields.
 	isHandled atomic.Bool
 	// mayRead permits one system call, so that each ready socket gets an equal share.
@@ -192,6 +194,7 @@ func (s *polledSocket) updateInterest() {
 		next |= writable
 	}
 	if previous := readiness(s.interest.Swap(uint32(next))); previous != next {
+		s.recordActivity()
 		s.poller.changeInterest(s.descriptor, previous, next)
 	}
 }

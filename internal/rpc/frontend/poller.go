@@ -69,6 +69,9 @@ type poller struct {
 	alarm    *wait.Alarm
 	// readerCount is the number of goroutines in runReader.
 	readerCount atomic.Int32
+	// emptyOffset, from pollOrigin, is the latest time at which no polled socket had input. emptyChecks starts its updates.
+	emptyOffset atomic.Int64
+	emptyChecks sync.Once
 
 	// wakeMutex is held during handleWake, and guards pacer.
 	wakeMutex sync.Mutex
@@ -287,6 +290,9 @@ func (c *Connection) readInput(buffers *readBuffers) {
 		progress.startInput()
 		defer progress.finishInput()
 	}
+	if c.grpc.NeedsInputStartTime() {
+		c.reportInputStartTime()
+	}
 	c.polled.mayRead = true
 	var err error
 	for err == nil {
@@ -295,6 +301,9 @@ func (c *Connection) readInput(buffers *readBuffers) {
 			length, err = c.Read(data[len(data):cap(data)])
 		}
 		if len(data) > 0 {
+			if len(data) >= minBacklogBytes {
+				c.polled.recordActivity()
+			}
 			c.grpc.Receive(data)
 			pool.Poison(data)
 		}
@@ -302,5 +311,7 @@ func (c *Connection) readInput(buffers *readBuffers) {
 	if !errors.Is(err, errWouldBlock) {
 		c.polled.setPaused(true)
 		c.polled.poller.frontend.handleDisconnection(c)
+	} else if c.grpc.NeedsInputStartTime() {
+		c.polled.poller.emptyChecks.Do(func() { go c.polled.poller.runEmptyChecks() })
 	}
 }

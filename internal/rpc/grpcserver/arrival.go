@@ -102,6 +102,16 @@ func (a Arrival) ConfirmWrite(timeout time.Duration) error {
 	return nil
 }
 
+// NeedsInputStartTime reports whether the client does not repeat a rejected write, so that SetInputStartTime is worth its cost.
+func (c *Connection) NeedsInputStartTime() bool { return c.hasCCoreCall.Load() }
+
+// SetInputStartTime takes a time before which the client had no input waiting, except that of earlier calls of Receive.
+func (c *Connection) SetInputStartTime(startTime time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.inputStartTime = startTime
+}
+
 // recordArrival takes a new stream that may write. It requires the connection's mutex, as do the functions below.
 func (s *stream) recordArrival(now time.Time) Arrival {
 	c := s.connection
@@ -112,10 +122,10 @@ func (s *stream) recordArrival(now time.Time) Arrival {
 }
 
 // markFinalAttempt takes a call of gRPC's C core. That computes a timeout as it sends the call, so one that follows its
-// acknowledgement of the settings is no older than the connection. A balancer could have held the call of another client.
+// acknowledgement of the settings is no older than inputStartTime. A balancer could have held the call of another client.
 func (c *Connection) markFinalAttempt(arrival Arrival) Arrival {
 	if arrival.isFinalAttempt = true; c.areSettingsAcknowledged && !c.isBalancer {
-		return arrival.LimitWait(arrival.readTime.Sub(c.startTime))
+		return arrival.LimitWait(arrival.readTime.Sub(c.inputStartTime))
 	}
 	return arrival
 }

@@ -32,6 +32,8 @@ type Connection struct {
 	// openWriteCount changes under mutex.
 	openWriteCount atomic.Int32
 
+	hasCCoreCall atomic.Bool
+
 	// mutex guards the fields below and those of the streams.
 	mutex                sync.Mutex
 	isClosed, isStopping bool
@@ -43,9 +45,10 @@ type Connection struct {
 	lastStreamID, lastAcceptedID uint32
 	// lastLargeStreamID is the latest stream that had maxReplayedBytes of data, or 0.
 	lastLargeStreamID uint32
-	// unreadDuration is that of WithUnreadDuration. It applies until areSettingsAcknowledged, which follows startTime.
-	unreadDuration          time.Duration
-	startTime               time.Time
+	// unreadDuration is that of WithUnreadDuration. It applies until areSettingsAcknowledged.
+	unreadDuration time.Duration
+	// inputStartTime precedes the arrival of all further input: it is the start of the connection, or that of SetInputStartTime.
+	inputStartTime          time.Time
 	areSettingsAcknowledged bool
 	// authority is the :authority of the first call.
 	authority string
@@ -70,7 +73,7 @@ type Connection struct {
 
 func newConnection(ctx context.Context, server *Server, transport Transport) *Connection {
 	c := &Connection{
-		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{}, startTime: time.Now(),
+		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{}, inputStartTime: time.Now(),
 		sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
 	}
 	c.unreadDuration, _ = ctx.Value(unreadDurationKey{}).(time.Duration)

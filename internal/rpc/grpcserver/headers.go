@@ -276,6 +276,9 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		return
 	}
 	s.changed.L = &c.mutex
+	if headers.isCCore {
+		c.hasCCoreCall.Store(true)
+	}
 	arrival := Arrival{readTime: time.Now(), stream: s}
 	s.call.initialize(s, headers, arrival.readTime)
 	if headers.method == c.server.httpMethod {
