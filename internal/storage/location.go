@@ -159,7 +159,8 @@ func (s *Storage) setQuarantineParent(parent string) {
 	defer s.mutex.Unlock()
 	var moved []Quarantine
 	for _, quarantine := range s.quarantines {
-		moved = append(moved, Quarantine{filepath.Join(parent, filepath.Base(quarantine.Path)), quarantine.Reason})
+		quarantine.Path = filepath.Join(parent, filepath.Base(quarantine.Path))
+		moved = append(moved, quarantine)
 	}
 	s.quarantines = moved
 }

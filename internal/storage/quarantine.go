@@ -22,7 +22,12 @@ const maxUnreadableQuarantineCount = maxQuarantineCount / 2
 const maxScanSteps = 64
 
 // Quarantine is a subdirectory with the files of a data directory that did not open.
-type Quarantine struct{ Path, Reason string }
+type Quarantine struct {
+	Path, Reason string
+	// MayBeOfOtherCluster means that the member has lost its identity since, and has joined whichever cluster
+	// its flags named. That may be a restore without these writes, so only an operator deletes them.
+	MayBeOfOtherCluster bool
+}
 
 // getQuarantineName returns "quarantine", "quarantine-2" and so on, for index 0, 1 and so on.
 func getQuarantineName(index int) string {
@@ -52,7 +57,16 @@ func (s *Storage) GetQuarantineReason() string {
 // promoted and has its history and all values on disk again. Until then they may hold the last copy of one.
 // Calls must not overlap.
 func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
-	quarantines := s.ListQuarantines()
+	kept := slices.DeleteFunc(slices.Clone(s.ListQuarantines()), func(quarantine Quarantine) bool { return !quarantine.MayBeOfOtherCluster })
+	quarantines := s.ListQuarantines()[len(kept):]
+	if len(kept) > 0 {
+		// The operator may have removed them.
+		kept = slices.DeleteFunc(kept, func(quarantine Quarantine) bool {
+			names, err := s.directory.listNames(filepath.Base(quarantine.Path))
+			return err == nil && len(names) == 0
+		})
+		s.setQuarantines(slices.Concat(kept, quarantines))
+	}
 	if len(quarantines) == 0 || !status.IsPromoted || status.DiskStatus != raft.DiskVerified ||
 		!s.machine.Store().HasCompleteHistory() || !s.IsTransferDurable() {
 		return nil
@@ -68,10 +82,14 @@ func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
 			return fmt.Errorf("delete %q: %w", quarantine.Path, err)
 		}
 	}
+	s.setQuarantines(kept)
+	return nil
+}
+
+func (s *Storage) setQuarantines(quarantines []Quarantine) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.quarantines = nil
-	return nil
+	s.quarantines = quarantines
 }
 
 // scanValues continues the one read of all values that precedes the deletion of quarantines.
@@ -101,7 +119,14 @@ func (d directory) listQuarantines() (quarantines []Quarantine, freeName string,
 		case err != nil:
 			return nil, "", err
 		case reason != "":
-			quarantines = append(quarantines, Quarantine{d.getPath(name), reason})
+			quarantines = append(quarantines, Quarantine{Path: d.getPath(name), Reason: reason})
+			names, err := d.listNames(name)
+			if err != nil {
+				return nil, "", err
+			}
+			for i := 0; i < len(quarantines) && slices.Contains(names, identityName); i++ {
+				quarantines[i].MayBeOfOtherCluster = true
+			}
 		case freeName == "":
 			freeName = name
 		}

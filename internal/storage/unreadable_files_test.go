@@ -2,6 +2,7 @@ package storage
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/vfs"
@@ -26,5 +27,29 @@ func TestMemberRepairsItselfWhicheverFileIsUnreadable(t *testing.T) {
 				f.commitOperations()
 			}
 		})
+	}
+}
+
+// Bug 2562. The member may have joined a restored cluster that lacks the quarantined writes.
+func TestQuarantineWithTheIdentityIsKeptAfterTheRepair(t *testing.T) {
+	for _, isCorrupt := range []bool{false, true} {
+		f := newCheckpointedFixture(t)
+		identityPath := filepath.Join(testStateDirectory, identityName)
+		if isCorrupt {
+			f.requireNoError(vfs.ReplaceFile(f.memory, identityPath, make([]byte, 100)))
+		} else {
+			f.config.IsReplaceable = func([]byte) bool { return true }
+			f.failReads(identityPath)
+		}
+		f.requireNoError(f.open())
+		f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(repairedStatus))
+		if names, _ := f.memory.List(filepath.Join(testStateDirectory, quarantineName)); !slices.Contains(names, checkpointName) {
+			t.Fatalf("isCorrupt=%t: the quarantine has the files %q, expected the checkpoint among them", isCorrupt, names)
+		}
+		f.requireNoError(f.storage.directory.discardQuarantine(quarantineName))
+		f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(repairedStatus))
+		if quarantines := f.storage.ListQuarantines(); len(quarantines) > 0 {
+			t.Errorf("isCorrupt=%t: quarantines=%v after their deletion, expected none", isCorrupt, quarantines)
+		}
 	}
 }

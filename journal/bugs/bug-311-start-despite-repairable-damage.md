@@ -18,6 +18,6 @@ An unreadable `identity` leads to it too, and moves with the data, as a corrupt 
 They must be one cluster that lists its name and peer URL, and a majority of its voters must serve. Read errors can cause up to four quarantines before one repair ends, where they could cause one.
 
 **Limit.** Without that majority, with peers of an earlier release, without space for a copy, or after four quarantines, the member keeps trying, and status names the replacement.
-A device that fails so often needs one. Without its identity, a member cannot tell its own cluster from a later one with the same names and URLs, and joins that.
+A device that fails so often needs one. Without its identity, a member cannot tell its own cluster from a later one with the same names and URLs, and joins that. It therefore [keeps the quarantine](bug-2562-quarantine-of-replaced-cluster.md).
 
 **Tests.** `storage.TestMemberRepairsItselfWhicheverFileIsUnreadable`, `TestUnreadableIdentityIsQuarantinedOnlyWhileTheOthersServe` and `TestUnreadableCheckpointIsQuarantinedOnlyWhileTheOthersServe` in `test/faults`, `TestUnreadableDataIsQuarantinedOnlyIfReplaceable` and `TestUnreadableFileIsSkippedOnlyIfTheMarkerProvesItFree` in `internal/storage`, and `TestRestoredDirectoryWithoutCheckpointIsQuarantined` in `internal/storage/backup`.

@@ -140,6 +140,11 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 		if bytes.Contains(cluster.GetHTTP(member, "/metrics"), []byte("\nsteadykv_last_repair_timestamp_seconds 0\n")) {
 			t.Errorf("the metrics of %s do not report the repair of its %s file", member.Name, file.name)
 		}
+		if file.name == "identity" {
+			// Bug 2562: the data may be of a replaced cluster.
+			harness.WaitUntil(t, "the member says that the quarantine stays", func() bool { return cluster.CountInLog(member, "the quarantine stays") > 0 })
+			continue
+		}
 		harness.WaitUntil(t, "the quarantine is deleted", func() bool {
 			_, err := os.Stat(filepath.Join(harness.FindStateDirectory(member), "quarantine"))
 			return os.IsNotExist(err)
