@@ -229,3 +229,15 @@ func TestCommandAcceptsNoFurtherDiskAfterItsRecovery(t *testing.T) {
 	c.runUntil("the leader steps down", 3*time.Second, func() bool { return c.getLeader() == nil })
 	c.expectNoLeader()
 }
+
+// Bug 2545: the last poll of the failed leader had responses only from shorter logs, and the next leader has not committed yet.
+func TestFailedLeaderThatFollowsAnotherDoesNotAskToBeStopped(t *testing.T) {
+	c, holder, _ := newClusterWithOneCurrentDisk(t)
+	c.electStalledLeader(c.nodes...)
+	stall := &holder.core.stall
+	c.runUntil("the holder blocks the election", 15*time.Second, func() bool { return stall.role != RoleLeader && stall.blocksAcceptedDisks() })
+	stall.leaderID = c.getOtherNodes(holder)[0].id
+	if stall.blocksAcceptedDisks() {
+		c.failf("member %d blocks the election of its leader %d", holder.id, stall.leaderID)
+	}
+}

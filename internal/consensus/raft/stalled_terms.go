@@ -64,7 +64,8 @@ func (s *stallTracker) findLastPossibleCommit() uint64 {
 // blocksAcceptedDisks reports whether this member, which has failed as leader, alone has an entry
 // that may be committed. The disks that the operator has accepted then elect no other member.
 func (s *stallTracker) blocksAcceptedDisks() bool {
-	if !s.hasFailedToReplicate || s.leaderCount < 2 || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
+	followsOther := s.leaderID != 0 && s.role != RoleLeader
+	if followsOther || !s.hasFailedToReplicate || s.leaderCount < 2 || !slices.ContainsFunc(s.peers, func(p *peer) bool { return p.preVote.flags.has(acceptanceFlags) }) {
 		return false
 	}
 	index := s.findLastPossibleCommit()
