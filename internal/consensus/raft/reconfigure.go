@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -226,7 +227,8 @@ func (r *replicator) sendLastEntries(peer *peer) {
 		return
 	}
 	for limit := r.log.getOffset(peer.sentIndex) + r.config.MaxInflightBytes; peer.sentIndex < r.log.commitIndex && r.log.getOffset(peer.sentIndex) < limit; {
-		r.sendAppend(peer, r.log.getBatch(peer.sentIndex, r.log.commitIndex, r.config.MaxAppendBytes))
+		// TakeOutput trims the log before it takes this message.
+		r.sendAppend(peer, slices.Clone(r.log.getBatch(peer.sentIndex, r.log.commitIndex, r.config.MaxAppendBytes)))
 	}
 	r.sendAppend(peer, nil)
 }
