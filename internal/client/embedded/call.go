@@ -149,6 +149,11 @@ func (t *transport) invokeCall(ctx context.Context, method string, request, resp
 		return err
 	}
 	defer body.Release()
+	if txn, isTxn := request.(*pb.TxnRequest); isTxn {
+		if err := t.pendingDeletions.WaitForDeletions(ctx, txn); err != nil {
+			return c.convertError(ctx, err)
+		}
+	}
 	if lockservice.IsWriteMethod(method) {
 		err = t.lockCalls.runCall(ctx, func(ctx context.Context) error { return c.callLockService(ctx, conn, body.Data, response, options) })
 	} else {

@@ -34,8 +34,9 @@ type transport struct {
 	login   login
 	usesTLS bool
 	// getLockService has one result, which has no connection.
-	getLockService func() (*lockservice.Service, error)
-	lockCalls      *lockCalls
+	getLockService   func() (*lockservice.Service, error)
+	lockCalls        *lockCalls
+	pendingDeletions lockservice.PendingDeletions
 	// closed ends after the client's grpc.ClientConn is closed, and before cluster is.
 	closed context.Context
 }

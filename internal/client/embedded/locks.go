@@ -58,7 +58,9 @@ func (c *call) callLockService(ctx context.Context, conn *grpc.ClientConn, reque
 			caller.options = append(caller.options, option)
 		}
 	}
-	return shared.WithClient(caller, caller).CallLocally(ctx, c.method, request, message)
+	service := shared.WithClient(caller, caller)
+	service.PendingDeletions = &c.transport.pendingDeletions
+	return service.CallLocally(ctx, c.method, request, message)
 }
 
 func newLockService() (*lockservice.Service, error) { return lockservice.New(nil) }

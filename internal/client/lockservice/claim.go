@@ -131,7 +131,9 @@ func (c lockCall) deleteClaimedKey(self contender, claimRevision int64, cause er
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(c.ctx), deletionTimeout)
 	var isDeleted atomic.Bool
+	finishDeletion := c.pendingDeletions.addDeletion(self.key)
 	go func() {
+		defer finishDeletion()
 		defer cancel()
 		// After any other error the key remains until its lease ends.
 		_ = retryWithBackoff(ctx, isTransient, func() error {

@@ -49,7 +49,7 @@ func (s *Service) CallLocally(ctx context.Context, fullMethodName string, encode
 // serveCall passes each response to send. ctx is that of the calls that it makes.
 func (s *Service) serveCall(ctx context.Context, m lockMethod, request lockMessage, send func(lockMessage) error) error {
 	return convertError(m.serve(lockCall{
-		ctx: ctx, conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots,
+		ctx: ctx, conn: s.conn, schema: s.schema, deletionSlots: s.deletionSlots, pendingDeletions: s.PendingDeletions,
 		lockTokenAuthority: s.LockTokenAuthority, lockTokenClient: s.LockTokenClient,
 		send: func(values ...protoreflect.Value) error { return send(s.schema.newMessage(m.response, values...)) },
 	}, request))

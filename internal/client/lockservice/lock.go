@@ -42,6 +42,7 @@ type lockCall struct {
 	schema lockSchema
 	// deletionSlots has the size maxBackgroundDeletions.
 	deletionSlots      *semaphore.Weighted
+	pendingDeletions   *PendingDeletions
 	lockTokenAuthority LockTokenAuthority
 	lockTokenClient    LockTokenClient
 	// lockToken is the result of requestLockToken.

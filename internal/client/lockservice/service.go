@@ -26,6 +26,8 @@ type Service struct {
 	// A member sets LockTokenAuthority, and a proxy LockTokenClient, before ListMethods.
 	LockTokenAuthority LockTokenAuthority
 	LockTokenClient    LockTokenClient
+	// PendingDeletions is nil in a server.
+	PendingDeletions *PendingDeletions
 }
 
 // New returns a Service that makes its calls on conn.
