@@ -48,6 +48,17 @@ func (c *Connection) isBalanced(endpoints []string) bool {
 	return !isLoopbackAuthority(authority)
 }
 
+// mayBeBalanced needs less evidence than isBalanced, because a needless delay of a stop fails no call. So it accepts
+// a loopback :authority from another host, which is that of a balancer on that host, or of a container's mapped port.
+func (c *Connection) mayBeBalanced(endpoints []string) bool {
+	authority, _ := c.grpc.GetAuthority()
+	if !c.mayReachOtherServer(endpoints) || isLoopbackAuthority(authority) && c.getSource().IsLoopback() {
+		return false
+	}
+	// An :authority is an alias of this server if the client reaches peers only under other names.
+	return c.countByAuthority().peer > 0 || c.countByCertificate().peer == 0
+}
+
 // isLoopbackAuthority accepts the usual names of a machine's own member. Any other loopback address may be a balancer's.
 func isLoopbackAuthority(authority string) bool {
 	host := (&url.URL{Host: authority}).Hostname()
@@ -64,12 +75,7 @@ func isEndpointOfOneServer(endpoints []string, authority string) bool {
 // It returns 0 unless minConnectionCount connections seem to come through a balancer.
 func (f *Frontend) GetBalancerDelay(minConnectionCount int) time.Duration {
 	endpoints := f.config.ListEndpoints()
-	balanced := slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool {
-		authority, _ := conn.grpc.GetAuthority()
-		// An :authority is an alias of this server if it is loopback, or the client reaches peers under other names.
-		isAlias := isLoopbackAuthority(authority) || conn.countByCertificate().peer > 0
-		return !conn.isBalanced(endpoints) && (isAlias || !conn.mayReachOtherServer(endpoints))
-	})
+	balanced := slices.DeleteFunc(f.ListConnections(), func(conn *Connection) bool { return !conn.mayBeBalanced(endpoints) })
 	if len(balanced) < minConnectionCount {
 		return 0
 	}

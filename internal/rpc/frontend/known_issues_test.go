@@ -34,8 +34,8 @@ func TestStopMovesNoClientWithOneEndpointEarly(t *testing.T) {
 	}
 }
 
-func TestBalancerAtTheLoopbackAddressOfAnotherHostIsDetected(t *testing.T) {
-	knownbug.ExpectFailure(t, 2003, "is not detected as a balancer")
+// newRemoteLoopbackConnection returns a connection of another host, which reaches two servers with the :authority 127.0.0.1:2379.
+func newRemoteLoopbackConnection(t *testing.T) *Connection {
 	f := newDrainFixture(t, false)
 	for _, server := range []*testServer{f.drained, f.peer} {
 		state := resolver.State{Addresses: []resolver.Address{{Addr: server.address, ServerName: "127.0.0.1:2379"}}}
@@ -51,7 +51,19 @@ func TestBalancerAtTheLoopbackAddressOfAnotherHostIsDetected(t *testing.T) {
 	f.drained.connectionCounts.mutex.RLock()
 	remote.client.keys.authority = local.client.keys.authority
 	f.drained.connectionCounts.mutex.RUnlock()
-	if !remote.isBalanced(nil) {
+	return remote
+}
+
+// Bug 2003.
+func TestBalancerAtTheLoopbackAddressOfAnotherHostDelaysAStop(t *testing.T) {
+	if !newRemoteLoopbackConnection(t).mayBeBalanced(nil) {
+		t.Error("a stop does not wait for the health check of a balancer at 127.0.0.1:2379 of another host")
+	}
+}
+
+func TestBalancerAtTheLoopbackAddressOfAnotherHostIsDetected(t *testing.T) {
+	knownbug.ExpectFailure(t, 2003, "is not detected as a balancer")
+	if !newRemoteLoopbackConnection(t).isBalanced(nil) {
 		t.Error("a host that reaches two servers with the :authority 127.0.0.1:2379 is not detected as a balancer")
 	}
 }
