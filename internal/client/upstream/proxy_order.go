@@ -33,12 +33,17 @@ type abandonedWrites struct {
 	sequences map[*hedging.Member]map[requestid.ID]uint64
 	// A caller that requires a leader must not wait for an attempt that outlasts a lost quorum.
 	attempt, attemptWithLeader *retirement
+	// lastDuration is that of the last retirement. It is 0 if that has failed, or a write has had a known outcome since.
+	lastDuration time.Duration
 }
 
-// retirement is one attempt to retire abandoned writes. err is valid once done is closed.
+// retirement is one attempt to retire abandoned writes. err and duration are valid once done is closed.
 type retirement struct {
-	done chan struct{}
-	err  error
+	done     chan struct{}
+	err      error
+	duration time.Duration
+	// isRepeated means that the writes which followed the previous retirement were all abandoned, at a balancer of calls.
+	isRepeated bool
 }
 
 func getSlotKey(id requestid.ID) requestid.ID {
@@ -111,10 +116,11 @@ func (c *Cluster) writeThroughProxy(ctx context.Context, op operation, id reques
 		if target != nil {
 			c.update(func(time.Time) { c.sessions.abandoned.addWrite(proxy, id) })
 		}
-	} else if err == nil {
+	} else if !isTransient(err) {
 		c.update(func(time.Time) {
+			c.sessions.abandoned.lastDuration = 0
 			// The cluster commits, so this adds no load to an outage. The next change of the proxy then waits for one batch.
-			if len(c.sessions.abandoned.sequences[proxy]) >= maxRetirementBatch {
+			if err == nil && len(c.sessions.abandoned.sequences[proxy]) >= maxRetirementBatch {
 				c.startRetirement(false)
 			}
 		})
@@ -130,30 +136,46 @@ func (c *Cluster) startRetirement(requiresLeader bool) *retirement {
 	}
 	if *current == nil {
 		attempt, batch := &retirement{done: make(chan struct{})}, c.sessions.abandoned.listBatch()
+		retryDelay := minRetirementTimeout
+		if abandoned := &c.sessions.abandoned; abandoned.lastDuration > 0 && abandoned.sequences[nil] != nil {
+			// Commits are slow, and the next write would wait for that of a needless retry.
+			attempt.isRepeated, retryDelay = true, min(retryDelay+2*abandoned.lastDuration, defaultTimeout)
+		}
 		*current = attempt
 		go func() {
-			attempt.err = c.retireBatch(batch, requiresLeader)
-			c.update(func(time.Time) { *current = nil })
+			startTime := time.Now()
+			attempt.err = c.retireBatch(batch, requiresLeader, retryDelay)
+			c.update(func(now time.Time) {
+				if attempt.err == nil {
+					attempt.duration = now.Sub(startTime)
+				}
+				*current, c.sessions.abandoned.lastDuration = nil, attempt.duration
+			})
 			close(attempt.done)
 		}()
 	}
 	return *current
 }
 
+// waitForResult also fails a write that has less time left than a repeated retirement took. If that
+// write were sent, it would be abandoned too, and leave the next one too little time in turn.
 func (r *retirement) waitForResult(ctx context.Context) error {
 	select {
 	case <-r.done:
+		if deadline, hasDeadline := ctx.Deadline(); r.err == nil && r.isRepeated && hasDeadline && time.Until(deadline) < r.duration {
+			return rpctypes.ErrGRPCTimeout
+		}
 		return r.err
 	case <-ctx.Done():
 		return convertContextError(ctx)
 	}
 }
 
-func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool) error {
+func (c *Cluster) retireBatch(batch []requestid.ID, requiresLeader bool, retryDelay time.Duration) error {
 	var calls errgroup.Group
 	for _, id := range batch {
 		calls.Go(func() error {
-			response, err := c.executeWithRetries(c.ctx, newRetireOperation(id, requiresLeader), minRetirementTimeout)
+			response, err := c.executeWithRetries(c.ctx, newRetireOperation(id, requiresLeader), retryDelay)
 			response.Release()
 			// Any other error shows that the write was applied or has lost its session, or that no retirement is possible.
 			if isTransient(err) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {

@@ -8,14 +8,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"steadykv.example/steadykv/internal/base/vfs"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
-// The timeout allows one commit, but not two in sequence. A busy machine can shift a put out of that loop.
+// Bug 2430. The timeout allows one commit, but not two in sequence.
 func TestPutsBehindABalancerOfCallsSucceedAfterATimeout(t *testing.T) {
-	knownbug.AllowFailure(t, 2430, "puts have timed out")
-	const syncDelay, timeout, putCount = 400 * time.Millisecond, 780 * time.Millisecond, 10
+	const syncDelay, timeout, putCount, expectedCount = time.Second, 1900 * time.Millisecond, 12, 3
 	cluster := startCluster(t, harness.Options{})
 	url := startCallBalancer(t, []string{cluster.StartProxy().ClientURL}, func(*http.Request) bool { return false })
 	client := newClient(t, cluster, clientv3.Config{Endpoints: []string{url}})
@@ -24,10 +22,15 @@ func TestPutsBehindABalancerOfCallsSucceedAfterATimeout(t *testing.T) {
 	if putWithTimeout(t, client, syncDelay/4) == nil {
 		t.Fatal("a put has succeeded before its sync")
 	}
+	successCount := 0
 	for range putCount {
-		if putWithTimeout(t, client, timeout) == nil {
+		startTime := time.Now()
+		if err := putWithTimeout(t, client, timeout); err != nil {
+			t.Logf("a put has failed after %v: %v", time.Since(startTime), err)
+			successCount = 0
+		} else if successCount++; successCount == expectedCount {
 			return
 		}
 	}
-	t.Errorf("all %d puts have timed out, with a timeout of %v and syncs of %v", putCount, timeout, syncDelay)
+	t.Errorf("no %d consecutive puts of %d have succeeded, with a timeout of %v and syncs of %v", expectedCount, putCount, timeout, syncDelay)
 }
