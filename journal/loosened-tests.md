@@ -36,7 +36,7 @@ It also reviewed these tests. A test of a fix ran with that fix disabled, and an
 
 | Bug and test | Verdict | Evidence |
 |---|---|---|
-| 2430, `TestPutsBehindABalancerOfCallsSucceedAfterATimeout` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. One success in ten puts passes it, and it does not check the order of the writes. |
+| 2430, `TestPutsBehindABalancerOfCallsSucceedAfterATimeout` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. One success in ten puts passes it, and it does not check the order of the writes. Since the fix, it needs three consecutive successes. |
 | 2440, `TestMissedRestoredMembersStopAfterReturnWithoutConflictFile` | **Sound** | Only the new case fails without the fix. |
 | 2440, `TestMemberAddedAfterARestoreDoesNotServeBesideTheOldCluster` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. It would also pass if the wrong cluster or both stopped. |
 | 2441, `TestWaitForStartingMembersBeginsAgainAfterASecondOutage` | **Shows the bug; too weak for a fix** | It fails with its symptom. It would also pass if no leader were elected, or if the version never rose. |

@@ -1,4 +1,4 @@
-# Bug 2003: a balancer at each client's 127.0.0.1 gets neither the delay nor the pace of a stop (open)
+# Bug 2003: a balancer at each client's 127.0.0.1 got neither the delay nor the pace of a stop (partly fixed)
 
 **Found by** a model tester, in the review of the fix of [bug 2000](bug-2000-loopback-clients-on-every-member.md). No call failed.
 
@@ -7,7 +7,11 @@ With 1,000 clients and without `option redispatch`, it took 1.1 s instead of 41 
 
 **Cause.** `Connection.isBalanced` takes no `:authority` of `127.0.0.1`, `::1` or `localhost` for a balancer's, whatever the source.
 
-**Not fixed.** Requiring a loopback source too would detect this balancer. But a container's mapped port can have the same `:authority` and the same bridge source on every host.
+**Fix, for the delay.** `Connection.mayBeBalanced` takes such an `:authority` for an alias only from a loopback source. With 70 clients of each of three members, a stop was delayed if they had another source, and not otherwise. The case with HAProxy was not rerun.
+
+**Cost.** A container with 64 connections through a port that is mapped to `127.0.0.1` stops 7 s later too. It serves meanwhile.
+
+**Not fixed: the pace.** The clients move at 3,000 a second, as in 0.5.0. The same rule in `isBalanced` would pace them. But a container's mapped port can have the same `:authority` and the same bridge source on every host.
 Its clients have one endpoint, and would fail calls as in bug 2000, which is worse. That case was not run.
 
-**Test.** `frontend.TestBalancerAtTheLoopbackAddressOfAnotherHostIsDetected` is the expected failure.
+**Tests.** `frontend.TestBalancerAtTheLoopbackAddressOfAnotherHostDelaysAStop` covers the fix. `TestBalancerAtTheLoopbackAddressOfAnotherHostIsDetected` is the expected failure.

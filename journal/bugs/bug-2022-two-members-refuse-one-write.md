@@ -10,6 +10,6 @@
 No put failed that way in two runs of the tester's script. 5 and 3 timed out, as 1 to 5 did in the tester's runs, including the controls.
 
 **Left.** If one member does not list the other, both can own a request. A client needs both as endpoints, and both must lack a quorum. Only the unit test shows that.
-Checking only reads would end it, but would bring bug 1912 back for hosts that only write.
+Checking only reads would end it, but brings bug 1912 back for hosts that only write. With that change, `TestClientLeavesAnIsolatedMemberBesideHostsWithAClientForEachMember` failed 2 of 6 puts in each of three runs, so it was undone.
 
 **Tests.** `TestMembersThatListEachOtherOwnDifferentRequests`. `TestAddedMemberAndStaleMemberOwnDifferentRequests` is the expected failure.
