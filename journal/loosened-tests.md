@@ -45,3 +45,6 @@ It also reviewed these tests. A test of a fix ran with that fix disabled, and an
 | 2391, `TestRecoveryNeedsConsentForASilentVoter` | **Sound** | Without the two new conditions, exactly their cases fail. Four cases require that the command is sent. The members are mocks. |
 | 1891, `TestRebootIgnoresTheRecordOfAnUnrelatedCluster` | **Sound** | Without the fix, the revision falls by 1.07 * 10^9. |
 | 1891, its two expected failures | **Sound** | Each failed 3 of 3 runs with its symptom. |
+
+Two more changes by that model have had no review. `TestPutOf30MegabytesCausesNoElection` and `TestFloodOfLargePutsDoesNotHoldUpOtherWrites` [never use race-instrumented servers](unexplained-failures.md), and are otherwise unchanged.
+The simulated operator obeys status in one more state ([bug 2543](bugs/bug-2543-simulated-operator-ignores-pending-change.md)).

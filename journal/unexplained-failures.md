@@ -21,7 +21,20 @@ These failed once at a load average of 240-360. They passed each repetition at 7
 - `TestCriticalPrefixGetsMostOfTheCapacityThroughAProxy` (a ratio of 2.9 for 3), `TestSlowRangeStreamsBlockNoOtherClientOfTheirProxy`, `TestIgnoreValuePutsWhileValuesLoadLeaveNoneOnDisk` and `auth.TestLockWaitersWithShortLivedJWTsTakeLinearMemory` (timeouts).
 
 A round took 3 minutes for `compat`, 1 for `robustness`, 12 for `auth` and 16 for `backup`. The parts of `faults` add up to about 33, so the long check now gives a suite 60 minutes instead of 30.
-`test/chaos` passed on five instrumented clusters, in 19 windows. Of about 40,000 new simulator seeds, two failed liveness: bugs [2543](bugs/bug-2543-simulated-operator-ignores-pending-change.md) and [2544](bugs/bug-2544-failed-leaders-race.md).
+
+A second round, at 540500d6 and a load average of 150-200, had no data race, and omitted `robustness`. The last four of those tests failed again, in the same way.
+`TestCanceledWriteDoesNotOvertakeOneThroughTheRestartedProxy` failed in its set-up, because the proxy used another member than the one that was cut off.
+`TestRebootsBesideLaggingVoterNeedNoCatchUp` had a write of its set-up shed. Neither was repeated or changed.
+
+`test/chaos` passed on five instrumented clusters, in 19 windows.
+
+## New simulator seeds
+
+Of about 68,000 seeds, eight failed. Three show [bug 2547](bugs/bug-2547-version-wait-repeats.md), all among the last 20,000. One each shows bugs [2543](bugs/bug-2543-simulated-operator-ignores-pending-change.md),
+[2544](bugs/bug-2544-failed-leaders-race.md), [2545](bugs/bug-2545-stop-advice-for-a-follower.md) and [2546](bugs/bug-2546-removal-crashes-the-leader.md).
+
+**Unexplained:** in seed 1799720014339 at 9b3620e6, in cluster version 3, one voter is paused, one has a hung disk, two are unverified and one is stale.
+No leader is elected for 10 s, and the last three report `start_members`. It also fails without the wait of bug 2547.
 
 ## Seen once
 
