@@ -179,4 +179,5 @@ A file describes the code at the commits that it names; [docs/](../docs) describ
 - [Audit of the code outside the simulator](code-audit.md)
 - [Review of the tests that the safety work changed](safety-test-review.md)
 - [Review of loosened fault tests](loosened-tests.md)
+- [Failures that were seen once, and the race-instrumented suites](unexplained-failures.md)
 - [Suspected bugs](suspected-bugs.md)
