@@ -82,9 +82,6 @@ func (s *Storage) load() error {
 	}
 	for _, quarantine := range s.quarantines {
 		s.config.Logger.Error("corrupt data is in quarantine", "directory", quarantine.Path, "cause", quarantine.Reason)
-		if quarantine.MayBeOfOtherCluster {
-			s.config.Logger.Warn("the quarantine stays, because without its identity it may be of a replaced cluster; export or delete it", "directory", quarantine.Path)
-		}
 	}
 	if err := s.openMarker(s.identity); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"steadykv.example/steadykv/internal/base/vfs"
 	"steadykv.example/steadykv/internal/consensus/raft"
@@ -17,6 +18,9 @@ const maxQuarantineCount = 8
 // maxUnreadableQuarantineCount is the number of quarantines from which a read error causes no further one.
 // A failing device would otherwise use up the names that corrupt data needs.
 const maxUnreadableQuarantineCount = maxQuarantineCount / 2
+
+// archivePrefix and a number name a quarantine that has outlasted its repair.
+const archivePrefix = "before-repair-"
 
 // maxScanSteps bounds the reads of one DiscardQuarantinesIfRepaired, in units of mvcc.Config.StepBytes.
 const maxScanSteps = 64
@@ -53,20 +57,11 @@ func (s *Storage) GetQuarantineReason() string {
 	return ""
 }
 
-// DiscardQuarantinesIfRepaired deletes the quarantines once the member with status is
+// DiscardQuarantinesIfRepaired deletes or archives the quarantines once the member with status is
 // promoted and has its history and all values on disk again. Until then they may hold the last copy of one.
 // Calls must not overlap.
 func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
-	kept := slices.DeleteFunc(slices.Clone(s.ListQuarantines()), func(quarantine Quarantine) bool { return !quarantine.MayBeOfOtherCluster })
-	quarantines := s.ListQuarantines()[len(kept):]
-	if len(kept) > 0 {
-		// The operator may have removed them.
-		kept = slices.DeleteFunc(kept, func(quarantine Quarantine) bool {
-			names, err := s.directory.listNames(filepath.Base(quarantine.Path))
-			return err == nil && len(names) == 0
-		})
-		s.setQuarantines(slices.Concat(kept, quarantines))
-	}
+	quarantines := s.ListQuarantines()
 	if len(quarantines) == 0 || !status.IsPromoted || status.DiskStatus != raft.DiskVerified ||
 		!s.machine.Store().HasCompleteHistory() || !s.IsTransferDurable() {
 		return nil
@@ -78,18 +73,37 @@ func (s *Storage) DiscardQuarantinesIfRepaired(status raft.Status) error {
 		return nil
 	}
 	for _, quarantine := range quarantines {
-		if err := s.directory.discardQuarantine(filepath.Base(quarantine.Path)); err != nil {
-			return fmt.Errorf("delete %q: %w", quarantine.Path, err)
+		discard := s.directory.discardQuarantine
+		if quarantine.MayBeOfOtherCluster {
+			discard = s.archiveQuarantine
+		}
+		if err := discard(filepath.Base(quarantine.Path)); err != nil {
+			return fmt.Errorf("remove %q: %w", quarantine.Path, err)
 		}
 	}
-	s.setQuarantines(kept)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.quarantines = nil
 	return nil
 }
 
-func (s *Storage) setQuarantines(quarantines []Quarantine) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.quarantines = quarantines
+// archiveQuarantine renames subdirectory, unless an operator has removed it. Under its former name it would count as the state of a member under repair.
+func (s *Storage) archiveQuarantine(subdirectory string) error {
+	d := s.directory
+	names, err := d.listNames("")
+	if !slices.Contains(names, subdirectory) {
+		return err
+	}
+	number := 1
+	for slices.Contains(names, archivePrefix+strconv.Itoa(number)) {
+		number++
+	}
+	path := d.getPath(archivePrefix + strconv.Itoa(number))
+	if err := d.fileSystem.Rename(d.getPath(subdirectory), path); err != nil {
+		return err
+	}
+	s.config.Logger.Warn("the quarantined data stays, because without its identity it may be of a replaced cluster; export or delete it", "directory", path)
+	return d.fileSystem.SyncDirectory(d.getPath())
 }
 
 // scanValues continues the one read of all values that precedes the deletion of quarantines.

@@ -43,13 +43,14 @@ func TestQuarantineWithTheIdentityIsKeptAfterTheRepair(t *testing.T) {
 		}
 		f.requireNoError(f.open())
 		f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(repairedStatus))
-		if names, _ := f.memory.List(filepath.Join(testStateDirectory, quarantineName)); !slices.Contains(names, checkpointName) {
-			t.Fatalf("isCorrupt=%t: the quarantine has the files %q, expected the checkpoint among them", isCorrupt, names)
+		if names, _ := f.memory.List(filepath.Join(testStateDirectory, "before-repair-1")); !slices.Contains(names, checkpointName) {
+			t.Fatalf("isCorrupt=%t: before-repair-1 has the files %q, expected the checkpoint among them", isCorrupt, names)
 		}
-		f.requireNoError(f.storage.directory.discardQuarantine(quarantineName))
-		f.requireNoError(f.storage.DiscardQuarantinesIfRepaired(repairedStatus))
-		if quarantines := f.storage.ListQuarantines(); len(quarantines) > 0 {
-			t.Errorf("isCorrupt=%t: quarantines=%v after their deletion, expected none", isCorrupt, quarantines)
+		// Bugs 2630 and 2631: an export, a forced cluster and a restart take a quarantine for an unfinished repair.
+		stored, _, err := f.storage.directory.listQuarantines()
+		f.requireNoError(err)
+		if quarantines := append(stored, f.storage.ListQuarantines()...); len(quarantines) > 0 {
+			t.Errorf("isCorrupt=%t: quarantines=%v after the repair, expected none", isCorrupt, quarantines)
 		}
 	}
 }

@@ -142,8 +142,10 @@ func TestCorruptMemberIsRepairedFromPeers(t *testing.T) {
 		}
 		if file.name == "identity" {
 			// Bug 2562: the data may be of a replaced cluster.
-			harness.WaitUntil(t, "the member says that the quarantine stays", func() bool { return cluster.CountInLog(member, "the quarantine stays") > 0 })
-			continue
+			harness.WaitUntil(t, "the quarantine is archived", func() bool {
+				_, err := os.Stat(filepath.Join(harness.FindStateDirectory(member), "before-repair-1", "identity"))
+				return err == nil
+			})
 		}
 		harness.WaitUntil(t, "the quarantine is deleted", func() bool {
 			_, err := os.Stat(filepath.Join(harness.FindStateDirectory(member), "quarantine"))
