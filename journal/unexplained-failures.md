@@ -33,8 +33,7 @@ A second round, at 540500d6 and a load average of 150-200, had no data race, and
 Of about 68,000 seeds, eight failed. Three show [bug 2547](bugs/bug-2547-version-wait-repeats.md), all among the last 20,000. One each shows bugs [2543](bugs/bug-2543-simulated-operator-ignores-pending-change.md),
 [2544](bugs/bug-2544-failed-leaders-race.md), [2545](bugs/bug-2545-stop-advice-for-a-follower.md) and [2546](bugs/bug-2546-removal-crashes-the-leader.md).
 
-**Unexplained:** in seed 1799720014339 at 9b3620e6, in cluster version 3, one voter is paused, one has a hung disk, two are unverified and one is stale.
-No leader is elected for 10 s, and the last three report `start_members`. It also fails without the wait of bug 2547.
+The eighth, 1799720014339, shows [bug 2670](bugs/bug-2670-delayed-report-undoes-promotion.md).
 
 ## Seen once
 

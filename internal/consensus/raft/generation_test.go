@@ -178,6 +178,37 @@ func TestDelayedMessagesOfReplacedDiskDoNotPromoteIt(t *testing.T) {
 	}
 }
 
+// Bug 2670.
+func TestDelayedReportOfAcceptedDiskDoesNotUndoItsLaterPromotion(t *testing.T) {
+	c, leader := newRunningCluster(t, 3, 1, Config{})
+	follower := c.getOtherNodes(leader)[0]
+	var delayed Message
+	c.block(func(m *Message) bool {
+		if m.Type == MessageHeartbeatResponse && m.From == follower.id && m.Flags.has(FlagAccepted) && !m.Flags.has(FlagLacksGeneration) && delayed.From == 0 {
+			delayed = *m
+		}
+		return false
+	})
+	getNamedGeneration := func() uint64 { return leader.core.Status().Configuration.getGeneration(follower.id) }
+	// A repetition of the operator's command arrives after the first promotion.
+	for range 2 {
+		previous := getNamedGeneration()
+		follower.core.recovery.acceptOwnDisk(RecoveryAcceptOld, requiredLog{})
+		c.runUntil("the accepted disk is promoted", time.Second, func() bool { return getNamedGeneration() != previous && !follower.core.trust.isAccepted })
+	}
+	if delayed.From == 0 {
+		t.Fatal("no heartbeat response had FlagAccepted")
+	}
+	expected := getNamedGeneration()
+	c.isolate(follower)
+	delayed.CommitIndex, delayed.ReceivedIndex = leader.core.log.commitIndex, leader.core.log.getLastIndex()
+	leader.core.Step(c.now, delayed)
+	c.runFor(20 * time.Millisecond)
+	if named := getNamedGeneration(); named != expected {
+		c.failf("the configuration names generation %d, expected %d", named, expected)
+	}
+}
+
 // After the power loss only the promoted member knows that its promotion is committed.
 func TestLeaderWithOldCommitIndexMakesNoDiskStale(t *testing.T) {
 	for seed := range uint64(10) {

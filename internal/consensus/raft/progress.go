@@ -30,6 +30,8 @@ type progress struct {
 	diskReport
 	contactTime time.Duration
 	round       uint64
+	// promotedGeneration is the generation of this leader's latest promotion of the incarnation, or 0.
+	promotedGeneration uint64
 
 	// durableIndex <= receivedIndex <= sentIndex.
 	durableIndex  uint64

@@ -41,6 +41,12 @@ func (p *peer) isPromoted() bool {
 	return p.flags.has(FlagPromoted) || p.isNamedBy(p.committedMember)
 }
 
+// hasOutdatedReport reports whether diskReport is a delayed one from before the generation that this leader has promoted.
+// The disk drops older generations after that promotion, so another that named one would make it mismatched.
+func (p *peer) hasOutdatedReport() bool {
+	return p.promotedGeneration == p.namedGeneration && p.isMismatched(p.namedGeneration)
+}
+
 // isReadyForPromotion keeps a replacement waiting while the disk that it replaces still answers.
 func (r *reconfigurer) isReadyForPromotion(peer *peer) bool {
 	isDuplicate := peer.getQuorumStatus() == DiskStale && r.clock-peer.namedDiskContactTime <= r.getPeerTimeout(peer, 1)
@@ -52,25 +58,26 @@ func (r *reconfigurer) isReadyForPromotion(peer *peer) bool {
 func (r *reconfigurer) buildPromotion(isEligible func(*peer) bool) *Configuration {
 	var next *Configuration
 	current := r.members.getLatest()
-	promote := func(id uint64, report diskReport) {
+	promote := func(id uint64, report diskReport) (isPromoted bool) {
 		isAccepted := report.flags.has(FlagAccepted)
 		if report.flags.has(FlagImporting) || report.flags.has(FlagPromoted) && !isAccepted {
-			return
+			return false
 		}
 		member := current.FindMember(id)
 		if member == nil || report.isNamedBy(member) || report.isMismatched(member.Generation) && !isAccepted || report.flags.has(FlagLacksGeneration) {
-			return
+			return false
 		}
 		if next == nil {
 			next = current.clone()
 		}
 		member = next.FindMember(id)
 		member.Incarnation, member.Generation = report.incarnation, report.getNewestGeneration()
+		return true
 	}
 	promote(r.config.ID, r.trust.getReport())
 	for _, peer := range r.peers {
-		if isEligible(peer) {
-			promote(peer.id, peer.diskReport)
+		if isEligible(peer) && !peer.hasOutdatedReport() && promote(peer.id, peer.diskReport) {
+			peer.promotedGeneration = peer.getNewestGeneration()
 		}
 	}
 	return next
