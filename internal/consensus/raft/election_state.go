@@ -37,6 +37,8 @@ type elector struct {
 	shorterPollTime time.Duration
 	// quorumPollTime, if after leaderContactTime, is when awaitsVersionReports first saw a poll with a quorum since then.
 	quorumPollTime time.Duration
+	// longestLeaderlessPeriod lets awaitsVersionReports continue its timeout after a leader that has committed nothing.
+	longestLeaderlessPeriod leaderlessPeriod
 	// earlierReleasePollTime, if after leaderContactTime, is when delaysEarlierRelease first rejected a poll since then.
 	earlierReleasePollTime time.Duration
 	// nextDiskCheckTime is the earliest time for the next sync of checkIdleDisk.

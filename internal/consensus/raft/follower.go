@@ -126,7 +126,6 @@ func (c *Core) followLeader(message *Message) bool {
 		c.recovery.tickAcceptance()
 		c.config.Logger.Info("following leader", "leader", formatID(c.leaderID), "term", message.Term, "reason", message.Reason.String())
 	}
-	c.lastLeaderContact, c.leaderContactTime = c.now, c.clock
 	c.follower.hasContactedLeader, c.election.hasDeferred = true, false
 	// This leader's log may lack the recovery entries of an earlier one.
 	c.follower.importRecoveries = c.follower.leaderRecoveries
@@ -134,6 +133,7 @@ func (c *Core) followLeader(message *Message) bool {
 	c.follower.detectLostEntries(message.DurableIndex)
 	c.trust.prepareGeneration()
 	c.election.recordLeader(message.Incarnation)
+	c.lastLeaderContact, c.leaderContactTime = c.now, c.clock
 	c.stall.observeFormerLeader(message)
 	c.election.resetTimer()
 	c.stall.observeCommitIndex(message.CommitIndex)

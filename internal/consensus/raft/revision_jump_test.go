@@ -193,19 +193,91 @@ func TestWaitForStartingMembersBeginsWithTheFirstQuorum(t *testing.T) {
 
 // Bug 2441.
 func TestWaitForStartingMembersBeginsAgainAfterASecondOutage(t *testing.T) {
-	c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
-	c.addLearners(1)
-	c.runFor(time.Second)
-	c.cutPower(c.nodes...)
-	c.template.MaxVersion = version.MaxCluster
-	c.start(c.nodes[:3]...)
-	c.runFor(2500 * time.Millisecond)
-	c.cutPower(c.nodes[1:3]...)
-	c.runFor(7 * time.Second)
-	c.start(c.nodes[1:3]...)
-	c.runFor(time.Second)
-	if actual := c.nodes[0].core.members.getLatest().GetVersion(); actual != version.Cluster3 {
-		t.Errorf("cluster version %d has risen past the replica within 1 s of a quorum", actual)
+	for _, startsReplica := range []bool{true, false} {
+		c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+		c.addLearners(1)
+		c.runFor(time.Second)
+		c.cutPower(c.nodes...)
+		c.template.MaxVersion = version.MaxCluster
+		c.start(c.nodes[:3]...)
+		c.runFor(2500 * time.Millisecond)
+		c.cutPower(c.nodes[1:3]...)
+		c.runFor(7 * time.Second)
+		c.start(c.nodes[1:3]...)
+		c.runFor(4 * time.Second)
+		c.expectOutcomeOfWaitForReplica(startsReplica)
+	}
+}
+
+// expectOutcomeOfWaitForReplica requires that the voters still wait for the last node, a replica that allows only cluster version 3.
+// If startsReplica, they must then commit in that version. Otherwise they must leave it with a jump.
+func (c *testCluster) expectOutcomeOfWaitForReplica(startsReplica bool) {
+	if leader := c.getLeader(); leader != nil {
+		c.failf("member %d leads before the timeout for the replica", leader.id)
+	}
+	expected := version.MaxCluster
+	if startsReplica {
+		expected, c.template.MaxVersion = version.Cluster3, version.Cluster3
+		c.start(c.nodes[len(c.nodes)-1])
+	}
+	jumps := c.listJumps()
+	if actual := c.getLeader().core.members.getLatest().GetVersion(); actual != expected || len(jumps) > 0 == startsReplica {
+		c.failf("startsReplica=%t: the jumps are %v in cluster version %d, expected version %d", startsReplica, jumps, actual, expected)
+	}
+}
+
+// electLeaderWithoutCommit returns the next leader once the others follow it. None of its entries arrives.
+func (c *testCluster) electLeaderWithoutCommit() *testNode {
+	c.block(func(message *Message) bool { return message.Type == MessageAppend })
+	c.runUntil("a leader is elected", 7*time.Second, func() bool { return c.getLeader() != nil })
+	leader := c.getLeader()
+	c.runFor(50 * time.Millisecond)
+	return leader
+}
+
+// Bug 2547.
+func TestWaitForStartingMembersDoesNotRepeatAfterALeaderWithoutACommit(t *testing.T) {
+	for _, needsOperator := range []bool{false, true} {
+		c := newClusterForJumps(t, 5, Config{MaxVersion: version.Cluster3})
+		c.runFor(time.Second)
+		c.cutPower(c.nodes...)
+		c.template.MaxVersion = version.MaxCluster
+		c.start(c.nodes[:4]...)
+		failed := c.electLeaderWithoutCommit()
+		if needsOperator {
+			c.crash(failed)
+			others := c.getOtherNodes(failed, c.nodes[4])
+			c.waitForRecoveryAction(RecoveryAcceptUnverified, others...)
+			others[0].core.AcceptUnverifiedDisks()
+		} else {
+			c.runUntil("the leader steps down", time.Second, func() bool { return c.getLeader() == nil })
+		}
+		c.heal()
+		if duration := c.commitCommand(); duration > 2*time.Second {
+			t.Errorf("needsOperator=%t: the first commit took %v after the failed leader, expected at most 2s", needsOperator, duration)
+		}
+	}
+}
+
+// The first election has not waited, because the replica was running.
+func TestWaitForStartingMembersFollowsALeaderWithoutACommitThatHasNotWaited(t *testing.T) {
+	for _, startsReplica := range []bool{true, false} {
+		c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+		c.addLearners(1)
+		c.runFor(time.Second)
+		c.cutPower(c.nodes...)
+		c.start(c.nodes[3])
+		c.template.MaxVersion = version.MaxCluster
+		c.start(c.nodes[:3]...)
+		c.block(func(message *Message) bool { return message.From != c.nodes[3].id })
+		c.runFor(7 * time.Second)
+		c.electLeaderWithoutCommit()
+		c.cutPower(c.nodes[3])
+		c.block(func(*Message) bool { return true })
+		c.runFor(7 * time.Second)
+		c.heal()
+		c.runFor(4 * time.Second)
+		c.expectOutcomeOfWaitForReplica(startsReplica)
 	}
 }
 

@@ -26,6 +26,7 @@ func (e *elector) becomeLeader() {
 func (e *elector) recordLeader(incarnation uint64) {
 	if e.stall.lastTerm.term != e.term {
 		e.campaignCount = 0
+		e.recordLeaderlessPeriod()
 		e.stall.observeNewLeader(incarnation)
 	}
 }

@@ -231,21 +231,53 @@ func (e *elector) awaitsVersionReports(isRecovery bool) bool {
 	if e.quorumPollTime <= e.leaderContactTime {
 		e.quorumPollTime = e.clock
 	}
-	if target, unresponsive := e.versions.findJumpVersion(latest); target <= version.Cluster3 || len(unresponsive) == 0 {
+	target, unresponsive := e.versions.findJumpVersion(latest)
+	if target <= version.Cluster3 || len(unresponsive) == 0 {
 		return false
 	}
-	minStartTime := e.clock - e.versions.getVersionReportTimeout()
+	minStartTime, elapsedWait := e.clock-e.versions.getVersionReportTimeout(), e.getElapsedWait(unresponsive)
 	if isRecovery {
 		// The operator has decided not to wait for the absent members.
-		return e.leaderContactTime >= minStartTime
+		return e.leaderContactTime-elapsedWait >= minStartTime
 	}
 	// A voter that has restarted during the wait may have lost power together with the absent member.
-	return e.quorumPollTime >= minStartTime || !e.hasElectionQuorum(func(p *peer) *voteRecord {
+	return e.quorumPollTime-elapsedWait >= minStartTime || !e.hasElectionQuorum(func(p *peer) *voteRecord {
 		if e.versions.senders.find(p.id).firstContactTime >= minStartTime {
 			return &voteRecord{}
 		}
 		return &p.preVote
 	}, false)
+}
+
+// leaderlessPeriod is an interval in which this member knew no leader. The leader of term ended it.
+type leaderlessPeriod struct {
+	startTime, endTime time.Duration
+	term               uint64
+}
+
+// getLeaderlessPeriod returns longestLeaderlessPeriod, or the zero value if an entry of a leader after it is committed.
+func (e *elector) getLeaderlessPeriod() leaderlessPeriod {
+	if e.log.getTerm(e.log.commitIndex) >= e.longestLeaderlessPeriod.term {
+		return leaderlessPeriod{}
+	}
+	return e.longestLeaderlessPeriod
+}
+
+// recordLeaderlessPeriod precedes the update of leaderContactTime for a new leader.
+func (e *elector) recordLeaderlessPeriod() {
+	if longest := e.getLeaderlessPeriod(); e.clock-e.leaderContactTime > longest.endTime-longest.startTime {
+		e.longestLeaderlessPeriod = leaderlessPeriod{e.leaderContactTime, e.clock, e.term}
+	}
+}
+
+// getElapsedWait returns for how long all of unresponsive were already silent before a leader that has committed nothing.
+// Silence under a leader does not count, because a learner then sends nothing to the other voters.
+func (e *elector) getElapsedWait(unresponsive []*Member) time.Duration {
+	period := e.getLeaderlessPeriod()
+	for _, member := range unresponsive {
+		period.startTime = max(period.startTime, e.versions.describeProcess(member.ID).contactTime)
+	}
+	return max(0, period.endTime-period.startTime)
 }
 
 // earlierReleaseDelayFactor times getVersionReportTimeout outlasts awaitsVersionReports and the election that follows.

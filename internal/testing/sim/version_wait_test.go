@@ -1,15 +1,10 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"steadykv.example/steadykv/internal/testing/knownbug"
-)
-
-// Any change of the schedule can hide the bug in these seeds, so a pass is no error.
+// These seeds showed bug 2547. A change of the schedule can hide it, so package raft has a test of the rule.
 func TestFailedLeaderInClusterVersion3IsReplacedWithoutASecondWait(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, 2547, "no write or no read has succeeded")
 	for _, seed := range []uint64{1799720004935, 1799720011590, 1799720015261} {
 		if violation := Run(seed, newTestOptions()).Violation; violation != nil {
 			t.Fatalf("seed %d: %v", seed, violation)
