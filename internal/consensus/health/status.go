@@ -18,6 +18,8 @@ type MemberStatus struct {
 	QuorumRoundTrip time.Duration `json:"-"`
 	// RecentRoundTrip is the lowest recent round trip between the local member and a peer.
 	RecentRoundTrip time.Duration `json:"-"`
+	// InboundBacklogAge is the age of a peer's oldest message that the local member has not acknowledged.
+	InboundBacklogAge time.Duration `json:"-"`
 	// Links is filled only by ListMembers.
 	Links []LinkStatus `json:"links"`
 }
@@ -39,6 +41,9 @@ func (r *row) getStatus(member Member) MemberStatus {
 func (m *Monitor) getPeerStatus(now time.Duration, p *peer) MemberStatus {
 	status := p.row.getStatus(p.Member)
 	status.Inactivity, status.QuorumRoundTrip, status.RecentRoundTrip = p.getInactivity(now), p.quorumRoundTrip, p.roundTrip.getRecentMinimum()
+	if inbound := p.row.findLink(m.config.ID); inbound != nil {
+		status.InboundBacklogAge = inbound.unacknowledgedAge
+	}
 	if !m.isReachable(now, p) {
 		inactivity, timeout := status.Inactivity, m.getInactivityTimeout()
 		status.IsReachable = false

@@ -29,6 +29,8 @@ type fault struct {
 	isDiskFull, isDead      bool
 	isCPUCongested          bool
 	stealDelay              time.Duration
+	// stalledPeer acknowledges none of the member's sequenced messages.
+	stalledPeer uint64
 	// queueDelay is added to the age of the messages that the member sends.
 	queueDelay time.Duration
 	bufferFill float64
@@ -175,6 +177,9 @@ func (c *cluster) tickMember(m *simulatedMember) {
 		age := time.Duration(c.random.IntN(2000)) * time.Microsecond
 		age += min(m.fault.sendDelay+m.fault.receiveDelay+other.fault.sendDelay+other.fault.receiveDelay, c.now-max(m.faultStart, other.faultStart))
 		age += min(m.fault.queueDelay, c.now-m.faultStart)
+		if m.fault.stalledPeer == other.id {
+			age += c.now - m.faultStart
+		}
 		if m.fault.sendLimit {
 			age += (c.now - m.faultStart) / 2
 		}

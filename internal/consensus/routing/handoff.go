@@ -147,7 +147,8 @@ func (p *Policy) decideFaultHandoff(s *Signals, slowness health.Slowness) Handof
 	}
 	s.Successors = slices.DeleteFunc(s.Successors, func(id uint64) bool {
 		return s.countPeers(func(peer *health.MemberStatus) bool {
-			return peer.ID == id && (reason.Code != health.CodeLinkDelay || s.isFasterVoter(peer)) && peer.Report.BufferFill <= maxSuccessorFill
+			return peer.ID == id && (reason.Code != health.CodeLinkDelay || s.isFasterVoter(peer)) && peer.Report.BufferFill <= maxSuccessorFill &&
+				(reason.Code != health.CodeSendBacklog || !s.dependsOnStalledLink(peer))
 		}) == 0
 	})
 	record := health.HandoffRecord{Term: report.Term, FaultKinds: kinds, Time: s.Now}

@@ -215,3 +215,27 @@ func TestOnlySevereStarvationCausesASecondHandoffDuringADiskFault(t *testing.T) 
 		})
 	}
 }
+
+// Bug 1603: the successor could commit nothing, so reads failed too.
+func TestNoHandoffToVoterWhoseQuorumNeedsItsStalledLink(t *testing.T) {
+	dead := fault{isDead: true}
+	for name, test := range map[string]struct {
+		// faults has an element for each voter, the leader first.
+		faults        []fault
+		expectedCount int
+	}{
+		"a stalled link and a cut one":     {[]fault{{blockedPeer: 3, stalledPeer: 3}, {stalledPeer: 1}, {blockedPeer: 1, stalledPeer: 1}}, 0},
+		"two stalled links":                {[]fault{{}, {stalledPeer: 1}, {stalledPeer: 1}}, 1},
+		"outbound cap and two dead voters": {[]fault{{sendLimit: true}, {}, {}, dead, dead}, 1},
+		"inbound cap and two dead voters":  {[]fault{{receiveLimit: true}, {}, {}, dead, dead}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, len(test.faults), 0)
+			for index, f := range test.faults {
+				c.setFault(uint64(index+1), f)
+			}
+			c.run(3 * time.Second)
+			c.expectHandoffs(test.expectedCount)
+		})
+	}
+}

@@ -86,6 +86,20 @@ func (s *Signals) isFasterVoter(peer *health.MemberStatus) bool {
 	return !peer.IsLearner && getExcess(s.Delays.RoundTrip, peer.QuorumRoundTrip, roundTripTolerance) > 0
 }
 
+// dependsOnStalledLink reports whether the voters with recent probes are no quorum without this member, which has acknowledged none of
+// successor's messages since its health status began. That successor may commit nothing, and would then confirm no read either.
+// If the silent voters can help it, raft steps down.
+func (s *Signals) dependsOnStalledLink(successor *health.MemberStatus) bool {
+	voterCount := 1
+	for i := range s.Peers {
+		if !s.Peers[i].IsLearner {
+			voterCount++
+		}
+	}
+	return successor.InboundBacklogAge > s.Self.HealthStatus.Duration+backlogTolerance &&
+		s.countPeers(func(peer *health.MemberStatus) bool { return !peer.IsLearner && peer.Inactivity <= MaxQuorumInactivity }) <= voterCount/2
+}
+
 // GetWindowGrowthTime returns the backlog that growing congestion windows would cause on any member's links.
 func (s *Signals) GetWindowGrowthTime() time.Duration {
 	return windowGrowthRoundTrips * s.Delays.BestRoundTrip

@@ -63,6 +63,11 @@ func (n *network) setDistance(memberIndex int, peerRoundTrip, clientRoundTrip ti
 // setFault shapes both ends of the member's peer link and client link.
 func (n *network) setFault(memberIndex int, fault Fault, memberIDs []uint64) error {
 	peers, rest := fault.Link, fault.Network
+	for _, id := range slices.Concat(peers.BlockedIn, peers.BlockedOut) {
+		if id != 0 && !slices.Contains(memberIDs, id) {
+			return fmt.Errorf("cannot block member %x: memberIDs=%x lacks it, so its address is unknown", id, memberIDs)
+		}
+	}
 	inbound := buildDropRules("saddr", peers.LossIn, peers.BurstLength, peers.BlockedIn, memberIDs)
 	outbound := buildDropRules("daddr", peers.LossOut, peers.BurstLength, peers.BlockedOut, memberIDs)
 	client := buildDropRules("", rest.ClientLoss, 0, nil, nil)
