@@ -8,4 +8,6 @@
   It also failed `failover.TestQuietClientLeavesADelayedZoneAndReturns`, so 8d1bfe49 removed it. The probes of idle streams and the copies of calls were not counted apart.
 - **Reduced.** It was reproduced on one machine. Clients now [back off from a delay that their members share](../shared-delay.md), which cuts their dials and probes to a third, and their pings to a quarter.
 - **Open.** 200,000 agents [still fail writes](../replica-fleet.md#third-series) on such machines, now in the replicas' feed. A capped network on one machine still needs over 10 s to recover.
-- **Tests.** `hedging.TestFleetAddsLittleToASaturatedNetwork`, `TestFleetKeepsAMemberThatRedirectsBriefly` and `upstream.TestPingsForAnUnansweredRenewalBackOff` fail without the changes. No test shows the open part.
+- **Tests.** `hedging.TestFleetAddsLittleToASaturatedNetwork`, `TestFleetKeepsAMemberThatRedirectsBriefly` and `upstream.TestPingsForAnUnansweredRenewalBackOff` fail without the changes.
+- **Expected failure.** `sim.TestStarvedSourcesDelayNoWriteAtLearnersForLong` shows that the feed's sources are chosen by their IDs, whatever their steal. With 70% steal on the 10 lowest of 40 replicas, write p99 at the replicas is 0.85-1.32 s in three seeds.
+  On the 10 highest it is 0.33-0.43 s. The simulator has no agents and no packet limit, so failed writes and the slow recovery need [the fleet's commands](../replica-fleet.md#commands) on dozens of machines.

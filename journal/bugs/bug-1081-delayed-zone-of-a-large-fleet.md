@@ -7,4 +7,6 @@
   [Bug 1850](bug-1850-replica-window-shrinks-for-its-sources.md) probably rejected many of the writes.
 - **Reduced** by [three rules of the feed](../replica-feed-bounds.md#a-delayed-zone). 50,000 agents failed no write, and 100,000 failed 53 and 512 in two runs.
 - **Open.** Those failures, and 8% of the writes when one of the three remaining voters had over 50% steal. See [the runs](../replica-fleet.md#third-series).
-- **Tests.** `raft.TestDiskStreamOutpacesTheCommitsOnALongLink`, `TestDistantLearnerKeepsItsSourceWhileTheWindowOfItsLinkGrows` and `TestDistantSubscribersDisplaceNoNearOnes` fail without the changes. No test shows the open part.
+- **Tests.** `raft.TestDiskStreamOutpacesTheCommitsOnALongLink`, `TestDistantLearnerKeepsItsSourceWhileTheWindowOfItsLinkGrows` and `TestDistantSubscribersDisplaceNoNearOnes` fail without the changes.
+- **Expected failure.** `sim.TestDelayedZoneDelaysNoWriteAtLearnersForLong`: with 200 ms on all that one zone sends, write p99 at 40 replicas is 1.26-1.43 s in three seeds, and they change their sources 72-85 times in 4 s.
+  The simulator has no agents, so the failed writes need [the fleet's commands](../replica-fleet.md#commands) on dozens of machines.

@@ -77,17 +77,19 @@ func (s *simulation) submitPutUntilAccepted(hosts []*host, onSuccess func()) {
 	})
 }
 
+func configureFeedLoad(p *parameters) {
+	p.learnerCount, p.zones = feedLoadLearnerCount, [maxHosts]string{"a", "b", "c", "a", "b", "c", "a", "b"}
+	p.initialCopyLimit, p.holdProbability = new(raft.AnyCopies), 0
+	p.raft = raft.Config{MaxInflightBytes: 16 << 20 / feedLoadScale, MaxAppendBytes: 1 << 20 / feedLoadScale, CatchUpBytesPerSecond: 32 << 20 / feedLoadScale}
+	p.health, p.routing = health.Config{}, routing.Config{}
+	p.storage = storage.Config{Directory: "/data", SegmentBytes: 64 << 10, Machine: state.Config{Store: mvcc.Config{ChangeRingBytes: 256 << 10}}}
+	p.forwarding = replica.ForwardingConfig{}
+	p.requestTimeout, p.maxBatchDelay, p.requestInterval, p.stepLatency = 0, 0, 20*time.Millisecond, 100*time.Microsecond
+}
+
 // runFeedLoad writes through all members while inject disturbs them. Each member can send 10 copies of the writes, and each learner receive 4.
 func runFeedLoad(t *testing.T, seed uint64, inject func(s *simulation, end time.Duration)) (result feedLoadResult) {
-	runSeeded(t, seed, feedLoadVoterCount, func(p *parameters) {
-		p.learnerCount, p.zones = feedLoadLearnerCount, [maxHosts]string{"a", "b", "c", "a", "b", "c", "a", "b"}
-		p.initialCopyLimit, p.holdProbability = new(raft.AnyCopies), 0
-		p.raft = raft.Config{MaxInflightBytes: 16 << 20 / feedLoadScale, MaxAppendBytes: 1 << 20 / feedLoadScale, CatchUpBytesPerSecond: 32 << 20 / feedLoadScale}
-		p.health, p.routing = health.Config{}, routing.Config{}
-		p.storage = storage.Config{Directory: "/data", SegmentBytes: 64 << 10, Machine: state.Config{Store: mvcc.Config{ChangeRingBytes: 256 << 10}}}
-		p.forwarding = replica.ForwardingConfig{}
-		p.requestTimeout, p.maxBatchDelay, p.requestInterval, p.stepLatency = 0, 0, 20*time.Millisecond, 100*time.Microsecond
-	}, func(s *simulation) {
+	runSeeded(t, seed, feedLoadVoterCount, configureFeedLoad, func(s *simulation) {
 		for _, h := range s.hosts {
 			h.networkInterface = networkInterface{sendBytesPerSecond: 10 * feedLoadBytesPerSecond}
 			if h.id > feedLoadVoterCount {
