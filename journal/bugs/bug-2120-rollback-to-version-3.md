@@ -12,8 +12,8 @@
 The entry must then be one that 0.4.0 replays. That release skips revisions only by compacting all history, which a power loss must not do.
 
 - **Second fix** (`findLostCommit`). The [host record](../host-record.md) has a commit index that the disk had synced, and follows each restart and change of the configuration. If the leader's log lacks that index, it is a copy, and its first entry compacts and skips as after an operator's recovery.
-  If the recorded configuration has jumped, that is too little, so the leader leaves version 3 without the absent voter. No entry is discarded, so a stale record costs only history.
-- **Cost.** After such a rise, four of five voters wait for the fifth or for `accept-unverified-disks`, as always from version 4. An absent voter whose release lacks the version stops until it is upgraded.
+  If the recorded configuration has jumped, that is too little, so the leader must leave version 3. No entry is discarded. See also [bug 2610](bug-2610-handled-rollback-compacts-again.md).
+- **Cost.** After a lost jump, four of five voters [wait for the fifth](bug-2611-rise-past-a-late-voter.md) or for `accept-unverified-disks`, as always from version 4. After that command, an absent voter whose release lacks the version stops until it is upgraded.
 - **Tests.** `backup.TestRollbackThatStaysInClusterVersion3RaisesTheRevision` failed before it. `raft.TestUnverifiedElectionInClusterVersion3CompactsOnlyIfTheLogLacksARecordedCommit` and `TestUnverifiedElectionLeavesClusterVersion3WithoutOneVoterAfterALostJump` have the rules.
   On five real members, a lost jump and an absent voter gave revision 3 before the fix, and a higher one after it, in one run each. Neither the model nor the simulator has host records.
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -360,6 +359,14 @@ func TestRollbackThatStaysInClusterVersion3RaisesTheRevision(t *testing.T) {
 	cluster.Kill()
 	for _, member := range cluster.Members {
 		cluster.CopyData(member)
+	}
+	// The recorded commit is then beyond the entries of the next two elections.
+	cluster.StartMembers(cluster.Members...)
+	for client, count := cluster.NewClient(), 0; count < 50; count++ {
+		putKey(t, client, "key")
+	}
+	cluster.Kill()
+	for _, member := range cluster.Members {
 		// Each record is then later than the copies.
 		cluster.ReinstallMachine(member)
 	}
@@ -367,23 +374,43 @@ func TestRollbackThatStaysInClusterVersion3RaisesTheRevision(t *testing.T) {
 	lostRevision := putKey(t, cluster.NewClient(), "key")
 	for _, member := range cluster.Members {
 		// No commit waits for the record.
-		harness.WaitUntil(t, member.Name+" has recorded a commit", func() bool {
-			return slices.ContainsFunc(harness.ListHostRecords(member, "membership"), func(path string) bool {
-				content, _ := storage.ReadHostRecord(path)
-				record, _ := formation.DecodeHostRecord(content)
-				return record.CommitIndex > 0
-			})
-		})
+		harness.WaitUntil(t, member.Name+" has recorded a commit", func() bool { return readRecordedCommit(member) > 0 })
 	}
+	lostCommit := readRecordedCommit(cluster.Members[0])
 	cluster.Kill()
 	for _, member := range cluster.Members {
 		cluster.RollBackData(member)
 		cluster.DeleteMarkers(member)
 	}
 	cluster.StartMembers(cluster.Members...)
-	if revision := putKey(t, cluster.NewClient(), "key"); revision <= lostRevision {
+	revision := putKey(t, cluster.NewClient(), "key")
+	if revision <= lostRevision {
 		t.Errorf("the revision fell by %d", lostRevision-revision)
 	}
+
+	// Bug 2610: a later reboot is no rollback, also for a leader whose process has seen one.
+	harness.WaitUntil(t, "the first member has renewed its record", func() bool { return readRecordedCommit(cluster.Members[0]) < lostCommit })
+	for _, member := range cluster.Members[1:] {
+		member.Arguments = append(member.Arguments, "--election-timeout=5000")
+		member.Kill()
+	}
+	for _, member := range cluster.Members[1:] {
+		cluster.DeleteMarkers(member)
+	}
+	cluster.StartMembers(cluster.Members[1:]...)
+	if nextRevision := putKey(t, cluster.NewClient(), "key"); nextRevision != revision+1 {
+		t.Errorf("revision %d follows %d after a reboot without a rollback", nextRevision, revision)
+	}
+}
+
+// readRecordedCommit returns the highest commit index in the host records of member.
+func readRecordedCommit(member *harness.Member) (commitIndex uint64) {
+	for _, path := range harness.ListHostRecords(member, "membership") {
+		content, _ := storage.ReadHostRecord(path)
+		record, _ := formation.DecodeHostRecord(content)
+		commitIndex = max(commitIndex, record.CommitIndex)
+	}
+	return commitIndex
 }
 
 // Bug 2421. The other voters have a longer election timeout, so the voter of 0.5.0 polls first.

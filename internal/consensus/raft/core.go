@@ -40,6 +40,7 @@ func New(config Config, restored Restored, now time.Duration) *Core {
 	c.members.id, c.trust = config.ID, newDiskTrust(&c.config, &restored, &c.log.disk)
 	c.restoreLog(restored)
 	c.distrustUnnamedDisk()
+	c.raiseCopyLimitAfterLostJump()
 	if lastTerm := c.log.getLastTerm(); lastTerm > c.term {
 		c.term, c.vote = lastTerm, 0
 	}

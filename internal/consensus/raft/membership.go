@@ -15,6 +15,7 @@ type membership struct {
 	// configurations holds the committed configuration and then each later one in the log.
 	configurations []indexedConfiguration
 	// maxCopyCount is the highest CopyLimit of configurations, so a limit rises when it is appended, and falls when it is committed.
+	// See raiseCopyLimitAfterLostJump for its first value.
 	maxCopyCount int
 	// The remaining fields describe the latest configuration.
 	voterCount      int

@@ -29,7 +29,7 @@ type RevisionJump struct {
 
 // RevisionRecord is a machine's record of a history that its data directory may lack.
 type RevisionRecord interface {
-	// GetRecordedCommit returns the zero value without a record.
+	// GetRecordedCommit returns the zero value without a record, and once this process has renewed it.
 	GetRecordedCommit() RecordedCommit
 	// GetRecordedRevision returns a revision that was ahead of the clock, or 0.
 	GetRecordedRevision() uint64
@@ -57,6 +57,19 @@ func (m *memberState) findLostCommit() RecordedCommit {
 		return record.GetRecordedCommit()
 	}
 	return RecordedCommit{}
+}
+
+// raiseCopyLimitAfterLostJump lets any number of disks be copies until the configuration changes, if the record shows a lost jump.
+// A leader would have to leave cluster version 3, and could then commit only with every voter or the operator's command.
+// Its entry would meanwhile outrank the log of an absent voter that has the lost history, or exclude one of an earlier release.
+func (m *memberState) raiseCopyLimitAfterLostJump() {
+	record := m.config.RevisionRecord
+	if record == nil || m.members.getLatest().GetVersion() != version.Cluster3 || m.config.MaxVersion <= version.Cluster3 {
+		return
+	}
+	if commit := record.GetRecordedCommit(); commit.HasJumped && commit.Index > m.log.getLastIndex() {
+		m.members.maxCopyCount = m.members.voterCount
+	}
 }
 
 // readWallClock returns the Unix time in microseconds, or 0 without a clock or before 1970.

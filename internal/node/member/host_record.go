@@ -157,6 +157,9 @@ func (n *node) updateHostRecords(ctx context.Context) error {
 		previous, _ := n.hostRecords.readMembershipRecord()
 		written = n.member.newHostRecord(status)
 		written.KeepJoiners(previous, configuration)
+		if written.CommitIndex > 0 {
+			n.revisionClock.isCommitRenewed.Store(true)
+		}
 		var content []byte
 		if len(n.config.getOwnURLs()) > 0 && (len(configuration.Members) > 1 || len(written.JoinerURLs) > 0 || len(written.Succession.Replaced) > 0) {
 			content = formation.AppendHostRecord(nil, written)

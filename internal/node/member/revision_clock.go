@@ -41,8 +41,9 @@ type revisionClock struct {
 	store      *mvcc.Store
 	// recordedRevision is 0 without a record.
 	recordedRevision atomic.Int64
-	// recordedCommit is that of this member's formation.HostRecord at the start.
-	recordedCommit raft.RecordedCommit
+	// recordedCommit is that of this member's formation.HostRecord at the start. isCommitRenewed ends it, because the disk then has a verified history.
+	recordedCommit  raft.RecordedCommit
+	isCommitRenewed atomic.Bool
 }
 
 // newRevisionClock reads the records of this member's peer URLs. A restore can take over the clients of any URLs, so it reads every record.
@@ -70,7 +71,12 @@ func newRevisionClock(m *Member, identity formation.Identity, machine *state.Mac
 }
 
 // GetRecordedCommit implements raft.RevisionRecord.
-func (c *revisionClock) GetRecordedCommit() raft.RecordedCommit { return c.recordedCommit }
+func (c *revisionClock) GetRecordedCommit() raft.RecordedCommit {
+	if c.isCommitRenewed.Load() {
+		return raft.RecordedCommit{}
+	}
+	return c.recordedCommit
+}
 
 // GetRecordedRevision implements raft.RevisionRecord.
 func (c *revisionClock) GetRecordedRevision() uint64 { return uint64(c.recordedRevision.Load()) }
