@@ -122,9 +122,10 @@ func (s *stream) recordArrival(now time.Time) Arrival {
 }
 
 // markFinalAttempt takes a call of gRPC's C core. That computes a timeout as it sends the call, so one that follows its
-// acknowledgement of the settings is no older than inputStartTime. A balancer could have held the call of another client.
+// acknowledgement of the settings is no older than inputStartTime, unless its socket was not polled.
+// A balancer could have held the call of another client.
 func (c *Connection) markFinalAttempt(arrival Arrival) Arrival {
-	if arrival.isFinalAttempt = true; c.areSettingsAcknowledged && !c.isBalancer {
+	if arrival.isFinalAttempt = true; c.areSettingsAcknowledged && !c.isBalancer && !c.pausePings.hasBlockedBacklog() {
 		return arrival.LimitWait(arrival.readTime.Sub(c.inputStartTime))
 	}
 	return arrival

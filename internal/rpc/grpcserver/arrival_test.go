@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -26,7 +27,7 @@ func newPausedServer(config Config, handleUnary func(grpc.ServerStream) error) (
 	server, now := newTestServer(config, handleUnary, nil), time.Now()
 	server.pauses.stop()
 	server.pauses.runningAt.Store(int64(testPauseDuration))
-	server.pauses.latest.Store(&pause{1, now.Add(-testPauseDuration), now.Add(testPauseDuration), testPauseDuration})
+	server.pauses.latest.Store(&pause{1, now.Add(-testPauseDuration), now.Add(testPauseDuration), testPauseDuration, false})
 	return server, now.Add(-testPauseDuration)
 }
 
@@ -211,4 +212,36 @@ func TestCallOfTheCCoreIsNoOlderThanItsAcknowledgedConnection(t *testing.T) {
 	if timeout := time.Until(<-deadlines).Round(time.Hour); timeout != 3*time.Hour {
 		t.Errorf("the timeout is %v, expected 3h", timeout)
 	}
+}
+
+// Bug 2640.
+func TestBlockedInputCountsUntilThePingsAreAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newTestServer(Config{IsRepeatable: func(string) bool { return false }}, nil, nil)
+		defer server.Stop()
+		c := newConnection(t.Context(), server, nil)
+		c.areSettingsAcknowledged, c.isClosed = true, true
+		blockInput := func() {
+			c.recordInputBlock(true)
+			time.Sleep(time.Second)
+			c.recordInputBlock(false)
+		}
+		checkMaxWait := func(step string, expected time.Duration) {
+			c.SetInputStartTime(time.Now())
+			if arrival := c.markFinalAttempt((&stream{connection: c}).recordArrival(time.Now())); arrival.maxWait != expected {
+				t.Errorf("%s: maxWait is %v, expected %v", step, arrival.maxWait, expected)
+			}
+		}
+		for range 3 {
+			blockInput()
+		}
+		checkMaxWait("after three blocks", 3*time.Second)
+		c.handlePauseResponse(1)
+		checkMaxWait("after the first response", 2*time.Second)
+		blockInput()
+		c.handlePauseResponse(3)
+		checkMaxWait("after the third of four responses", time.Second)
+		c.handlePauseResponse(4)
+		checkMaxWait("after the last response", 0)
+	})
 }

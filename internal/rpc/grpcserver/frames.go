@@ -113,6 +113,9 @@ func (c *Connection) pauseIfOutputIsFull() bool {
 	defer c.mutex.Unlock()
 	isFull := c.output.GetLength() > grpcwire.MaxOutputBytes
 	c.output.hasPausedInput = c.output.hasPausedInput || isFull
+	if c.server.pauses != nil {
+		c.recordInputBlock(isFull)
+	}
 	return isFull
 }
 

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 // After a pause of the process, the sockets have calls whose clients have timed out and written again elsewhere, and the RST_STREAM
 // of each can be megabytes behind it. The response to a PING follows all of that input. arrival.go has the rules for the calls before it.
 // The time for which Config.IsInputSuspended holds counts as a pause, because calls wait in the sockets then too.
+// So does, for one connection, the time for which its full output blocks its input.
 
 const (
 	pauseTickInterval = 20 * time.Millisecond
@@ -29,6 +31,8 @@ type pause struct {
 	// startTime and duration include the pauses just before this one, whose backlog may remain.
 	startTime, endTime time.Time
 	duration           time.Duration
+	// hasBlockedInput is set if those pauses include one for the full output of a connection.
+	hasBlockedInput bool
 }
 
 func (p *pause) getID() uint32 {
@@ -94,7 +98,7 @@ func (d *pauseDetector) getGap(now time.Time) time.Duration {
 func (d *pauseDetector) recordRunning(now time.Time) {
 	gap, previous := d.getGap(now), d.latest.Load()
 	if gap >= minPauseDuration {
-		next := &pause{previous.getID() + 1, now.Add(-gap), now, gap}
+		next := &pause{previous.getID() + 1, now.Add(-gap), now, gap, false}
 		if previous != nil {
 			// The share of the previous backlog falls with the time for which the process has run since.
 			if share := 1 - next.startTime.Sub(previous.endTime).Seconds()/pauseBacklogDuration.Seconds(); share > 0 {
@@ -122,21 +126,25 @@ func (d *pauseDetector) findPause(now time.Time) *pause {
 
 // pausePings has the latest pauses for which a connection has sent a PING, and got its response.
 type pausePings struct {
-	// sent is nil before the first PING. responded is nil until the response to one that was the latest.
-	sent, responded *pause
-	respondedID     uint32
+	// sent is nil before the first PING. The IDs of these pauses are the connection's own. responded is nil until
+	// a response, and changes to awaited at the response to that. awaited is nil while sent is responded.
+	sent, awaited, responded *pause
+	respondedID              uint32
+	// detectedID is that of the latest pause of the pauseDetector for which a PING was sent.
+	detectedID uint32
+	// blockStartTime is zero unless the full output has blocked the next frame of the input.
+	blockStartTime time.Time
 	// isCheckScheduled is set while checkForSilence is pending, which clears hasReceivedData.
 	isCheckScheduled, hasReceivedData bool
 }
 
 // checkForPause returns for how long input that is read at now may have waited in a pause, and adds
-// a PING for that pause unless it has. It requires the connection's mutex, as do scheduleSilenceCheck and handlePauseResponse.
+// a PING for that pause unless it has. It requires the connection's mutex, as do the functions below that do not take it.
 func (c *Connection) checkForPause(now time.Time) (maxWait time.Duration) {
 	p := &c.pausePings
-	if latest := c.server.pauses.findPause(now); latest.getID() > p.sent.getID() {
-		p.sent = latest
-		c.output.AddFrame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint32([]byte(pausePingPrefix), latest.id))
-		c.scheduleSilenceCheck()
+	if latest := c.server.pauses.findPause(now); latest.getID() > p.detectedID {
+		p.detectedID = latest.id
+		c.sendPausePing(*latest)
 	}
 	switch {
 	case p.sent == p.responded:
@@ -145,6 +153,38 @@ func (c *Connection) checkForPause(now time.Time) (maxWait time.Duration) {
 		return min(p.sent.getMaxWait(now), now.Sub(p.responded.endTime))
 	}
 	return p.sent.getMaxWait(now)
+}
+
+// recordInputBlock precedes each frame of the input, which waits if isBlocked.
+func (c *Connection) recordInputBlock(isBlocked bool) {
+	switch p := &c.pausePings; {
+	case isBlocked && p.blockStartTime.IsZero():
+		p.blockStartTime = time.Now()
+	case !isBlocked && !p.blockStartTime.IsZero():
+		now := time.Now()
+		// The input may have waited in a pause of the process before that.
+		c.checkForPause(now)
+		c.sendPausePing(pause{startTime: p.blockStartTime, endTime: now, duration: now.Sub(p.blockStartTime), hasBlockedInput: true})
+		p.blockStartTime = time.Time{}
+	}
+}
+
+// hasBlockedBacklog reports whether input that the full output has blocked may still be unparsed.
+func (p *pausePings) hasBlockedBacklog() bool { return p.sent != p.responded && p.sent.hasBlockedInput }
+
+func (c *Connection) sendPausePing(next pause) {
+	p := &c.pausePings
+	// The pauseDetector has added up only its own pauses.
+	if previous := p.sent; previous != p.responded && (previous.hasBlockedInput || next.hasBlockedInput) {
+		if previous.startTime.Before(next.startTime) {
+			next.startTime = previous.startTime
+		}
+		next.duration, next.hasBlockedInput = min(next.duration+previous.duration, next.endTime.Sub(next.startTime)), true
+	}
+	next.id = p.sent.getID() + 1
+	p.sent, p.awaited = &next, cmp.Or(p.awaited, &next)
+	c.output.AddFrame(http2.FramePing, 0, 0, binary.BigEndian.AppendUint32([]byte(pausePingPrefix), next.id))
+	c.scheduleSilenceCheck()
 }
 
 func (c *Connection) scheduleSilenceCheck() {
@@ -159,7 +199,7 @@ func (c *Connection) checkForSilence() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	p, now := &c.pausePings, time.Now()
-	isSilent := !p.hasReceivedData && !c.output.hasPausedInput && c.server.pauses.findPause(now).getMaxWait(now) < pauseBacklogDuration/2
+	isSilent := !p.hasReceivedData && p.blockStartTime.IsZero() && c.server.pauses.findPause(now).getMaxWait(now) < pauseBacklogDuration/2
 	p.isCheckScheduled, p.hasReceivedData = false, false
 	switch {
 	case c.isClosed || p.sent == p.responded:
@@ -174,7 +214,10 @@ func (c *Connection) handlePauseResponse(pauseID uint32) {
 	if p := &c.pausePings; p.respondedID < pauseID && pauseID <= p.sent.getID() {
 		p.respondedID = pauseID
 		if pauseID == p.sent.id {
-			p.responded = p.sent
+			p.responded, p.awaited = p.sent, nil
+		} else if pauseID >= p.awaited.id {
+			// If the PINGs overlap without an end, this keeps the bound on the age of the input from growing.
+			p.responded, p.awaited = p.awaited, p.sent
 		}
 		for _, s := range c.streams {
 			s.changed.Broadcast()
