@@ -41,9 +41,9 @@ func (a *callAdmission) GetFlow() fairness.Flow {
 // GetRejectionTime implements admission.FlowSource.
 func (a *callAdmission) GetRejectionTime() time.Time { return a.rejectionTime }
 
-// waitOrReject calls wait, in which a scan is rejected at fairness.GetRejectionTime.
+// waitOrReject calls wait, in which a scan, or a write that has not been proposed, is rejected at fairness.GetRejectionTime.
 func (a *callAdmission) waitOrReject(wait func() error) error {
-	if a.fairCall.Kind != fairness.KindScan {
+	if a.fairCall.Kind != fairness.KindScan && a.fairCall.Kind != fairness.KindWrite {
 		return wait()
 	}
 	a.rejectionTime = fairness.GetRejectionTime(a.call.ctx, a.record.arrivalTime)

@@ -239,14 +239,17 @@ func (s kvService) measureWrite(ctx context.Context, measure func(*mvcc.Store, *
 // proposeReserved proposes command once there is memory for its response and time for it on the applier.
 func (s kvService) proposeReserved(ctx context.Context, memory *callMemory, command state.Command, cost mvcc.Cost) (state.Result, error) {
 	memory.processor.Release()
-	if err := memory.reserveResponse(cost, encodedCopyCount); err != nil {
+	var reserved admission.Reservation
+	// A call leaves the gate for these waits, so the gate cannot reject it.
+	if err := memory.waitOrReject(func() (err error) {
+		if err = memory.reserveResponse(cost, encodedCopyCount); err == nil && cost.ApplierBytes > 0 {
+			reserved, err = memory.reserve(s.clients.Applier, cost.ApplierBytes)
+		}
+		return err
+	}); err != nil {
 		return state.Result{}, err
 	}
 	if cost.ApplierBytes > 0 {
-		reserved, err := memory.reserve(s.clients.Applier, cost.ApplierBytes)
-		if err != nil {
-			return state.Result{}, err
-		}
 		defer admission.ReleaseAfterRest(reserved)
 	}
 	if cost.ApplierBytes+cost.MemoryBytes+memory.decoded.GetByteCount() > admission.MaxSmallBytes {

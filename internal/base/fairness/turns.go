@@ -13,12 +13,12 @@ const (
 	maxLeadingTurns = 8
 	// maxOverflowedCalls bounds the refusable calls of a flow that has overflowed.
 	maxOverflowedCalls = 64
-	// responseTimeDivisor divides the timeout of a scan into the part that is kept for its response.
+	// responseTimeDivisor divides the timeout of a call into the part that is kept for its response.
 	responseTimeDivisor = 5
 )
 
-// GetRejectionTime returns the time from which a scan with ctx has too little of its timeout left to be answered, or zero
-// without a deadline. In a FIFO queue without that, every scan of an overload would be served and then time out.
+// GetRejectionTime returns the time from which a call with ctx has too little of its timeout left to be answered, or zero
+// without a deadline. In a FIFO queue without that, every call of an overload would be served and then time out.
 func GetRejectionTime(ctx context.Context, arrivalTime time.Time) time.Time {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
