@@ -221,13 +221,17 @@ func TestBlockedInputCountsUntilThePingsAreAnswered(t *testing.T) {
 		defer server.Stop()
 		c := newConnection(t.Context(), server, nil)
 		c.areSettingsAcknowledged, c.isClosed = true, true
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		blockInput := func() {
 			c.recordInputBlock(true)
+			c.mutex.Unlock()
 			time.Sleep(time.Second)
+			c.mutex.Lock()
 			c.recordInputBlock(false)
 		}
 		checkMaxWait := func(step string, expected time.Duration) {
-			c.SetInputStartTime(time.Now())
+			c.inputStartTime = time.Now()
 			if arrival := c.markFinalAttempt((&stream{connection: c}).recordArrival(time.Now())); arrival.maxWait != expected {
 				t.Errorf("%s: maxWait is %v, expected %v", step, arrival.maxWait, expected)
 			}
