@@ -409,7 +409,7 @@ func (f *Frontend) addConnection(conn *Connection) (isStopping bool) {
 
 // attachConnection requires the mutex.
 func (f *Frontend) attachConnection(ctx context.Context, conn *Connection, server *grpcserver.Server) {
-	ctx = grpcserver.WithUnreadDuration(ctx, conn.TakeUnreadDuration())
+	ctx = grpcserver.WithUnreadDuration(ctx, conn.TakeUnreadDuration(), conn.socket.arrivals.connectTime)
 	if f.poller != nil && f.poller.addConnection(conn) == nil {
 		conn.grpc = server.AddTransport(ctx, conn)
 	} else {

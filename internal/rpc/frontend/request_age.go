@@ -24,7 +24,13 @@ func (b *arrivalBounds) initialize(raw descriptorOwner) {
 	now := time.Now()
 	if activity, ok := readActivity(raw); ok {
 		b.connectTime = now.Add(-activity.sinceSent)
-		b.idleTime, b.unreadDuration = b.connectTime, activity.sinceSent
+		b.idleTime = b.connectTime
+		// Without input, no request has waited in the listener's queue.
+		_ = raw.Control(func(descriptor uintptr) {
+			if countUnreadBytes(int(descriptor)) > 0 {
+				b.unreadDuration = activity.sinceSent
+			}
+		})
 	}
 }
 

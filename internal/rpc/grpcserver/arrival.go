@@ -25,6 +25,10 @@ import (
 // minFinalTimeout is the latency that a write should not exceed beside a slow member.
 const minFinalTimeout = 100 * time.Millisecond
 
+// cCoreExcessDivisor divides a timeout of gRPC's C core into the part by which it can outlast the client's deadline.
+// That library rounds a timeout up by 1% at most, and reuses an earlier one of the connection that is up to 3% longer.
+const cCoreExcessDivisor = 25
+
 var errUnknownArrival = status.Error(codes.Unavailable,
 	"steadykv: the server was paused, and cannot tell how much of this request's timeout remains; it had no effect, so send it again")
 
@@ -48,15 +52,22 @@ func (s *Server) GetArrival(ctx context.Context) Arrival {
 	return Arrival{readTime: now, maxWait: s.pauses.findPause(now).getMaxWait(now)}
 }
 
-type unreadDurationKey struct{}
+type unreadInputKey struct{}
+
+// unreadInput has the arguments of WithUnreadDuration.
+type unreadInput struct {
+	duration    time.Duration
+	connectTime time.Time
+}
 
 // WithUnreadDuration returns the context for a new Connection whose input may have waited for duration.
 // That applies to the calls that precede the client's acknowledgement of the server's SETTINGS.
-func WithUnreadDuration(ctx context.Context, duration time.Duration) context.Context {
+// No input precedes connectTime, which is zero if it is unknown.
+func WithUnreadDuration(ctx context.Context, duration time.Duration, connectTime time.Time) context.Context {
 	if duration < minPauseDuration {
 		return ctx
 	}
-	return context.WithValue(ctx, unreadDurationKey{}, duration)
+	return context.WithValue(ctx, unreadInputKey{}, unreadInput{duration, connectTime})
 }
 
 // AddWait adds the time for which the request may have waited before the server began to read its connection.
@@ -118,7 +129,12 @@ func (s *stream) recordArrival(now time.Time) Arrival {
 	if c.server.config.OrdersCancellations {
 		s.addOpenWrite()
 	}
-	return Arrival{readTime: now, maxWait: c.checkForPause(now), stream: s}.AddWait(c.unreadDuration)
+	maxWait := c.checkForPause(now)
+	if unread := c.unreadInput; unread.duration > 0 {
+		// The wait in the listener's queue may have been that pause.
+		maxWait = max(maxWait, min(maxWait+unread.duration, now.Sub(unread.connectTime)))
+	}
+	return Arrival{readTime: now, maxWait: maxWait, stream: s}
 }
 
 // markFinalAttempt takes a call of gRPC's C core. That computes a timeout as it sends the call, so one that follows its

@@ -164,7 +164,7 @@ func TestUnreadDurationCountsUntilTheSettingsAreAcknowledged(t *testing.T) {
 	defer listener.Close()
 	c := testhttp2.Dial(t, listener.Addr().String())
 	defer server.pauses.stop()
-	defer server.AddConnection(WithUnreadDuration(t.Context(), time.Hour), require.Value(listener.Accept())).Close()
+	defer server.AddConnection(WithUnreadDuration(t.Context(), time.Hour, time.Time{}), require.Value(listener.Accept())).Close()
 	for index, expected := range []time.Duration{2 * time.Hour, 3 * time.Hour} {
 		writeUnaryCall(c, uint32(2*index+1), "grpc-timeout", "3H")
 		if timeout := time.Until(<-deadlines).Round(time.Hour); timeout != expected {
@@ -174,18 +174,31 @@ func TestUnreadDurationCountsUntilTheSettingsAreAcknowledged(t *testing.T) {
 	}
 }
 
+// Bug 2621.
+func TestPauseInTheAcceptQueueCountsOnce(t *testing.T) {
+	server, pauseStartTime := newPausedServer(Config{}, nil)
+	defer server.Stop()
+	c := newConnection(WithUnreadDuration(t.Context(), testPauseDuration, pauseStartTime), server, nil)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	if maxWait := (&stream{connection: c}).recordArrival(time.Now()).maxWait.Round(testPauseDuration); maxWait != testPauseDuration {
+		t.Errorf("maxWait is %v, expected %v", maxWait, testPauseDuration)
+	}
+}
+
 const cCoreUserAgent = "grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)"
 
-// Bug 2573. That library does not repeat a call after REFUSED_STREAM.
+// Bug 2573: that library does not repeat a call after REFUSED_STREAM. Bug 2620: its client may wait for only 96% of the timeout.
 func TestCallOfTheCCoreStartsWithTheTimeoutThatRemainsAfterAPause(t *testing.T) {
 	handle, deadlines := newDeadlineReporter()
 	server, pauseStartTime := newPausedServer(Config{}, handle)
 	c := dialRaw(t, server)
-	writeUnaryCall(c, 1, "user-agent", cCoreUserAgent, "grpc-timeout", "90M")
+	writeUnaryCall(c, 1, "user-agent", cCoreUserAgent, "grpc-timeout", "100M")
 	select {
 	case deadline := <-deadlines:
-		if timeout := deadline.Sub(pauseStartTime); timeout != 90*time.Minute {
-			t.Errorf("the deadline is %v after the start of the pause, expected 90m", timeout)
+		if timeout := deadline.Sub(pauseStartTime); timeout != 96*time.Minute {
+			t.Errorf("the deadline is %v after the start of the pause, expected 96m", timeout)
 		}
 	case <-time.After(testTimeout):
 		t.Fatal("the call has not started")

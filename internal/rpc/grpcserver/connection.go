@@ -45,8 +45,8 @@ type Connection struct {
 	lastStreamID, lastAcceptedID uint32
 	// lastLargeStreamID is the latest stream that had maxReplayedBytes of data, or 0.
 	lastLargeStreamID uint32
-	// unreadDuration is that of WithUnreadDuration. It applies until areSettingsAcknowledged.
-	unreadDuration time.Duration
+	// unreadInput is that of WithUnreadDuration. It applies until areSettingsAcknowledged.
+	unreadInput unreadInput
 	// inputStartTime precedes the arrival of all further input: it is the start of the connection, or that of SetInputStartTime.
 	inputStartTime          time.Time
 	areSettingsAcknowledged bool
@@ -76,7 +76,7 @@ func newConnection(ctx context.Context, server *Server, transport Transport) *Co
 		server: server, transport: transport, ctx: ctx, streams: map[uint32]*stream{}, inputStartTime: time.Now(),
 		sendWindow: grpcwire.InitialWindowBytes, initialSendWindow: grpcwire.InitialWindowBytes,
 	}
-	c.unreadDuration, _ = ctx.Value(unreadDurationKey{}).(time.Duration)
+	c.unreadInput, _ = ctx.Value(unreadInputKey{}).(unreadInput)
 	settings := []http2.Setting{
 		{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 		{ID: http2.SettingMaxHeaderListSize, Val: grpcwire.MaxHeaderListBytes},

@@ -190,7 +190,7 @@ func (c *Connection) handleWindowUpdate(f grpcwire.Frame) error {
 
 func (c *Connection) handleSettings(f grpcwire.Frame) error {
 	if f.Flags.Has(http2.FlagSettingsAck) {
-		c.unreadDuration, c.areSettingsAcknowledged = 0, true
+		c.unreadInput, c.areSettingsAcknowledged = unreadInput{}, true
 		return nil
 	}
 	err := f.DecodeSettings(func(setting http2.Setting) {

@@ -296,6 +296,7 @@ func (c *Connection) openStream(f grpcwire.Frame, headers *requestHeaders) {
 		if headers.method.isUnrepeatable {
 			if arrival = s.recordArrival(arrival.readTime); headers.isCCore {
 				arrival, s.isFinalAttempt = c.markFinalAttempt(arrival), true
+				headers.timeout -= headers.timeout / cCoreExcessDivisor
 			}
 		}
 		if headers.hasTimeout {
