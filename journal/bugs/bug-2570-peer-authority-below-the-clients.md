@@ -8,5 +8,5 @@
 - **Fix** (`mayDescendFrom`). The key is checked unless the two files show that no client authority is above the peer authority.
   The rejection of certificates without server usage still needs a verified chain, so a member's dialing certificate under a separate intermediate keeps working.
 - **Cost.** An intermediate peer authority whose root is in neither file gets the key check, and with it bugs 1509 and 2280, although it may be separate.
-- **Limit.** A root that a client authority has cross-signed counts as separate, unless `--trusted-ca-file` has that certificate.
+- **Limit.** A root that a client authority has cross-signed is [bug 2623](bug-2623-cross-signed-peer-authority.md).
 - **Test.** `config.TestPeerKeyIsCheckedIfAClientAuthorityMayBeAboveThePeers`. The tester's script passes.

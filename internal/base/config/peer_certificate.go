@@ -20,12 +20,20 @@ func (t *TLS) loadClientTests(getPeerAuthorities func() authoritySet, logger *sl
 	if err != nil {
 		return nil, nil, fmt.Errorf("--trusted-ca-file: %w", err)
 	}
+	getOwnChain := func() authoritySet { return authoritySet{} }
+	if t.clientPortCertFile != "" {
+		if getOwnChain, err = (&TLS{TrustedCAFile: t.clientPortCertFile}).loadAuthorities(logger); err != nil {
+			return nil, nil, fmt.Errorf("--cert-file: %w", err)
+		}
+	}
 	isClient = func(state tls.ConnectionState) bool {
 		return isTrustedClient(state.VerifiedChains, getClientAuthorities().pool)
 	}
 	mayBeClient = func(state tls.ConnectionState) bool {
 		return isClient(state) || slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool {
-			return mayDescendFrom(chain[len(chain)-1], getClientAuthorities().certificates, getPeerAuthorities().certificates)
+			authority := chain[len(chain)-1]
+			return mayDescendFrom(authority, getClientAuthorities().certificates, getPeerAuthorities().certificates) ||
+				isCrossSigned(authority, getOwnChain().certificates)
 		})
 	}
 	return isClient, mayBeClient, nil
@@ -79,6 +87,13 @@ func mayDescendFrom(peerAuthority *x509.Certificate, clientAuthorities, peerAuth
 		// Any authority may be above an unknown issuer, except one that is below it.
 		clientIssuers, _ := listIssuers(clientAuthority, known)
 		return !hasRoot && !slices.Contains(clientIssuers, issuers[len(issuers)-1])
+	})
+}
+
+// isCrossSigned reports whether chain has the key of authority under another issuer.
+func isCrossSigned(authority *x509.Certificate, chain []*x509.Certificate) bool {
+	return slices.ContainsFunc(chain, func(other *x509.Certificate) bool {
+		return bytes.Equal(other.RawSubjectPublicKeyInfo, authority.RawSubjectPublicKeyInfo) && !bytes.Equal(other.RawIssuer, authority.RawIssuer)
 	})
 }
 

@@ -34,8 +34,8 @@ type TLS struct {
 	MinVersion, MaxVersion        uint16
 
 	flagPrefix string
-	// clientCAFile is --trusted-ca-file. It is set only for the peer side.
-	clientCAFile string
+	// clientCAFile is --trusted-ca-file, and clientPortCertFile is --cert-file. They are set only for the peer side.
+	clientCAFile, clientPortCertFile string
 	// checkLeaf, if not nil, is a further condition for a verified certificate.
 	checkLeaf func(*x509.Certificate) error
 }
@@ -64,7 +64,7 @@ func (p *parser) validateTLS() error {
 	for _, t := range []*TLS{&p.ClientTLS, &p.PeerTLS} {
 		t.CipherSuites, t.MinVersion, t.MaxVersion = suites, max(minVersion, tls.VersionTLS12), maxVersion
 	}
-	p.ClientTLS.SkipAddressCheck, p.PeerTLS.clientCAFile = true, p.ClientTLS.TrustedCAFile
+	p.ClientTLS.SkipAddressCheck, p.PeerTLS.clientCAFile, p.PeerTLS.clientPortCertFile = true, p.ClientTLS.TrustedCAFile, p.ClientTLS.CertFile
 	for _, u := range slices.Concat(p.ListenClientURLs, p.ListenClientHTTPURLs) {
 		if p.ClientTLS.TrustedCAFile != "" && !UsesTLS(u) {
 			p.addNotice("--trusted-ca-file", "clients of "+u.String()+" need no certificate, because that URL does not use TLS")

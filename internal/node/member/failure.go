@@ -100,7 +100,7 @@ func (n *node) describeQuarantines(status raft.Status) (descriptions []string) {
 			descriptions = append(descriptions, fmt.Sprintf("the data directory did not open (%s); if too few others open for a quorum, %s",
 				quarantine.Reason, describeExport(quarantine.Path)))
 		} else if retried != nil && vfs.IsNoSpace(*retried) {
-			descriptions = append(descriptions, fmt.Sprintf("the repair needs space; move %q to another volume", quarantine.Path))
+			descriptions = append(descriptions, fmt.Sprintf("the repair needs space; move %q, or any before-repair-N beside it, to another volume", quarantine.Path))
 		}
 	}
 	return descriptions

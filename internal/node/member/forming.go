@@ -152,6 +152,10 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		// The proposal is public before the cluster ID, so every initial member merges all of them.
 		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
 		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.responses, !current.mayForm, current.minInitialMemberCount)
+		if f.identity.IsFormed && f.identity.ClusterID == m.lineage.current.Load().Forced.ClusterID && store.GetQuarantineReason() != "" {
+			return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which --force-new-cluster has replaced; stop its members, and list those of the forced cluster: %w",
+				f.identity.ClusterID, m.newUnrepairableError(store))
+		}
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
 			return f.identity.InheritSource(current.responses), nil

@@ -83,8 +83,9 @@ func (r Rejection) Error() string {
 	case RejectionUnavailable:
 		return "the peer is not accepting this connection yet"
 	case RejectionCertificate:
-		return "the dialer's certificate is also valid for clients, and no member at a peer URL that the acceptor knows has reported its key; " +
-			"if it is a member's, list all members' common names in the acceptor's --peer-cert-allowed-cn"
+		return "the dialer's certificate may also be valid for clients, and no member at a peer URL that the acceptor knows has reported its key; " +
+			"if it is a member's, list all members' common names in the acceptor's --peer-cert-allowed-cn, " +
+			"or, if the peers have a separate authority, add its chain up to the root to --peer-trusted-ca-file"
 	}
 	return fmt.Sprintf("unknown rejection %d", byte(r))
 }
