@@ -42,8 +42,8 @@ type retirement struct {
 	done     chan struct{}
 	err      error
 	duration time.Duration
-	// isRepeated means that the writes which followed the previous retirement were all abandoned, at a balancer of calls.
-	isRepeated bool
+	// previousDuration is 0 unless the writes which followed the previous retirement were all abandoned, at a balancer of calls.
+	previousDuration time.Duration
 }
 
 func getSlotKey(id requestid.ID) requestid.ID {
@@ -139,7 +139,7 @@ func (c *Cluster) startRetirement(requiresLeader bool) *retirement {
 		retryDelay := minRetirementTimeout
 		if abandoned := &c.sessions.abandoned; abandoned.lastDuration > 0 && abandoned.sequences[nil] != nil {
 			// Commits are slow, and the next write would wait for that of a needless retry.
-			attempt.isRepeated, retryDelay = true, min(retryDelay+2*abandoned.lastDuration, defaultTimeout)
+			attempt.previousDuration, retryDelay = abandoned.lastDuration, min(retryDelay+2*abandoned.lastDuration, defaultTimeout)
 		}
 		*current = attempt
 		go func() {
@@ -157,12 +157,12 @@ func (c *Cluster) startRetirement(requiresLeader bool) *retirement {
 	return *current
 }
 
-// waitForResult also fails a write that has less time left than a repeated retirement took. If that
-// write were sent, it would be abandoned too, and leave the next one too little time in turn.
+// waitForResult also fails a write that has less time left than each of two consecutive retirements took. If that
+// write were sent, it would be abandoned too, and leave the next one too little time in turn. One duration alone may be that of an outage.
 func (r *retirement) waitForResult(ctx context.Context) error {
 	select {
 	case <-r.done:
-		if deadline, hasDeadline := ctx.Deadline(); r.err == nil && r.isRepeated && hasDeadline && time.Until(deadline) < r.duration {
+		if deadline, hasDeadline := ctx.Deadline(); r.err == nil && r.previousDuration > 0 && hasDeadline && time.Until(deadline) < min(r.duration, r.previousDuration) {
 			return rpctypes.ErrGRPCTimeout
 		}
 		return r.err
