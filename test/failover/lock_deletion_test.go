@@ -2,10 +2,12 @@ package failover_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
@@ -94,5 +96,26 @@ func TestLateDeletionOfAServerKeepsTheKeyOfAMutex(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			assertSingleHolder(t, client)
 		})
+	}
+}
+
+// Bug 2660. The failed Lock does not require a leader, so its deletion never receives that error.
+func TestMutexBehindAPendingDeletionFailsWithoutARequiredLeader(t *testing.T) {
+	release := make(chan struct{})
+	defer close(release)
+	blockDeletion := func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if txn, isTxn := request.(*pb.TxnRequest); isTxn && txn.Success[0].GetRequestDeleteRange() != nil {
+			<-release
+		}
+		return invoke(ctx, method, request, response, conn, options...)
+	}
+	cluster := startCluster(t, harness.Options{MemberCount: 3})
+	client := newClient(t, cluster, clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(blockDeletion)}})
+	mutex := cancelWaitingLock(t, client, client, func() {})
+	for _, member := range cluster.Members[1:] {
+		member.Kill()
+	}
+	if err := mutex.TryLock(clientv3.WithRequireLeader(harness.NewContext(t))); !errors.Is(err, rpctypes.ErrNoLeader) {
+		t.Errorf("TryLock has returned %v, expected %v", err, rpctypes.ErrNoLeader)
 	}
 }

@@ -135,6 +135,14 @@ func (c *call) callCluster(ctx context.Context, request []byte, response any) er
 	return c.decodeResponse(encoded, response)
 }
 
+// checkLeader returns ErrGRPCNoLeader if the call requires a leader and the cluster has none. It sends an empty Txn, so c must be a call of Txn.
+func (c *call) checkLeader(ctx context.Context) error {
+	if c.requiresLeader && errors.Is(c.callCluster(ctx, nil, &pb.TxnResponse{}), rpctypes.ErrGRPCNoLeader) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}
+
 // invokeCall is a grpc.UnaryClientInterceptor.
 func (t *transport) invokeCall(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	if !t.isCarried(conn, method) {
@@ -150,7 +158,7 @@ func (t *transport) invokeCall(ctx context.Context, method string, request, resp
 	}
 	defer body.Release()
 	if txn, isTxn := request.(*pb.TxnRequest); isTxn {
-		if err := t.pendingDeletions.WaitForDeletions(ctx, txn); err != nil {
+		if err := t.pendingDeletions.WaitForDeletions(ctx, txn, c.checkLeader); err != nil {
 			return c.convertError(ctx, err)
 		}
 	}

@@ -3,9 +3,13 @@ package lockservice
 import (
 	"context"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
+
+// leaderCheckInterval is the interval between the calls of checkLeader in WaitForDeletions.
+const leaderCheckInterval = 500 * time.Millisecond
 
 // PendingDeletions has the keys that one client's failed calls are still deleting. clientv3's concurrency package adopts an
 // existing key without the write that voids a claim, so its first Txn must follow that deletion. The zero value is ready for use.
@@ -30,15 +34,20 @@ func (p *PendingDeletions) addDeletion(key []byte) (finish func()) {
 	}
 }
 
-// WaitForDeletions waits while request tests for the absence of a key that has a pending deletion. Its error is that of ctx.
-func (p *PendingDeletions) WaitForDeletions(ctx context.Context, request *pb.TxnRequest) error {
+// WaitForDeletions waits while request tests for the absence of a key that has a pending deletion. Its error is that of ctx or of checkLeader.
+func (p *PendingDeletions) WaitForDeletions(ctx context.Context, request *pb.TxnRequest, checkLeader func(context.Context) error) error {
 	for _, compare := range request.GetCompare() {
 		if compare.GetTarget() != pb.Compare_CREATE || compare.GetCreateRevision() != 0 {
 			continue
 		}
-		if done, isPending := p.channels.Load(string(compare.Key)); isPending {
+		for done, isPending := p.channels.Load(string(compare.Key)); isPending; {
+			if err := checkLeader(ctx); err != nil {
+				return err
+			}
 			select {
 			case <-done.(chan struct{}):
+				isPending = false
+			case <-time.After(leaderCheckInterval):
 			case <-ctx.Done():
 				return ctx.Err()
 			}

@@ -18,7 +18,7 @@ func TestOnlyTheCreationOfAKeyWaitsForAllOfItsDeletions(t *testing.T) {
 		assertWait := func(name string, request *pb.TxnRequest, timeout, expected time.Duration) {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
-			if err := pending.WaitForDeletions(ctx, request); time.Since(startTime) != expected || (err != nil) != (timeout == expected) {
+			if err := pending.WaitForDeletions(ctx, request, func(context.Context) error { return nil }); time.Since(startTime) != expected || (err != nil) != (timeout == expected) {
 				t.Errorf("%s: the wait ended with %v after %v, expected %v", name, err, time.Since(startTime), expected)
 			}
 		}
