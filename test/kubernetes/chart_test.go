@@ -49,7 +49,8 @@ func runWithControlPlane(t *testing.T, run func(*release)) {
 	harness.RunInPrivateNetwork(t, func() {
 		createPodNetwork(t)
 		authority := testcert.NewAuthority(t)
-		server := startAPIServerAt(t, bridgeAddress, authority, harness.StartCluster(t, harness.Options{Authority: authority}).Endpoints())
+		server := startAPIServerAt(t, bridgeAddress, authority, harness.StartCluster(t, harness.Options{Authority: authority}).Endpoints(),
+			"--enable-admission-plugins=OwnerReferencesPermissionEnforcement")
 		kubeconfigPath := server.writeKubeconfig()
 		startComponent(t, "kube-controller-manager", "--kubeconfig="+kubeconfigPath, "--leader-elect=false", "--secure-port=0", "--controllers=statefulset,disruption")
 		server.requireKubectlOutput("created", "", "create", "namespace", chartNamespace)

@@ -105,3 +105,26 @@ func TestChartServesNoEmptyClusterAfterAReplacementWithoutPods(t *testing.T) {
 		r.requireNoReadyPod()
 	})
 }
+
+// This is a test of bug 2663.
+func TestChartServesNoEmptyClusterAfterItsServiceAccountWasRecreated(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.upgradeChart("--set=replicas=1")
+		r.waitForFormationRecord()
+		r.upgradeChart("--set=replicas=0")
+		r.waitForPods(0)
+		r.eraseVolume(0)
+		r.runKubectl("deleted", "delete", "serviceaccount", releaseName)
+		r.upgradeChart("--set=replicas=1")
+		r.requireNoReadyPod()
+	})
+}
+
+// This is a test of bug 2663. OwnerReferencesPermissionEnforcement checks the change of the owners.
+func TestPodWritesFormationRecordThatHasNoOwner(t *testing.T) {
+	runWithControlPlane(t, func(r *release) {
+		r.runKubectl("created", "create", "configmap", formationRecordName)
+		r.upgradeChart("--set=replicas=1")
+		r.waitForFormationRecord()
+	})
+}

@@ -17,11 +17,12 @@ rules:
   - apiGroups: [""]
     resources: [persistentvolumeclaims]
     verbs: [list]
-  # A pod creates this record once it serves, so that pods which have lost all volumes form no empty cluster. The service account owns it.
+  # A pod creates this record once it serves, so that pods which have lost all volumes form no empty cluster. The service account and the StatefulSet own it.
+  # The admission plugin OwnerReferencesPermissionEnforcement requires `delete` for a change of the owners.
   - apiGroups: [""]
     resources: [configmaps]
     resourceNames: [{{ include "steadykv.name" . }}-formation]
-    verbs: [get, create, patch]
+    verbs: [get, create, patch, delete]
   - apiGroups: [""]
     resources: [serviceaccounts]
     resourceNames: [{{ include "steadykv.name" . }}]
