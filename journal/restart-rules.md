@@ -106,13 +106,13 @@ always computed over all configured voters.
   unverified disks are no quorum merely because all voters answer. A power loss during such a change can need the operator.
 - With **two voters**, a stale disk leaves no quorum. It counts beside the other one only after the operator's command. A learner becomes a voter only once it has synced that it is verified.
 - [Some states](../docs/runbooks.md#steadykvnoleader) look exactly like a lost write, and need the operator. A member whose disk hangs
-  does not count as up: a leader that it keeps in office asks for the operator after 2 s without a commit. If four
-  leaders in a row commit nothing, each voter with an unverified disk asks, although the cause can also lie elsewhere.
+  does not count as up: a leader that it keeps in office asks for the operator after 2 s without a commit. If three
+  leaders in a row end without a commit, each voter with an unverified disk asks, although the cause can also lie elsewhere.
 - An importing member votes for no log that ends before the state that it has received. If every majority needs it, status asks for more members or a restore.
 - An accepted disk counts only until its promotion or its process ends. If an election needs one, only the longest log of a running voter that is not importing can win, in a term of at least the Unix time in microseconds. If that member fails, repeat the command, unless the others are a quorum without it: then its effect ends.
   The winner appends no request before its first commit, so a member that has its earlier log may replace it until then. A member whose committed log or unfinished import
   conflicts with the leader's gets no read index, stops, and keeps its files. The configuration records up to 65 such elections for that comparison, by which an importer also rejects a source.
-  After four leaders without a commit, entries that their own leaders report as uncommitted do not make a log longer.
+  Once three leaders have ended without a commit, entries that their own leaders report as uncommitted do not make a log longer.
 - In a [migration](../docs/upgrade.md#from-020-or-030), the first leader's first entry raises the cluster version, so no request runs under the old one.
   A disk of version 1 has no generation, and starts unverified. A member ignores every peer that is limited to a version below 3.
 

@@ -395,6 +395,36 @@ func TestStuckLeadersInTurnDoNotHideNeedForOperator(t *testing.T) {
 	}
 }
 
+// Bug 2671. The two stuck members replicate to each other, so the follower has entries of the latest term.
+func TestOperatorReplacesStuckLeadersAfterTheirThirdResignation(t *testing.T) {
+	for seed := range uint64(20) {
+		c, rebooted := rebootBesideStuckLeaders(t, seed)
+		c.ignoresFences = true
+		stuck := []uint64{c.getLeader().id, c.getOtherNodes(c.getLeader())[0].id}
+		isStuck := func(id uint64) bool { return slices.Contains(stuck, id) }
+		c.block(func(m *Message) bool { return !m.IsDatagram() && isStuck(m.From) != isStuck(m.To) })
+		waitForThirdResignation := func(core *Core) {
+			c.runUntil("the third leader resigns", 7*time.Second, func() bool { return core.stall.leaderCount >= stalledLeaderCount-1 && core.leaderID == 0 })
+		}
+		waitForThirdResignation(rebooted.core)
+		if !rebooted.core.Status().Recovery.NeedsOperator() {
+			c.failf("member %d does not ask for the operator's command", rebooted.id)
+		}
+		for _, id := range stuck {
+			core := c.getNode(id).core
+			waitForThirdResignation(core)
+			if core.Status().WriteEnd.Term == core.term {
+				c.failf("member %d counts an uncommitted entry of term %d as acknowledged", id, core.term)
+			}
+		}
+		c.runFor(100 * time.Millisecond)
+		rebooted.core.AcceptUnverifiedDisks()
+		if duration := c.commitCommand(); duration > 2*time.Second {
+			c.failf("first commit after %v, expected at most 2s", duration)
+		}
+	}
+}
+
 func TestLeadersThatCommitCauseNoRequestForOperator(t *testing.T) {
 	c, leader := newRunningCluster(t, 5, 1, Config{})
 	rebooted := c.getOtherNodes(leader)[0]

@@ -55,11 +55,17 @@ func (s *stallTracker) observeCommitIndex(index uint64) {
 	}
 }
 
+// hasStalledLeaders reports whether stalledLeaderCount-1 consecutive leaders have ended without a commit.
+// It does not wait for their successor, which may decline leadership for seconds.
+func (s *stallTracker) hasStalledLeaders() bool {
+	return s.leaderCount >= stalledLeaderCount || s.leaderCount == stalledLeaderCount-1 && s.leaderID == 0
+}
+
 // isUnverifiedInStall reports whether this member's disk status may be what makes
 // every quorum depend on the members that lead without a commit.
 func (s *stallTracker) isUnverifiedInStall() bool {
 	hasRecentLeader := s.role == RoleLeader || s.clock-s.leaderContactTime < s.getTimeout(blockedCommitTimeouts)
-	return s.leaderCount >= stalledLeaderCount && hasRecentLeader && s.members.isVoter && s.getOwnQuorumStatus() == DiskUnverified
+	return s.hasStalledLeaders() && hasRecentLeader && s.members.isVoter && s.getOwnQuorumStatus() == DiskUnverified
 }
 
 // isStallingRecovery reports whether accepted disks have elected this member or wait for its log, and a majority does not receive its

@@ -11,7 +11,7 @@ const maxStalledTerms = 4096
 // observedTerm is a term whose leader this process has seen.
 type observedTerm struct {
 	term, leaderIncarnation uint64
-	// hasEnded is set once that process has reported commitIndex in a later term. It committed nothing beyond it.
+	// hasEnded is set once that process has reported commitIndex in its resignation or in a later term. It committed nothing beyond it.
 	hasEnded    bool
 	commitIndex uint64
 }
@@ -22,6 +22,13 @@ func (s *commitStall) observeFormerLeader(message *Message) {
 		if earlier := &s.earlierTerms[i]; !earlier.hasEnded && earlier.leaderIncarnation == message.Incarnation && earlier.term < message.Term {
 			earlier.hasEnded, earlier.commitIndex = true, message.CommitIndex
 		}
+	}
+}
+
+// observeResignation takes a MessageResign. Those of release 0.5.0 and earlier have no commit index.
+func (s *commitStall) observeResignation(message *Message) {
+	if last := &s.lastTerm; message.CommitIndex != 0 && last.term == message.Term && last.leaderIncarnation == message.Incarnation {
+		last.hasEnded, last.commitIndex = true, message.CommitIndex
 	}
 }
 
@@ -37,7 +44,7 @@ func (s *stallTracker) findCommitBound(term uint64) (index uint64, isKnown bool)
 // findUnacknowledgedSuffix returns the first entry of a suffix of the log that holds no acknowledged write, or zero.
 // Without it, members that win elections in turn and cannot replicate would block a recovery with their longer logs.
 func (s *stallTracker) findUnacknowledgedSuffix() RecoveryEntry {
-	if first := s.getUncommittedRecovery(); first.Index != 0 || s.leaderCount < stalledLeaderCount {
+	if first := s.getUncommittedRecovery(); first.Index != 0 || !s.hasStalledLeaders() {
 		return first
 	}
 	end := s.findLastPossibleCommit()

@@ -88,7 +88,7 @@ func (e *elector) resign(reason LeaderChangeReason) {
 
 func (e *elector) sendResignation(reason LeaderChangeReason) {
 	for _, peer := range e.peers {
-		e.outbox.send(Message{Type: MessageResign, To: peer.id, Reason: reason})
+		e.outbox.send(Message{Type: MessageResign, To: peer.id, Reason: reason, CommitIndex: e.log.commitIndex})
 	}
 }
 
@@ -98,6 +98,7 @@ func (e *elector) handleResign(message *Message) {
 		return
 	}
 	e.follower.hasLeaderResigned = true
+	e.stall.observeResignation(message)
 	e.leaderID, e.reason = 0, message.Reason
 	e.deadline = e.clock + e.drawDuration(e.config.ElectionTimeout/4)
 }
