@@ -20,3 +20,5 @@ the earlier stops, unless it has served since before the later one formed. A sin
 
 **Tests.** `backup.TestEarlierForcedMemberDoesNotStartBesideALaterOne`, `TestEarlierForcedMemberStopsOnceItReachesALaterOne` and `formation.TestOnlyOneOfTwoRivalsStops`.
 `backup.TestTwoForcedMembersThatCannotReachEachOtherFormOneCluster` is the expected failure for the limit. It drops the peer traffic between the two, and both acknowledge a write.
+
+**Review.** A model tester found that the argument omits two fixes, which are left to try: a third old member as a witness, and the operator's consent for each silent voter.

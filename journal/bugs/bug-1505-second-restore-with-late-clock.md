@@ -19,3 +19,5 @@ It costs a stop of production for a drill of an older backup that lists one of i
 
 **Why no fix is left.** No identifier links the two, and the clocks show the wrong order. The second cluster therefore has the inputs of a production that an unrelated, later restore dials, and the first those of that later one.
 A rule that stops either lets any restore whose host name resolves to production stop it, or stop itself in the history in which it is the real one.
+
+**Review.** A model tester found that the argument holds only for unrelated clusters.

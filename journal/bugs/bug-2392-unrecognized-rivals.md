@@ -16,3 +16,4 @@
 - **Found on the way.** The first version let any running drill at a URL that its source had left stop a later recovery. The seeded test showed it in 313 of 20,000 histories. Such a drill now forgets a source that it finds serving.
 - **Tests.** `backup.TestForcedMemberDoesNotServeBesideALaterRestore`, `TestForcedMemberDoesNotServeBesideAddedMembersOfARival`, `TestEarlierRestoreDoesNotStartBesideALaterOneAtAnotherVotersURL`
   and `formation.TestHistoriesLeaveOneClusterAndNoDrillStopsProduction`. The last treats a cluster's members as one, and has no host records, wrong clocks or reinstatements.
+- **Later changes.** [Bug 2600](bug-2600-rivals-with-different-backups.md) has what this fix missed. [Bug 2601](bug-2601-host-record-makes-drill-a-rival.md) changed who is a rival and added host records to the test, and [bug 2602](bug-2602-abandoned-rival-stops-production.md) changed which one stops.

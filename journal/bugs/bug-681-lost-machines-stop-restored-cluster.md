@@ -34,3 +34,5 @@ and the restored members have those of a restore whose old cluster is down.
 
 **Left to try** where a message could pass: members without the backup's voters (a file of etcd, or a member that joined in 0.5.0) could take them from a host record or from their peers at a start.
 An old cluster that has replaced every disk of the backup is recognized only while a restored member has a peer URL that it lists.
+
+**Review.** A model tester found that the argument omits two fixes, which are left to try: the operator's consent, and fencing.

@@ -91,6 +91,23 @@ func TestForcedMemberDoesNotServeBesideALaterRestore(t *testing.T) {
 	requireServing(t, cluster, restored...)
 }
 
+// This is a test of bug 2602. The forced member finds nobody at the peer URLs of its source, and so becomes established.
+func TestAbandonedForcedMemberDoesNotStopARestoreAtOtherPeerURLs(t *testing.T) {
+	t.Parallel()
+	cluster, path := startAndSave(t, 3)
+	forced, restored := cluster.Members[0], cluster.Members[1]
+	addForceFlag(forced)
+	cluster.StartMembers(forced)
+	forced.Kill()
+	restoreAsCluster(t, path, restored)
+	cluster.StartMembers(restored)
+	production := replaceSingleVoter(t, cluster, restored)
+	putKey(t, cluster.NewClient(production), "new")
+	harness.RequireNoError(t, forced.Start())
+	waitForConflict(t, forced)
+	requireServing(t, cluster, production)
+}
+
 // The later cluster has grown to three voters, one at a peer URL of the source, and its forced member is down.
 func TestForcedMemberDoesNotServeBesideAddedMembersOfARival(t *testing.T) {
 	t.Parallel()
@@ -110,17 +127,23 @@ func TestMemberAddedAfterARestoreDoesNotServeBesideTheOldCluster(t *testing.T) {
 	cluster.Kill()
 	restoreAsCluster(t, path, restored)
 	cluster.StartMembers(restored)
-	added := addVoters(t, cluster, restored, createMember(t, cluster))[1]
-	restoredID, client := cluster.GetMemberID(restored), cluster.NewClient(added)
-	harness.WaitUntil(t, "the restored member is removed", func() bool {
-		_, _ = client.MemberRemove(harness.NewContext(t), restoredID) // The list shows the result.
-		response, err := client.MemberList(harness.NewContext(t))
-		return err == nil && len(response.Members) == 1
-	})
-	restored.Kill()
+	added := replaceSingleVoter(t, cluster, restored)
 	cluster.StartMembers(returning...)
 	waitForConflict(t, added)
 	requireServing(t, cluster, returning...)
+}
+
+// replaceSingleVoter returns a member at a new peer URL once it is the only one in the cluster of single.
+func replaceSingleVoter(t *testing.T, cluster *harness.Cluster, single *harness.Member) *harness.Member {
+	added := addVoters(t, cluster, single, createMember(t, cluster))[1]
+	singleID, client := cluster.GetMemberID(single), cluster.NewClient(added)
+	harness.WaitUntil(t, "the first member is removed", func() bool {
+		_, _ = client.MemberRemove(harness.NewContext(t), singleID) // The list shows the result.
+		response, err := client.MemberList(harness.NewContext(t))
+		return err == nil && len(response.Members) == 1
+	})
+	single.Kill()
+	return added
 }
 
 func createMember(t *testing.T, cluster *harness.Cluster) *harness.Member {

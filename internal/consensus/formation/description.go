@@ -19,7 +19,7 @@ const descriptionVersion = 2
 //	from release 0.5.0 on: succession | succession age, serving duration in nanoseconds uint64 | initial copy limit byte | write end index, term uint64 |
 //	after release 0.5.0: source voters | serving predecessor's cluster ID uint64, length-prefixed member name | connected peers |
 //	may-have-reported-other-ID byte | report recipients | cluster version bytes of the two configurations | is-forced byte |
-//	length-prefixed source configuration, or length 0 | forced cluster ID uint64 | is-unchanged byte
+//	length-prefixed source configuration, or length 0 | forced cluster ID uint64 | is-unchanged byte | has-taken-source-URL byte
 //
 // A reader ignores any later fields.
 func AppendDescription(destination []byte, identity Identity) []byte {
@@ -62,7 +62,8 @@ func appendDescription(destination []byte, identity Identity, maxVersion version
 	destination = appendMembers(wire.AppendString(destination, identity.ServingPredecessor.MemberName), identity.ConnectedPeers)
 	destination = append(appendMembers(wire.AppendBool(destination, identity.MayHaveReportedOtherID), identity.ReportRecipients), versions...)
 	destination = appendSource(wire.AppendBool(destination, identity.IsForced), identity.Source)
-	return wire.AppendBool(appendUint64s(destination, identity.ForcedClusterID), identity.IsUnchanged)
+	destination = wire.AppendBool(appendUint64s(destination, identity.ForcedClusterID), identity.IsUnchanged)
+	return wire.AppendBool(destination, identity.HasTakenSourceURL)
 }
 
 // DecodeDescription decodes the output of AppendDescription, or of AppendIdentity, with which releases up to 0.3.0 answer.
@@ -109,6 +110,7 @@ func DecodeDescription(data []byte) (Identity, error) {
 	if reader.Remaining() > 0 {
 		encodedSource, identity.ForcedClusterID, identity.IsUnchanged = reader.Bytes(), reader.Uint64(), reader.Bool()
 	}
+	identity.HasTakenSourceURL = reader.Remaining() > 0 && reader.Bool()
 	if err := reader.Err(); err != nil {
 		return Identity{}, fmt.Errorf("decode description: %w", err)
 	}

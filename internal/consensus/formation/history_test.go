@@ -26,6 +26,8 @@ type historyCluster struct {
 	runningIDs             []uint64
 	adoptedAt, servingFrom time.Time
 	isDrill                bool
+	// isAtBackupURL is true if the cluster was formed at a peer URL of sourceMembers, which the documentation forbids for a drill.
+	isAtBackupURL bool
 	// conflictID is that of the cluster for which this one has stopped, or 0.
 	conflictID uint64
 }
@@ -41,6 +43,10 @@ type history struct {
 	backups       []historyCluster
 	isPartitioned bool
 	steps         []string
+	// hostRecords has, by peer URL, the member that ran there last. It is nil if the machines keep none.
+	hostRecords map[string]Identity
+	// rivalViolation describes a stop for a rival that checkRivalStop has rejected, or is "".
+	rivalViolation string
 }
 
 func (c *historyCluster) getConfiguration() *raft.Configuration {
@@ -117,7 +123,9 @@ func (h *history) surveyClusters(c *historyCluster, survey Survey) {
 			return other != c && slices.ContainsFunc(c.runningIDs, func(id uint64) bool { return h.isReachable(c, id, configuration) })
 		}
 		for _, id := range other.runningIDs {
-			if isFoundAt(other.getConfiguration()) || isFoundAt(other.sourceMembers) && own.YieldsToRival(h.describeMember(other, id)) {
+			// The next query of the source's peer URLs can follow the start of c.
+			isQueried := !survey.IsStarting && !survey.IsResuming && isFoundAt(other.sourceMembers)
+			if isFoundAt(other.getConfiguration()) || isQueried && own.YieldsToRival(h.describeMember(other, id)) {
 				dialers = append(dialers, h.describeMember(other, id))
 			}
 		}
@@ -127,12 +135,31 @@ func (h *history) surveyClusters(c *historyCluster, survey Survey) {
 	}
 	for _, other := range slices.Concat(sources, survey.Responses, dialers) {
 		if own.YieldsToRival(other) || own.IsOverriddenBy(other) || slices.ContainsFunc(dialers, own.YieldsTo) {
+			if own.YieldsToRival(other) {
+				h.checkRivalStop(c, h.clusters[other.ClusterID-1])
+			}
 			h.stopForConflict(c, other)
 			return
 		}
 	}
+	for _, id := range c.runningIDs {
+		if h.hostRecords != nil {
+			h.hostRecords[c.getConfiguration().FindMember(id).PeerURLs[0]] = h.describeMember(c, id)
+		}
+	}
 	if own.IsCloneOf(sources) {
-		c.sourceMembers, c.template.SourceVoters = nil, nil
+		c.sourceMembers, c.template.SourceVoters, c.template.HasTakenSourceURL = nil, nil, false
+	}
+}
+
+// checkRivalStop sets rivalViolation if c must not stop for rival (bugs 2601 and 2602).
+func (h *history) checkRivalStop(c, rival *historyCluster) {
+	areBothForced := c.template.IsForced && rival.template.IsForced
+	switch {
+	case !c.isAtBackupURL || !rival.isAtBackupURL:
+		h.rivalViolation = "a drill at peer URLs that its backup does not list is a rival"
+	case c == h.production && !areBothForced && !c.servingFrom.IsZero() && rival.servingFrom.After(c.servingFrom):
+		h.rivalViolation = "a rival has started and stopped a serving production"
 	}
 }
 
@@ -166,10 +193,17 @@ func (h *history) selectFreePeers(count int, excluded *raft.Configuration) (peer
 func (h *history) restoreBackup(backupIndex int, peers []Peer, isForced, isDrill bool) *historyCluster {
 	backup, clusterID := h.backups[backupIndex], uint64(len(h.clusters)+1)
 	recorded := []Identity{{Position: backup.template.Position}}
+	for _, peer := range peers {
+		if record, ok := h.hostRecords[peer.PeerURLs[0]]; ok {
+			recorded = append(recorded, record)
+		}
+	}
 	c := &historyCluster{source: backup.source, sourceMembers: backup.getConfiguration(), adoptedAt: h.now, isDrill: isDrill}
 	c.template = createCluster(h.t, peers, clusterID, true, recorded, h.now)[0]
 	c.template.StateDigest, c.template.IsForced, c.template.IsUnchanged = uint64(backupIndex+1), isForced, isDrill && h.random.IntN(2) == 0
 	c.template.SourceVoters, _ = Lineage{Source: c.sourceMembers}.ListSourceVoters()
+	c.template.HasTakenSourceURL = Lineage{Source: c.sourceMembers}.HasSourceVoterAt(c.getConfiguration())
+	c.isAtBackupURL = len(listSharedMembers(c.sourceMembers, c.getConfiguration())) > 0
 	if serving, majority := CheckPredecessors(Predecessors{Own: c.template, Recorded: recorded, Running: h.queryURLs(c, c.sourceMembers)}); serving != nil || majority != nil {
 		return nil
 	}
@@ -256,6 +290,9 @@ func (h *history) runStep() {
 
 // findViolation returns a description of the first property that does not hold, or "".
 func (h *history) findViolation() string {
+	if h.rivalViolation != "" {
+		return h.rivalViolation
+	}
 	for _, c := range h.clusters {
 		// A drill that has never found its source has the inputs of a real restore, so it can stop a later one as that forms.
 		if c.isDrill && h.production.conflictID == c.template.ClusterID && c.template.ClusterID > h.production.template.ClusterID {
@@ -268,7 +305,8 @@ func (h *history) findViolation() string {
 		for _, response := range slices.Concat(h.queryURLs(c, c.getConfiguration()), h.queryURLs(c, c.sourceMembers)) {
 			other := h.clusters[response.ClusterID-1]
 			isSuccessor := c.source == other && c.template.hasTakenURLOf(response) && c.template.hasGenerationOfSource(response)
-			isSibling := c.source == other.source && c.template.continuesSourceOf(response)
+			// The backups can be of different times (bug 2600).
+			isSibling := c.source == other.source && slices.ContainsFunc(c.template.SourceVoters, func(voter ReplacedMember) bool { return slices.Contains(response.SourceVoters, voter) })
 			// Machines that have returned to an image stop for the dials of c, which Directory decides.
 			isAtOwnURLs := len(listSharedMembers(other.getConfiguration(), c.getConfiguration())) == len(other.getConfiguration().Members)
 			if !other.isDrill && other.hasQuorum() && (isSuccessor || isSibling) && !isAtOwnURLs {
@@ -281,18 +319,22 @@ func (h *history) findViolation() string {
 
 // TestHistoriesLeaveOneClusterAndNoDrillStopsProduction checks two properties. Of a cluster and one that has taken a peer URL of it, or of two
 // that have taken peer URLs of one source, only one serves once they meet. A drill that starts beside a serving production, at peer URLs that it does not list, never stops it.
+// checkRivalStop adds two more. The machines keep host records in every second history.
 func TestHistoriesLeaveOneClusterAndNoDrillStopsProduction(t *testing.T) {
 	t.Parallel()
-	failureCount, conflictCount := 0, 0
+	failureCounts, conflictCount := map[string]int{}, 0
 	for seed := range uint64(20_000) {
 		h := &history{t: t, random: rand.New(rand.NewPCG(seed, 0)), peers: listPeers(historyURLCount), now: formationTime}
+		if seed%2 == 1 {
+			h.hostRecords = map[string]Identity{}
+		}
 		h.production = &historyCluster{template: createCluster(t, h.peers[:3], 1, false, nil, h.now)[0], adoptedAt: h.now}
 		h.clusters, h.backups = []*historyCluster{h.production}, []historyCluster{{template: h.production.template, source: h.production}}
 		h.startCluster(h.production)
 		for range 40 {
 			h.runStep()
 			if violation := h.findViolation(); violation != "" {
-				if failureCount++; failureCount <= 6 {
+				if failureCounts[violation]++; failureCounts[violation] == 1 {
 					t.Errorf("seed %d: %s:\n%s", seed, violation, strings.Join(h.steps, "\n"))
 				}
 				break
@@ -302,7 +344,7 @@ func TestHistoriesLeaveOneClusterAndNoDrillStopsProduction(t *testing.T) {
 			conflictCount++
 		}
 	}
-	if failureCount > 0 || conflictCount < 500 {
-		t.Errorf("%d histories have a violation and %d a conflict, expected none and at least 500", failureCount, conflictCount)
+	if len(failureCounts) > 0 || conflictCount < 500 {
+		t.Errorf("the violation counts are %v and %d histories have a conflict, expected none and at least 500", failureCounts, conflictCount)
 	}
 }

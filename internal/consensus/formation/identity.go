@@ -72,6 +72,8 @@ type Identity struct {
 	ForcedClusterID uint64
 	// IsUnchanged is true if this process has formed the restored cluster, and no write has raised the revision since.
 	IsUnchanged bool
+	// HasTakenSourceURL is the result of Lineage.HasSourceVoterAt for FirstConfiguration. It is false up to release 0.5.0.
+	HasTakenSourceURL bool
 }
 
 // AppendIdentity appends the encoding of identity:

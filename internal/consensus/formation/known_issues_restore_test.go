@@ -17,9 +17,46 @@ func TestRestoreFromAnotherSourceWithALateClockStopsOneCluster(t *testing.T) {
 	first := describeInPhase(createRestore(t, original, peers, 2, formationTime.Add(2*time.Hour))[1], phaseEstablished)
 	second := describeInPhase(createRestore(t, original, peers[:1], 3, formationTime.Add(time.Hour))[0], phaseEstablished)
 	second.StateDigest++
-	first.SourceVoters = nil
+	first.SourceVoters, first.HasTakenSourceURL = nil, false
 	if !second.IsOverriddenBy(first) && (Survey{Own: first, Responses: []Identity{second}}).FindReplacement() == nil {
 		t.Error("both clusters keep serving")
+	}
+}
+
+// Both restores run on machines without a host record, so the second one knows no generation of the original cluster.
+func TestForcedMemberStopsForARestoreOfARestoreWithoutHostRecords(t *testing.T) {
+	knownbug.ExpectFailure(t, 2600, "both clusters keep serving")
+	peers := listPeers(3)
+	original := createCluster(t, peers, 1, false, nil, formationTime)[0]
+	forced := describeInPhase(createRestore(t, original, peers[:1], 2, formationTime.Add(time.Hour))[0], phaseResumed)
+	first := createRestore(t, original, peers[1:], 3, formationTime.Add(2*time.Hour))[0]
+	second := describeInPhase(createRestore(t, first, peers[1:], 4, formationTime.Add(3*time.Hour))[0], phaseEstablished)
+	forced.IsForced, second.StateDigest = true, 2
+	if !forced.YieldsToRival(second) && !second.IsOverriddenBy(describeInPhase(forced, phaseEstablished)) {
+		t.Error("both clusters keep serving")
+	}
+}
+
+// The abandoned member has started during an outage of production that lasts longer than maxStartSkew.
+func TestRestoredClusterResumesBesideAnAbandonedForcedMember(t *testing.T) {
+	knownbug.ExpectFailure(t, 2602, "production stops")
+	abandoned, production := createRival(1, 2*time.Hour, 2*maxStartSkew), createRival(2, time.Hour, 0)
+	production.IsForced = false
+	if production.YieldsToRival(abandoned) {
+		t.Error("production stops")
+	}
+}
+
+// Production has replaced every member at a peer URL of its backup, and a majority of the lost machines starts.
+func TestMovedRestoredClusterServesAfterLostMachinesStart(t *testing.T) {
+	knownbug.ExpectFailure(t, 2602, "production stops")
+	peers := listPeers(6)
+	lost := createCluster(t, peers[:3], 1, false, nil, formationTime)[0]
+	production := describeInPhase(createRestore(t, lost, peers[:3], 2, formationTime.Add(time.Hour))[0], phaseEstablished)
+	moved := createCluster(t, peers[3:], 2, false, nil, formationTime)[0]
+	production.ID, production.Position, production.ServingDuration = moved.ID, moved.Position, time.Hour
+	if production.IsOverriddenBy(describeInPhase(lost, phaseEstablished)) {
+		t.Error("production stops")
 	}
 }
 

@@ -20,6 +20,8 @@ type Location struct {
 	index    uint64
 	// sessionReportCounts has, by peer ID, the number of consecutive descriptions that report a session with the member.
 	sessionReportCounts map[uint64]int
+	// outageReportCounts has, by peer ID, the number of responses since the latest one from a serving peer. It is nil unless isClusterServing.
+	outageReportCounts map[uint64]int
 
 	PeerURLs []string
 	// IsOnNewHost is set unless the host record shows that the member has had sessions on this machine.
@@ -57,19 +59,38 @@ func (l *Location) Update(description Identity) {
 }
 
 // RecordSessionReport takes a response to a process that has started no session, so a session that it reports is another process's.
-// On a new host, a serving peer's response counts as such a report for a voter, because the original may be down.
 // A peer can withdraw its report until it has repeated it finalSessionReportCount times.
 func (l *Location) RecordSessionReport(response Identity) {
 	if l.findPeerURLs(response) == nil {
 		return
 	}
-	needsDial := l.IsOnNewHost && response.IsServing && response.ID != l.id && response.Position.Configuration.IsVoter(l.id)
-	if needsDial || slices.ContainsFunc(response.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == l.id }) {
+	l.recordServingState(response)
+	if slices.ContainsFunc(response.ConnectedPeers, func(peer ReplacedMember) bool { return peer.ID == l.id }) {
 		l.sessionReportCounts[response.ID]++
 	} else if l.sessionReportCounts[response.ID] < finalSessionReportCount {
 		delete(l.sessionReportCounts, response.ID)
 	}
 }
+
+// recordServingState updates isClusterServing. An election must not reset it, so that takes finalSessionReportCount responses of one peer.
+func (l *Location) recordServingState(response Identity) {
+	switch {
+	case !l.IsOnNewHost || response.ID == l.id || !response.Position.Configuration.IsVoter(response.ID):
+		// A learner reports that it serves for a while after its voters are lost.
+	case response.IsServing && response.Position.Configuration.IsVoter(l.id):
+		l.outageReportCounts = map[uint64]int{}
+	case l.isClusterServing():
+		if l.outageReportCounts[response.ID]++; l.outageReportCounts[response.ID] == finalSessionReportCount {
+			l.outageReportCounts = nil
+		}
+	}
+}
+
+// isClusterServing reports whether the peers of a voter on a new host serve without it. It is false for any other member.
+func (l *Location) isClusterServing() bool { return l.outageReportCounts != nil }
+
+// NeedsDial reports whether the process may be a copy even if it reaches itself at PeerURLs: the original has a session, or may be down.
+func (l *Location) NeedsDial() bool { return len(l.sessionReportCounts) > 0 || l.isClusterServing() }
 
 // ListReportingIDs returns the peers whose report of a session with another process stands.
 func (l *Location) ListReportingIDs() []uint64 {

@@ -55,6 +55,25 @@ func TestOnlyDialOfListedURLsConfirmsLocation(t *testing.T) {
 	}
 }
 
+// This is a test of bug 2603. The last peer dies after it has served, and so withdraws nothing.
+func TestVoterOnNewHostNeedsDialOnlyWhileItsClusterServes(t *testing.T) {
+	members := createCluster(t, listPeers(3), 1, false, nil, formationTime)
+	location := NewLocation(members[0])
+	location.IsOnNewHost = true
+	for _, outageReportCount := range []int{finalSessionReportCount - 1, finalSessionReportCount - 1, finalSessionReportCount} {
+		for range 2 * finalSessionReportCount {
+			location.RecordSessionReport(describeInPhase(members[1], phaseEstablished))
+			location.RecordSessionReport(describeInPhase(members[2], phaseEstablished))
+		}
+		for range outageReportCount {
+			location.RecordSessionReport(members[1])
+		}
+		if expected := outageReportCount < finalSessionReportCount; location.NeedsDial() != expected {
+			t.Errorf("outageReportCount=%d: NeedsDial is %t, expected %t", outageReportCount, location.NeedsDial(), expected)
+		}
+	}
+}
+
 func TestPeerWithdrawsOnlyAShortReportOfASession(t *testing.T) {
 	members := createCluster(t, listPeers(3), 1, false, nil, formationTime)
 	own, reporting, stranger := members[0], members[1], createCluster(t, listPeers(3), 2, false, nil, formationTime)[2]

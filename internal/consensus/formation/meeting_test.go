@@ -16,6 +16,7 @@ func createRestore(t *testing.T, source Identity, peers []Peer, clusterID uint64
 	members := createCluster(t, peers, clusterID, true, []Identity{{Position: source.Position}}, now)
 	for i := range members {
 		members[i].SourceVoters, _ = Lineage{Source: source.Position.Configuration}.ListSourceVoters()
+		members[i].HasTakenSourceURL = Lineage{Source: source.Position.Configuration}.HasSourceVoterAt(members[i].Position.Configuration)
 	}
 	return members
 }

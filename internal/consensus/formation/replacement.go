@@ -104,7 +104,7 @@ func (i Identity) IsCloneOf(responses []Identity) bool {
 	sources := slices.DeleteFunc(slices.Clone(responses), func(other Identity) bool { return !i.isOtherCluster(other) || !i.isRestoredFrom(other) })
 	// A rival can have the member IDs of the source.
 	isServingSource := func(source Identity) bool {
-		return source.isEstablished() && (!i.continuesVoterOf(i) || i.hasGenerationOfSource(source))
+		return source.isEstablished() && (!i.HasTakenSourceURL || i.hasGenerationOfSource(source))
 	}
 	return slices.ContainsFunc(sources, isServingSource) && !slices.ContainsFunc(sources, i.hasTakenURLOf)
 }
@@ -153,7 +153,9 @@ func (i Identity) YieldsTo(earlier Identity) bool {
 	hasOutlasted := earlier.ServingDuration > i.SuccessionAge || !earlier.StopsIfReplaced
 	// If earlier descends from i, the deletion was a return, and IsUndoneBy stops earlier.
 	isConfirmed := i.Succession.IsReinstated && i.StateDigest != 0 && !earlier.descendsFrom(i)
-	return i.Replaces(earlier) && (len(i.Position.Configuration.Members) == 1 || isConfirmed) && earlier.IsServing && hasOutlasted
+	// The Succession of a host record can name a cluster that has removed the member at i's peer URL.
+	replacesListedMember := i.Replaces(earlier) && len(listSharedMembers(i.Position.Configuration, earlier.Position.Configuration)) > 0
+	return replacesListedMember && (len(i.Position.Configuration.Members) == 1 || isConfirmed) && earlier.IsServing && hasOutlasted
 }
 
 func (i Identity) descendsFrom(other Identity) bool {
@@ -208,12 +210,12 @@ func (i Identity) hasTakenURLOf(other Identity) bool {
 	return len(listSharedMembers(other.Position.Configuration, cmp.Or(i.FirstConfiguration, i.Position.Configuration))) > 0
 }
 
-// MergePeerResponses returns i with the successions, serving periods and sessions in the responses from its cluster. Their senders count as connected.
+// MergePeerResponses returns i with the successions, their ages, the serving periods and sessions in the responses from its cluster. Their senders count as connected.
 func (i Identity) MergePeerResponses(responses []Identity) Identity {
 	i.Succession = i.MergeSuccessions(responses)
 	for _, response := range responses {
 		if response.ClusterID == i.ClusterID {
-			i.ServingDuration = max(i.ServingDuration, response.ServingDuration)
+			i.ServingDuration, i.SuccessionAge = max(i.ServingDuration, response.ServingDuration), max(i.SuccessionAge, response.SuccessionAge)
 			i.ConnectedPeers = slices.Concat(i.ConnectedPeers, response.ConnectedPeers, []ReplacedMember{{ID: response.ID}})
 		}
 	}

@@ -28,6 +28,19 @@ func createCluster(t *testing.T, peers []Peer, clusterID uint64, isRestored bool
 	return members
 }
 
+// This is a test of bug 2601. The host record is from before the removal, and production still dials the removed member.
+func TestDrillOnTheMachineOfARemovedMemberDoesNotYield(t *testing.T) {
+	peers := listPeers(4)
+	source := createCluster(t, peers[:3], 1, false, nil, formationTime)[0]
+	production := describeInPhase(createRestore(t, source, peers[:3], 2, formationTime.Add(time.Hour))[0], phaseEstablished)
+	production.ServingDuration = time.Hour
+	drill := createCluster(t, peers[3:], 3, true, []Identity{addPeer(production, peers[3])}, formationTime.Add(2*time.Hour))[0]
+	// A dial can lack a description.
+	if drill.YieldsTo(production) || drill.YieldsTo(Identity{}) || !drill.YieldsTo(addPeer(production, peers[3])) {
+		t.Error("expected the drill to yield only while production lists its peer URL")
+	}
+}
+
 // TestReplacementTable compares every combination of inputs with the table in replacement.go.
 func TestReplacementTable(t *testing.T) {
 	const (

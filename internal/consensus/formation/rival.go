@@ -2,6 +2,7 @@ package formation
 
 import (
 	"slices"
+	"time"
 
 	"steadykv.example/steadykv/internal/consensus/raft"
 )
@@ -15,27 +16,33 @@ import (
 //	has several voters  this one
 //	has a single voter  the earlier, unless that has served since before the later one formed
 //
-// In any other pair the later one may be a drill at a peer URL that production no longer lists, so no time before the meeting counts:
+// In any other pair either can be an abandoned recovery, and the later one a drill at a peer URL of its backup. The one that served first stays:
 //
-//	The earlier cluster   The later one             Which stops
-//	is established        is in any state           the later
-//	is not                serves, and has a write   the earlier
+//	The earlier cluster                           The later one             Which stops
+//	has served longer (hasServedBefore)           is in any state           the later
+//	is established                                has no write              the later
+//	is in any other state                         serves, and has a write   the earlier
+//	stays established, as if it cannot reach it   is established            the later (IsUnnoticedByRival)
 
-// MayHaveRival reports whether i is a voter whose cluster has taken the peer URL of a voter in its source.
+// maxStartSkew is the largest difference of two serving periods that counts as a common start, as after a power loss. The later rival then stays.
+const maxStartSkew = 30 * time.Second
+
+// MayHaveRival reports whether i is a voter whose cluster has taken the peer URL of a voter in its source. A drill at other peer URLs has not.
 func (i Identity) MayHaveRival() bool {
-	return i.IsFormed && i.Position.Configuration.IsVoter(i.ID) && i.continuesVoterOf(i)
+	return i.IsFormed && i.Position.Configuration.IsVoter(i.ID) && i.HasTakenSourceURL
 }
 
-// continuesVoterOf reports whether i's cluster took the peer URL of a voter in the source of other's. A drill at other peer URLs has not.
-func (i Identity) continuesVoterOf(other Identity) bool {
+// knowsSourceOf reports whether a voter in the source of other's cluster is in i's source, or has been replaced by i's cluster or a predecessor.
+func (i Identity) knowsSourceOf(other Identity) bool {
 	return slices.ContainsFunc(other.SourceVoters, func(voter ReplacedMember) bool {
-		return voter.Generation != 0 && slices.Contains(i.Succession.Replaced, voter)
+		return voter.Generation != 0 && (slices.Contains(i.SourceVoters, voter) || slices.Contains(i.Succession.Replaced, voter))
 	})
 }
 
-// continuesSourceOf reports whether the clusters of i and other are different ones that continue one source.
+// continuesSourceOf reports whether the clusters of i and other are different ones that continue one source, and neither is the other's source. It is symmetric.
 func (i Identity) continuesSourceOf(other Identity) bool {
-	return i.isOtherCluster(other) && i.continuesVoterOf(other) && other.continuesVoterOf(i)
+	return i.isOtherCluster(other) && i.HasTakenSourceURL && other.HasTakenSourceURL && (i.knowsSourceOf(other) || other.knowsSourceOf(i)) &&
+		!i.hasGenerationOfSource(other) && !other.hasGenerationOfSource(i)
 }
 
 // isRivalOf excludes a cluster that has replaced the other at a peer URL that both still list. replacement.go orders those.
@@ -54,9 +61,9 @@ func (i Identity) YieldsToRival(other Identity) bool {
 	switch {
 	case !i.IsForced || !other.IsForced || !isSingle && !isOtherSingle:
 		if isEarlier {
-			return i.ServingDuration == 0 && other.IsServing && !other.IsUnchanged
+			return other.IsServing && !other.IsUnchanged && !i.hasServedBefore(other)
 		}
-		return other.isEstablished()
+		return other.isEstablished() && (i.IsUnchanged || other.hasServedBefore(i))
 	case !isSingle || i.IsServing && !other.IsServing:
 		return false
 	case !isOtherSingle:
@@ -66,6 +73,17 @@ func (i Identity) YieldsToRival(other Identity) bool {
 	default:
 		return other.ServingDuration > i.SuccessionAge
 	}
+}
+
+// hasServedBefore reports whether i's serving period began before later's cluster formed, or over maxStartSkew before later's period.
+// The SuccessionAge of an added member begins when it joins.
+func (i Identity) hasServedBefore(later Identity) bool {
+	return i.ServingDuration > min(max(later.SuccessionAge, later.ServingDuration), later.ServingDuration+maxStartSkew)
+}
+
+// IsUnnoticedByRival reports whether i's cluster and an earlier rival are both established. If that lasts, the rival cannot reach i's, which must stop instead.
+func (i Identity) IsUnnoticedByRival(other Identity) bool {
+	return i.isEstablished() && other.isEstablished() && i.isRivalOf(other) && i.IsLaterRivalOf(other)
 }
 
 // IsLaterRivalOf orders two rivals by their epochs, and then by their cluster IDs.

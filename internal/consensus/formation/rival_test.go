@@ -11,7 +11,7 @@ import (
 func createRival(id uint64, age, servingDuration time.Duration) Identity {
 	voters := []ReplacedMember{{1, 11}, {2, 12}, {3, 13}}
 	return Identity{
-		ID: id, ClusterID: 100 + id, IsFormed: true, IsForced: true, StateDigest: id, IsServing: true, StopsIfReplaced: true, SuccessionAge: age, ServingDuration: servingDuration,
+		ID: id, ClusterID: 100 + id, IsFormed: true, IsForced: true, HasTakenSourceURL: true, StateDigest: id, IsServing: true, StopsIfReplaced: true, SuccessionAge: age, ServingDuration: servingDuration,
 		Position: raft.Position{Configuration: raft.NewConfiguration([]raft.Member{{ID: id}})}, SourceVoters: voters, Succession: Succession{Epoch: id, Replaced: voters[id-1 : id]},
 	}
 }
@@ -32,16 +32,29 @@ func TestOnlyOneOfTwoRivalsStops(t *testing.T) {
 		"both start": {change: func(earlier, later *Identity) {
 			earlier.IsServing, earlier.ServingDuration, later.IsServing, later.ServingDuration = false, 0, false, 0
 		}, stopsEarlier: true},
-		"the later is a drill":     {change: func(_, later *Identity) { later.Succession.Replaced = nil }},
-		"the later was restored":   {change: func(_, later *Identity) { later.IsForced = false }, stopsLater: true},
-		"the earlier was restored": {change: func(earlier, _ *Identity) { earlier.IsForced = false }, stopsLater: true},
+		"the later is a drill":     {change: func(_, later *Identity) { later.HasTakenSourceURL = false }},
+		"the later was restored":   {change: func(_, later *Identity) { later.IsForced = false }, stopsEarlier: true},
+		"the earlier was restored": {change: func(earlier, _ *Identity) { earlier.IsForced = false }, stopsEarlier: true},
+		"the earlier has served throughout a restore": {change: func(earlier, later *Identity) {
+			earlier.ServingDuration, later.IsForced = time.Hour, false
+		}, stopsLater: true},
+		"the earlier is established, and a restore has no write": {change: func(_, later *Identity) {
+			later.IsForced, later.IsUnchanged = false, true
+		}, stopsLater: true},
+		"an abandoned restore starts": {change: func(earlier, later *Identity) {
+			earlier.ServingDuration, later.IsForced, later.ServingDuration = 2*maxStartSkew, false, time.Second
+			later.SuccessionAge = time.Hour
+		}, stopsLater: true},
+		"the later was restored twice": {change: func(_, later *Identity) {
+			later.IsForced, later.SourceVoters = false, []ReplacedMember{{2, 22}}
+		}, stopsEarlier: true},
 		"the earlier returns to a restore": {change: func(earlier, later *Identity) {
 			earlier.ServingDuration, later.IsForced = 0, false
 		}, stopsEarlier: true},
 		"that restore has no write": {change: func(earlier, later *Identity) {
 			earlier.ServingDuration, later.IsForced, later.IsUnchanged = 0, false, true
 		}},
-		"both have grown": {change: func(earlier, later *Identity) { addVoter(earlier); addVoter(later) }, stopsLater: true},
+		"both have grown": {change: func(earlier, later *Identity) { addVoter(earlier); addVoter(later) }, stopsEarlier: true},
 		"the sources are unrelated": {change: func(_, later *Identity) {
 			later.SourceVoters = []ReplacedMember{{1, 21}, {2, 22}}
 			later.Succession.Replaced = later.SourceVoters[1:]

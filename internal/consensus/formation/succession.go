@@ -56,6 +56,12 @@ func (l Lineage) ListSourceVoters() (voters []ReplacedMember, peers []Peer) {
 	return voters, peers
 }
 
+// HasSourceVoterAt reports whether Source has a voter with a generation at a peer URL of configuration.
+// Succession.Replaced cannot show that, because it also has the members of host records.
+func (l Lineage) HasSourceVoterAt(configuration *raft.Configuration) bool {
+	return slices.ContainsFunc(listSharedMembers(l.Source, configuration), func(member raft.Member) bool { return !member.IsLearner && member.Generation != 0 })
+}
+
 // InheritSource returns i, which has just joined its cluster, with the source that one of that cluster's responses has.
 func (i Identity) InheritSource(responses []Identity) Identity {
 	for _, response := range responses {

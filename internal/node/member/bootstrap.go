@@ -156,6 +156,7 @@ func (m *Member) describeSelf() *formation.Identity {
 	now := time.Now()
 	identity.SuccessionAge, identity.ServingDuration = max(now.Sub(lineage.AdoptedAt), 0), m.guard.serving.getDuration(now)
 	identity.SourceVoters, _ = lineage.ListSourceVoters()
+	identity.HasTakenSourceURL = lineage.HasSourceVoterAt(identity.FirstConfiguration)
 	identity.IsForced, identity.Source, identity.ForcedClusterID, identity.IsUnchanged = lineage.Forced.ClusterID != 0, nil, 0, false
 	if n := cmp.Or(m.node.Load(), m.loadedNode.Load()); n != nil {
 		current := n.replica.GetStatus()

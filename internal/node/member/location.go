@@ -67,7 +67,7 @@ func (g *locationGuard) recordDial(dialer formation.Identity, expectedID uint64)
 func (g *locationGuard) confirmLocation() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	mayBeOnlyProcess := g.hasStartedSessions || len(g.listed.ListReportingIDs()) == 0
+	mayBeOnlyProcess := g.hasStartedSessions || !g.listed.NeedsDial()
 	isListed := g.listed.IsConfirmedBy(g.dialedURLs) || slices.ContainsFunc(g.listed.PeerURLs, func(url string) bool {
 		return mayBeOnlyProcess && g.node.transport.IsAtURL(url) || g.isOriginal && slices.Contains(g.node.config.AdvertisePeerURLs, url)
 	})
@@ -141,10 +141,12 @@ func (g *locationGuard) describeLocation() []string {
 	if hasStartedSessions || len(g.node.replica.GetRaftStatus().Configuration.Members) == 1 {
 		return nil
 	}
-	if len(g.listReportingIDs()) > 0 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.listed.NeedsDial() {
 		return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process from its peers, which serve without it, or have had a session with another one since this one started; "+
 			"its data directory may be a copy, so it connects to no peer; if it is no copy, stop the other process, run `etcdctl member update %[2]x --peer-urls NEW_URLS` "+
-			"unless those URLs are right, and restart this one; if no peer can dial it, empty its data directory", strings.Join(listedURLs, ","), g.node.identity.ID)}
+			"unless those URLs are right, and restart this one; if no peer can dial it, move its data directory away while the other members accept writes, and keep that until it has caught up", strings.Join(listedURLs, ","), g.node.identity.ID)}
 	}
 	return []string{fmt.Sprintf("the peer URLs %s of member %x do not lead to this process, so its data directory may be a copy, and it connects to no peer; "+
 		"if it is no copy, repair those URLs, or run `etcdctl member update %[2]x --peer-urls NEW_URLS`", strings.Join(listedURLs, ","), g.node.identity.ID)}

@@ -41,9 +41,13 @@ func (g overrideGuard) detectOverride(ctx context.Context) error {
 			return err
 		}
 		own := *g.node.member.describeSelf()
-		if index := slices.IndexFunc(responses, own.IsUnnoticedBy); index < 0 {
+		isUnnoticed := func(other formation.Identity) bool { return own.IsUnnoticedBy(other) || own.IsUnnoticedByRival(other) }
+		if index := slices.IndexFunc(responses, isUnnoticed); index < 0 {
 			unnoticedCount = 0
 		} else if unnoticedCount++; unnoticedCount > maxUnnoticedQueries {
+			if own.IsUnnoticedByRival(responses[index]) {
+				return g.stopForRival(own, responses[index])
+			}
 			return g.stopAsYielded(own, responses[index])
 		}
 		// The rival may be unable to find this cluster.
@@ -67,12 +71,16 @@ func (g overrideGuard) checkRivals(descriptions []formation.Identity) error {
 	if index < 0 || g.node.ctx.Err() != nil {
 		return nil
 	}
-	rival, origin := descriptions[index], "restored"
+	return g.stopForRival(own, descriptions[index])
+}
+
+func (g overrideGuard) stopForRival(own, rival formation.Identity) error {
+	origin := "restored"
 	if rival.IsForced {
 		origin = "forced"
 	}
 	reason := fmt.Sprintf("member %q was %s from the same cluster, and runs cluster %x; each may have writes that the other lacks; "+
-		"for a drill, use peer URLs that the backup does not list", rival.Name, origin, rival.ClusterID)
+		"if one is a drill, give it peer URLs that the backup does not list", rival.Name, origin, rival.ClusterID)
 	return g.node.member.recordConflict(g.node.storage, reason, own.PlanReinstatement(rival))
 }
 

@@ -199,5 +199,5 @@ func (g *restoreGate) queryOtherFormerPeers(own formation.Identity, results []qu
 
 func describeServingPredecessor(serving formation.ServingPredecessor) string {
 	return fmt.Sprintf("it was restored in place of a member of cluster %x, which still serves on member %q; "+
-		"to rejoin that cluster, empty the directory, and list its members in --initial-cluster; for a drill, restore at peer URLs that it does not list", serving.ClusterID, serving.MemberName)
+		"to rejoin that cluster, move away the directory, which may have the only copy of some writes, and list its members in --initial-cluster; for a drill, restore at peer URLs that it does not list", serving.ClusterID, serving.MemberName)
 }
