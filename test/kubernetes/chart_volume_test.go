@@ -94,13 +94,18 @@ func TestRunningPodRewritesFormationRecordAfterItsReplacement(t *testing.T) {
 	})
 }
 
+// formClusterAndEraseVolume leaves a release with a formation record and no pod.
+func (r *release) formClusterAndEraseVolume() {
+	r.upgradeChart("--set=replicas=1")
+	r.waitForFormationRecord()
+	r.upgradeChart("--set=replicas=0")
+	r.waitForPods(0)
+	r.eraseVolume(0)
+}
+
 func TestChartServesNoEmptyClusterAfterAReplacementWithoutPods(t *testing.T) {
 	runWithControlPlane(t, func(r *release) {
-		r.upgradeChart("--set=replicas=1")
-		r.waitForFormationRecord()
-		r.upgradeChart("--set=replicas=0")
-		r.waitForPods(0)
-		r.eraseVolume(0)
+		r.formClusterAndEraseVolume()
 		r.upgradeChart("--set=replicas=1", "--force-replace", "--server-side=false")
 		r.requireNoReadyPod()
 	})
@@ -109,11 +114,7 @@ func TestChartServesNoEmptyClusterAfterAReplacementWithoutPods(t *testing.T) {
 // This is a test of bug 2663.
 func TestChartServesNoEmptyClusterAfterItsServiceAccountWasRecreated(t *testing.T) {
 	runWithControlPlane(t, func(r *release) {
-		r.upgradeChart("--set=replicas=1")
-		r.waitForFormationRecord()
-		r.upgradeChart("--set=replicas=0")
-		r.waitForPods(0)
-		r.eraseVolume(0)
+		r.formClusterAndEraseVolume()
 		r.runKubectl("deleted", "delete", "serviceaccount", releaseName)
 		r.upgradeChart("--set=replicas=1")
 		r.requireNoReadyPod()
