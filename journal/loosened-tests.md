@@ -48,3 +48,12 @@ It also reviewed these tests. A test of a fix ran with that fix disabled, and an
 
 Two more changes by that model have had no review. `TestPutOf30MegabytesCausesNoElection` and `TestFloodOfLargePutsDoesNotHoldUpOtherWrites` [never use race-instrumented servers](unexplained-failures.md), and are otherwise unchanged.
 The simulated operator obeys status in one more state ([bug 2543](bugs/bug-2543-simulated-operator-ignores-pending-change.md)).
+
+## Compare hints in every scenario
+
+A model reviewed 0906e6d5, and another one repaired what it found. Limits, workloads and seeds are unchanged. **The repairs have had no review.**
+
+| Test | Verdict | Now |
+|---|---|---|
+| `sim.TestBackfillEndsUnderLastingPeerDelay` | **Weaker.** "All links" passed at 125 ms without hints, and passes at 30 ms with them, but both delays were exempt as bug 2540. | Every case runs with and without hints. Those two must pass. Only 30 ms without hints and 125 ms with them are exempt. |
+| `sim.TestCorruptedValuesUnderRandomFaults` | **Weaker.** It lost its run without hints, in which an applier needs the value of each compare. | `TestCorruptedValuesUnderRandomFaultsWithoutCompareHints` is that run, with the same required counters. |

@@ -5,4 +5,4 @@
 - **Cause.** Four watches of one member are 730-840 revisions behind. The seed draws replay steps of two changes instead of 2,048, and the test makes each take about 7 ms.
   In a trace, about 1,450 steps delivered 2,380 events in those 10 s. The limit therefore measures the drawn latencies, and the original passed by a small margin.
 - **Tried.** No change of the product. The scans of the two streams would have to merge sooner; why they did not was not traced.
-- **Test.** Both cases of "all links" may fail: with compare hints the schedule changed, and the one of 125 ms failed instead of the one of 30 ms. `TestDelayedBackfillEndsBesideReplayingWatches` has all four cases with watches that are released earlier.
+- **Test.** Two cases of "all links" may fail: 30 ms without compare hints, and 125 ms with them, which changes the schedule. The other six must pass. `TestDelayedBackfillEndsBesideReplayingWatches` has all eight cases with watches that are released earlier.

@@ -26,32 +26,34 @@ func checkDelayedBackfill(t *testing.T, releasesWatches bool) {
 		},
 	} {
 		for _, delay := range []time.Duration{30 * time.Millisecond, 125 * time.Millisecond} {
-			t.Run(fmt.Sprint(name, " ", delay), func(t *testing.T) {
-				t.Parallel()
-				if !releasesWatches && name == "all links" {
-					// The replay misses its limit by about 1%, so a change of the schedule can make it pass.
-					knownbug.AllowFailure(t, 2540, "lack events")
-				}
-				runConfigured(t, 5, func(p *parameters) {
-					p.raft, p.health, p.routing = raft.Config{MaxLogBytes: 32 << 10}, health.Config{}, routing.Config{}
-					p.backgroundLatency = 10 * time.Millisecond
-				}, func(s *simulation) {
-					importer := s.findFollower()
-					if !importer.injectErasure() {
-						s.fail("scenario", "member %d cannot be wiped", importer.id)
+			for _, omitsCompareHints := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, " ", delay, " omitsCompareHints=", omitsCompareHints), func(t *testing.T) {
+					t.Parallel()
+					if !releasesWatches && name == "all links" && omitsCompareHints == (delay == 30*time.Millisecond) {
+						// The replay misses its limit by about 1%. Each delay must pass with the other value of omitsCompareHints.
+						knownbug.AllowFailure(t, 2540, "lack events")
 					}
-					// A delay from the start of the process would count as its distance.
-					for s.counters["import finished"] == 0 {
-						s.runFor(time.Millisecond)
-					}
-					if releasesWatches {
-						s.healFaults()
-					}
-					delayLinks(importer, delay)
-					s.waitUntil("the backfill has finished", func() bool { return s.counters["backfill finished"] > 0 })
-					importer.degradeLinks(0, 0, 0, 0)
+					runConfigured(t, 5, func(p *parameters) {
+						p.raft, p.health, p.routing = raft.Config{MaxLogBytes: 32 << 10}, health.Config{}, routing.Config{}
+						p.backgroundLatency, p.omitsCompareHints = 10*time.Millisecond, omitsCompareHints
+					}, func(s *simulation) {
+						importer := s.findFollower()
+						if !importer.injectErasure() {
+							s.fail("scenario", "member %d cannot be wiped", importer.id)
+						}
+						// A delay from the start of the process would count as its distance.
+						for s.counters["import finished"] == 0 {
+							s.runFor(time.Millisecond)
+						}
+						if releasesWatches {
+							s.healFaults()
+						}
+						delayLinks(importer, delay)
+						s.waitUntil("the backfill has finished", func() bool { return s.counters["backfill finished"] > 0 })
+						importer.degradeLinks(0, 0, 0, 0)
+					})
 				})
-			})
+			}
 		}
 	}
 }

@@ -57,7 +57,13 @@ func runValueCorruptionScenario(s *simulation) {
 }
 
 // The seeds of TestSeeds seldom meet the preconditions of these faults.
-func TestCorruptedValuesUnderRandomFaults(t *testing.T) {
+func TestCorruptedValuesUnderRandomFaults(t *testing.T) { checkCorruptedValues(t, false) }
+
+func TestCorruptedValuesUnderRandomFaultsWithoutCompareHints(t *testing.T) {
+	checkCorruptedValues(t, true)
+}
+
+func checkCorruptedValues(t *testing.T, omitsCompareHints bool) {
 	t.Parallel()
 	totals := map[string]int{}
 	for seed := *firstSeed; seed <= *firstSeed+*seedCount/valueSeedDivisor; seed++ {
@@ -65,7 +71,10 @@ func TestCorruptedValuesUnderRandomFaults(t *testing.T) {
 		if *isTraced {
 			options.Trace = t.Output()
 		}
-		result := runScenario(seed, options, runValueCorruptionScenario)
+		result := runScenario(seed, options, func(s *simulation) {
+			s.parameters.omitsCompareHints = omitsCompareHints
+			runValueCorruptionScenario(s)
+		})
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
 		}
