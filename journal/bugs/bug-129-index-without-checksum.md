@@ -50,3 +50,5 @@ The auth state (`auth.TestInvertedBitInPermissionGrantsNothing` is expected to f
 
 **Why no fix is complete.** A process checks a response, and then hands its bytes to the kernel, which computes TCP's checksum from them; with TLS, the process hands them to the cipher. A bit that flips after the last check and before that
 reaches the client as valid data. A further check only moves that interval, and the checker's code, stack and result are memory too. Only the client could compare a checksum or the answers of two members, and etcd's clients do neither. That leaves ECC.
+
+**Review.** Another model found that this proves only that no complete fix exists. It excludes none of the checks that are left to try.

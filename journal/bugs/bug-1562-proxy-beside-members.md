@@ -59,6 +59,8 @@ But each write took 54 instead of 3 ms, and none succeeded behind a link of 30 m
 The two programs of 0.5.0 cannot be changed, and pass on only etcd's request. To void that, the package could only wait for a delay that has no bound, or guard it by a compare of a key that it then writes.
 That adds a key and a revision that the program did not write, and a change of users has no compare. Refusing to use those programs would prevent the rolling upgrade that ends both cases.
 
+**Review.** Another model found that this proof holds for cancellations. As in bug 747, it excludes neither narrowing by source address or user, nor periodic PINGs that bound a delayed write's age. Both are **left to try**.
+
 **Tests.** `failover_test.TestPutCanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy` and `TestPutCanceledAtAFailedProxyDoesNotOvertakeOneAtAMember` fail without the fix.
 So do the two tests with a balancer and `TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAPut` without the second fix.
 `TestPutOfClientV3CanceledAtAFailedProxyDoesNotOvertakeOneThroughAnotherProxy`, `TestPutCanceledAtAFailedProxyOfTheLatestReleaseDoesNotOvertake` and `TestChangeOfUsersCanceledAtAFailedProxyDoesNotOvertakeAtAMemberOfTheLatestRelease` are expected to fail. The other tests of `proxy_order_test.go` cover frequent cancellations, a lost quorum, a recovery and a proxy of 0.5.0.

@@ -42,3 +42,5 @@ Take an idle cluster whose latest revision R has changed the key, and a watch of
 | The history | A revision without a change fails etcd's validator (third attempt). One with a change is a write that nobody made. |
 
 Holding only the "created" response until a revision passes without an event belongs to the third row. It was not built: it changes nothing in this case, nor for a watch that matches every write.
+
+**Review.** Another model checked this proof, and found that it holds.

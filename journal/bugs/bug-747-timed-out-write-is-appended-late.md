@@ -106,3 +106,8 @@ The leader has seen the same in a run in which the caller still waits and the se
 | A write is refused if another one was appended within its age | At 15,000 writes/s, no follower's write is ever appended. Limited to the same key, it orders no other writes, and misses the lock: the second `Lock` only reads the key that the canceled `Unlock` then deletes |
 
 Only an identity in the client's requests separates the two runs. The proxy and the Go package add one.
+
+**Review.** Another model found that this proof holds for cancellations. It does not exclude two ways to narrow the bug, which are **left to try**:
+
+- Apply the third rule only to writes of one source address or user.
+- Send periodic PINGs, which bound the age of a delayed write. The first attempt sent one only after a request.
