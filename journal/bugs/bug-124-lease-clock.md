@@ -91,7 +91,7 @@ Smaller quotas needed the limit of 1 ms. These are the real seconds for a 2 s le
 | 2 / 50 | 50 | 47 | 32 | 102 |
 | 1 / 15 | 30 | 30 | 38 | 91 |
 
-**Cost.** While a leader is throttled in most of its steps, the lease clock runs slower than before, by up to 4 times in these runs and 15 times by the rule, because the counter is a sum over CPUs. The first throttling delays expiries by up to 250 ms, once.
+**Cost.** While a leader is throttled in most of its steps, the lease clock runs slower than before, by up to 4 times in these runs and 15 times by the rule, because the counter is a sum over CPUs. [Bug 2622](bug-2622-late-expiry-under-a-short-quota-period.md) found 9 times, and corrected that sum. The first throttling delays expiries by up to 250 ms, once.
 Before Linux 6.6, the quota of a parent cgroup is not seen. No process ran under a quota of cgroup version 2.
 
 **Tests.** `faults.TestThrottledTimeDoesNotCountAgainstLease` fails without the fix. `processors.TestRunningClockOmitsThrottledTimeButNeverStops` has the bound.

@@ -65,7 +65,13 @@ func (c *RunningClock) deductThrottledTime(now time.Time) {
 	}
 	throttledTime := max(c.throttleCounter.readThrottledTime(), c.throttledTime)
 	if !c.isSampling {
-		c.runningTime -= min(throttledTime-c.throttledTime, interval-min(interval/100*minRunningPercent, minCPUQuota))
+		deduction := throttledTime - c.throttledTime
+		if deduction > interval {
+			// Several CPUs were throttled. Together they also ran for the quota, so deduct the throttled fraction of both.
+			quota := c.throttleCounter.quotaCPUs * float64(interval)
+			deduction = time.Duration(float64(interval) * float64(deduction) / (float64(deduction) + quota))
+		}
+		c.runningTime -= min(deduction, interval-min(interval/100*minRunningPercent, minCPUQuota))
 	}
 	c.throttledTime, c.throttleReadTime = throttledTime, now
 }
@@ -76,6 +82,7 @@ func (c *RunningClock) setThrottleCounter(counter *throttleCounter) {
 	defer c.mutex.Unlock()
 	if c.throttleCounter != nil {
 		if counter != nil && counter.file.Name() == c.throttleCounter.file.Name() {
+			c.throttleCounter.quotaCPUs = counter.quotaCPUs
 			_ = counter.file.Close()
 			return
 		}

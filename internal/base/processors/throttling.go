@@ -2,6 +2,7 @@ package processors
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path"
 	"strconv"
@@ -11,6 +12,8 @@ import (
 // throttleCounter reads for how long the CPU quota of a cgroup has stopped its tasks.
 type throttleCounter struct {
 	file *os.File
+	// quotaCPUs is the quota of that cgroup divided by its period, or 0 if it has no quota of its own.
+	quotaCPUs float64
 }
 
 // openThrottleCounter returns the counter of the first of cgroupDirectories that has been throttled, or nil.
@@ -19,7 +22,8 @@ func openThrottleCounter(cgroupDirectories []string) *throttleCounter {
 		// Linux has the first file from 6.6. It also covers the quotas of the cgroup's ancestors.
 		for _, name := range []string{"cpu.stat.local", "cpu.stat"} {
 			if file, err := os.Open(path.Join(directory, name)); err == nil {
-				if counter := (&throttleCounter{file}); counter.readThrottledTime() > 0 {
+				if counter := (&throttleCounter{file: file}); counter.readThrottledTime() > 0 {
+					counter.quotaCPUs = readQuotaCPUs(directory)
 					return counter
 				}
 				_ = file.Close()
@@ -27,6 +31,22 @@ func openThrottleCounter(cgroupDirectories []string) *throttleCounter {
 		}
 	}
 	return nil
+}
+
+// readQuotaCPUs returns the quota of a cgroup of version 1 or 2 divided by its period, or 0 if it has none.
+func readQuotaCPUs(directory string) float64 {
+	var content []byte
+	// Version 2 has both numbers in the first file, and version 1 has the other two files.
+	for _, name := range []string{"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"} {
+		fileContent, _ := os.ReadFile(path.Join(directory, name))
+		content = append(content, fileContent...)
+	}
+	// No quota is "max" or -1, so the scan fails.
+	var quota, period uint64
+	if _, err := fmt.Sscan(string(content), &quota, &period); err != nil || period == 0 {
+		return 0
+	}
+	return float64(quota) / float64(period)
 }
 
 // readThrottledTime returns a sum over all CPUs, or 0 after an error.

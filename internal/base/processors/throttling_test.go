@@ -65,3 +65,41 @@ func TestRunningClockOmitsThrottledTimeButNeverStops(t *testing.T) {
 		})
 	}
 }
+
+// Bug 2622: the counter is a sum over CPUs, so only the minimum running time counted if several were throttled.
+func TestRunningClockCountsTheQuotaOfSeveralThrottledCPUs(t *testing.T) {
+	const duration, tick = 4 * time.Second, 40 * time.Millisecond
+	for name, test := range map[string]struct {
+		quotaFiles       map[string]string
+		throttledPercent time.Duration
+		expected         time.Duration
+	}{
+		"4 CPUs, version 1": {map[string]string{"cpu.cfs_quota_us": "5000\n", "cpu.cfs_period_us": "10000\n"}, 350, duration / 8},
+		"4 CPUs, version 2": {map[string]string{"cpu.max": "5000 10000\n"}, 350, duration / 8},
+		"4 CPUs, quota 2":   {map[string]string{"cpu.max": "20000 10000\n"}, 200, duration / 2},
+		"1 CPU":             {map[string]string{"cpu.max": "9000 10000\n"}, 50, duration / 2},
+		"none, version 1":   {map[string]string{"cpu.cfs_quota_us": "-1\n", "cpu.cfs_period_us": "10000\n"}, 350, duration / tick * minCPUQuota},
+		"none, version 2":   {map[string]string{"cpu.max": "max 10000\n"}, 350, duration / tick * minCPUQuota},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			directory, clock := t.TempDir(), RunningClock{}
+			defer clock.setThrottleCounter(nil)
+			writeThrottledTime(t, directory, time.Nanosecond)
+			clock.setThrottleCounter(openThrottleCounter([]string{directory}))
+			runningTime := clock.TakeRunningTime()
+			// The quota changes after the clock has opened the counter.
+			for fileName, content := range test.quotaFiles {
+				require.NoError(t, os.WriteFile(path.Join(directory, fileName), []byte(content), 0o600))
+			}
+			clock.setThrottleCounter(openThrottleCounter([]string{directory}))
+			for elapsed := tick; elapsed <= duration; elapsed += tick {
+				time.Sleep(tick)
+				writeThrottledTime(t, directory, elapsed*test.throttledPercent/100)
+				runningTime += clock.TakeRunningTime()
+			}
+			if (runningTime - test.expected).Abs() > time.Microsecond {
+				t.Errorf("%s: %v counted as %v, expected %v", name, duration, runningTime, test.expected)
+			}
+		})
+	}
+}
