@@ -22,7 +22,7 @@ The second column is the TTL divided by that mean share over a whole run. A leas
 The rule can only count more time than before, so the last row's difference is noise. One lease of the second row lasted 12.1 s, which is the TTL divided by the quota's share of one CPU.
 
 **What remains.** The first row is still twice the expected time, and the second has not measurably changed. A late step also counts for at most 4 ms (bug 124); its share in these results was not measured.
-The quota of a parent cgroup is not read, so its throttling counts as before. No process ran under cgroup version 2.
+The quota of a parent cgroup is not read, so its throttling counts as before: `processors.TestRunningClockCountsTheQuotaOfAParentCgroup` is expected to fail. Siblings share such a quota, so a fix needs the CPU time that the cgroup used. No process ran under cgroup version 2.
 
 **Rejected.**
 

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 )
 
@@ -102,4 +103,24 @@ func TestRunningClockCountsTheQuotaOfSeveralThrottledCPUs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The cgroup has no sibling, so four CPUs share the whole quota of its parent.
+func TestRunningClockCountsTheQuotaOfAParentCgroup(t *testing.T) {
+	knownbug.ExpectFailure(t, 2622, "counted as")
+	synctest.Test(t, func(t *testing.T) {
+		const interval = 40 * time.Millisecond
+		directory, clock := path.Join(t.TempDir(), "child"), RunningClock{}
+		defer clock.setThrottleCounter(nil)
+		require.NoError(t, os.Mkdir(directory, 0o700))
+		require.NoError(t, os.WriteFile(path.Join(directory, "../cpu.max"), []byte("5000 10000\n"), 0o600))
+		writeThrottledTime(t, directory, time.Nanosecond)
+		clock.setThrottleCounter(openThrottleCounter([]string{directory}))
+		clock.TakeRunningTime()
+		time.Sleep(interval)
+		writeThrottledTime(t, directory, interval*350/100)
+		if runningTime := clock.TakeRunningTime(); (runningTime - interval/8).Abs() > time.Microsecond {
+			t.Errorf("%v counted as %v, expected %v", interval, runningTime, interval/8)
+		}
+	})
 }
