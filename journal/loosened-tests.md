@@ -38,8 +38,8 @@ It also reviewed these tests. A test of a fix ran with that fix disabled, and an
 |---|---|---|
 | 2430, `TestPutsBehindABalancerOfCallsSucceedAfterATimeout` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. One success in ten puts passes it, and it does not check the order of the writes. Since the fix, it needs three consecutive successes. |
 | 2440, `TestMissedRestoredMembersStopAfterReturnWithoutConflictFile` | **Sound** | Only the new case fails without the fix. |
-| 2440, `TestMemberAddedAfterARestoreDoesNotServeBesideTheOldCluster` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. It would also pass if the wrong cluster or both stopped. |
-| 2441, `TestWaitForStartingMembersBeginsAgainAfterASecondOutage` | **Shows the bug; too weak for a fix** | It fails with its symptom. It would also pass if no leader were elected, or if the version never rose. |
+| 2440, `TestMemberAddedAfterARestoreDoesNotServeBesideTheOldCluster` | **Shows the bug; too weak for a fix** | It failed 3 of 3 runs with its symptom. It would also pass if the wrong cluster or both stopped. Since the fix, the added member must exit and the old cluster must serve. That version fails at eb26eca8. |
+| 2441, `TestWaitForStartingMembersBeginsAgainAfterASecondOutage` | **Shows the bug; too weak for a fix** | It fails with its symptom. It would also pass if no leader were elected, or if the version never rose. It now requires a commit in version 3 if the replica starts, and a rise with a jump if not. That version fails with the rule of eb26eca8. |
 | 2342, `TestLostCallAtABalancerBlocksNoWrite` | **Sound** | Both cases fail without retries. It bounds the recovery only by the harness's 60 s. |
 | 2371, `TestAutoTLSWritesItsCertificateToTheDataDirectory` | **Sound, but narrow** | It fails without the names. It covers no DNS name, no advertised URL and no handshake. |
 | 2391, `TestRecoveryNeedsConsentForASilentVoter` | **Sound** | Without the two new conditions, exactly their cases fail. Four cases require that the command is sent. The members are mocks. |
