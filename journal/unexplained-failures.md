@@ -35,6 +35,11 @@ Of about 68,000 seeds, eight failed. Three show [bug 2547](bugs/bug-2547-version
 
 The eighth, 1799720014339, shows [bug 2670](bugs/bug-2670-delayed-report-undoes-promotion.md).
 
+Of about 22,000 more seeds, one showed [bug 2671](bugs/bug-2671-stalled-pair-delays-recovery.md).
+
+**Still failing:** seed 1799830005228, at 6da192a8 and 7d4d750a, violates `equal history`. Two values are damaged on every member. A member that has imported state 30 ms earlier
+reports that no reachable member supplies them, which the final check does not accept. Its next repair round would probably find them lost, as its peers' rounds did. That is not shown.
+
 ## Seen once
 
 | Failure | Runs | Result |
