@@ -30,11 +30,12 @@ func (t *TLS) loadClientTests(getPeerAuthorities func() authoritySet, logger *sl
 		return isTrustedClient(state.VerifiedChains, getClientAuthorities().pool)
 	}
 	mayBeClient = func(state tls.ConnectionState) bool {
-		return isClient(state) || slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool {
-			authority := chain[len(chain)-1]
-			return mayDescendFrom(authority, getClientAuthorities().certificates, getPeerAuthorities().certificates) ||
-				isCrossSigned(authority, getOwnChain().certificates)
-		})
+		clients, peers := getClientAuthorities().certificates, getPeerAuthorities().certificates
+		return isClient(state) ||
+			slices.ContainsFunc(state.VerifiedChains, func(chain []*x509.Certificate) bool { return mayDescendFrom(chain[len(chain)-1], clients, peers) }) ||
+			slices.ContainsFunc(peers, func(authority *x509.Certificate) bool {
+				return isCrossSigned(authority, getOwnChain().certificates) || isCrossSigned(authority, clients)
+			})
 	}
 	return isClient, mayBeClient, nil
 }

@@ -47,12 +47,16 @@ func createCrossSignedAuthority() (peerRoot, clientRoot, crossSigned *localca.Id
 	return peerRoot, clientRoot, &localca.Identity{Parsed: require.Value(x509.ParseCertificate(encoded))}
 }
 
-// Bug 2623.
+// Bugs 2623 and 2711.
 func TestPeerKeyIsCheckedIfTheOwnChainShowsACrossSignedAuthority(t *testing.T) {
 	peerRoot, clientRoot, crossSigned := createCrossSignedAuthority()
 	peers, clients := []*localca.Identity{peerRoot}, []*localca.Identity{clientRoot}
 	if !isPeerKeyChecked(t, peers, clients, crossSigned) || isPeerKeyChecked(t, peers, clients, peerRoot) {
 		t.Error("expected a check of the key with the cross-signed certificate in --cert-file, and none with the self-signed one")
+	}
+	peers = []*localca.Identity{require.Value(localca.CreateAuthority(peerRoot, "issuing")), peerRoot}
+	if !isPeerKeyChecked(t, peers, clients, peers[0], crossSigned) {
+		t.Error("expected a check of the key of a dialer that omits its issuer")
 	}
 }
 

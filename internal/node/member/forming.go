@@ -152,13 +152,15 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		// The proposal is public before the cluster ID, so every initial member merges all of them.
 		f.identity.Succession = m.lineage.publishSuccession(formation.ProposeSuccession(f.identity, f.gate.listEarlierClusters(), startedAt)).Succession
 		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.responses, !current.mayForm, current.minInitialMemberCount)
-		if f.identity.IsFormed && f.identity.ClusterID == m.lineage.current.Load().Forced.ClusterID && store.GetQuarantineReason() != "" {
-			return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which --force-new-cluster has replaced; stop its members, and list those of the forced cluster: %w",
-				f.identity.ClusterID, m.newUnrepairableError(store))
-		}
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
-			return f.identity.InheritSource(current.responses), nil
+			formed := f.identity.InheritSource(current.responses)
+			// The flags of a forced member may still list a cluster that it has replaced.
+			if forcedID := m.lineage.current.Load().Forced.ClusterID; forcedID != 0 && formed.ForcedClusterID != forcedID && store.GetQuarantineReason() != "" {
+				return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which does not report this member's --force-new-cluster; list the members of the forced cluster: %w",
+					formed.ClusterID, m.newUnrepairableError(store))
+			}
+			return formed, nil
 		}
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.
