@@ -58,9 +58,11 @@ The cheaper proposals are cases of these:
 - **Compacting.** A compaction keeps the key's modification revision, so the compare still succeeds.
 - **Refusing to elect a log whose uncommitted end only a minority has.** This was built as one condition in `evaluatePoll`. Three and five members then never recovered from a plain power loss under load (`faults.TestClusterRecoversFromFullPowerLoss`, one run each).
 
+**Review.** A model reviewer found this proof sound for images of whole machines. It does not exclude a fix for rollbacks of data volumes, and covers neither wrong clocks nor evidence from clients.
+
 ### Left to try
 
-Nothing closes it. If only data volumes return, the machines of A and B can tell the two histories apart, so that trigger can still be narrowed. Neither design has been built:
+No rule on the members' inputs closes it for images. If only data volumes return, the machines of A and B can tell the two histories apart, so that trigger can still be narrowed. Neither design has been built:
 
 - Record each committed term's start, and apply the disputed entries above the gap. That overwrites log entries on the word of a host record, and such a record has been stale before (bug 2310).
 - Give each term a random ID in its first entry, and record the previous term's ID. That excludes both cases of bug 2310, but not two histories that continue one term.

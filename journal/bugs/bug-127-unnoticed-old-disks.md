@@ -13,7 +13,9 @@ No local record helps, because a copy of the whole machine includes it, and the 
 In the last row, no other member can tell either. Let C have led while B was cut off, and let the hypervisor stop A's clocks. A and B then have the inputs of a plain partition, followed by C's crash.
 A rule elects a leader in both histories or in neither, and a majority must survive that crash. Treating a disk as unverified after a long pause fails in the same way, and misses a snapshot that restores the clocks.
 
-**Left to try.** Only a new input helps: a hypervisor's generation ID. That needs VMs to test, and the member can vote before the notification arrives. It has not been built.
+**Review.** A model reviewer found this proof sound for the inputs that members have. It omits the highest term or revision that clients have seen.
+
+**Left to try.** Only a new input helps: that evidence from clients, or a hypervisor's generation ID. The latter needs VMs to test, and the member can vote before the notification arrives. Neither has been built.
 
 Even below the default, two copies do not outvote a running member that has recorded later commits. Poll answers carry the commit index, and an election that needs
 unverified disks waits up to 50 ms for them.

@@ -28,3 +28,5 @@ That member has the same disk, flags and messages as the copy.
 **Why only an outage is left.** The image has the files, flags and messages of a sole voter that has rebooted while its learners are down. A rule therefore serves in both histories, which is this bug, or in neither, which is the failed attempt.
 An override by the operator would end that outage, but a learner's failure would still stop a cluster whose only voter is intact, and the operator could still start the image. That variant has not been built.
 An image from just before the addition lists no learner, so [bug 113](bug-113-sole-voter-disk.md) would remain.
+
+**Review.** A model reviewer found that this proves only "wrong answer or outage". It does not exclude waiting with an operator's override, so that is left to try.
