@@ -22,7 +22,7 @@ The entry must then be one that 0.4.0 replays. That release skips revisions only
 | Compact after every election without a verified majority | A plain reboot deleted the history of the directories of 0.2.0, 0.3.0 and 0.4.0 (`upgrade.TestReleasedDirectoriesOpenAfterReboot`). An importer with abandoned revisions never caught up. |
 | Always rise without the absent voter | The higher version allows any number of copies, so four of five voters committed nothing after a plain power loss. A fifth voter of 0.4.0 could not have joined them. |
 
-**What remains.** Revisions repeat if the leader's record shows no loss: on an image of the whole machine, on a single member, or if no restart or change of members followed the snapshot.
+**What remains.** Revisions repeat if no record of the leader or [its voters](bug-2614-only-the-leaders-record.md) shows a loss: on an image of the whole machine, on a single member, or if no restart or change of members followed the snapshot.
 They fall if a member holds version 3 and the lost history has jumped or has had a recovery.
 On an image, the members have the inputs of a power loss, so a rule acts in both or in neither. The two entries that skip revisions are the failed attempts, and waiting is the outage of the second.
 `backup.TestRollbackInAHeldClusterVersion3WithoutAHostRecordRaisesTheRevision` and `raft.TestUnverifiedElectionInClusterVersion3JumpsWithoutOneVoter` are the expected failures.

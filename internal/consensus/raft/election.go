@@ -295,6 +295,9 @@ func (e *elector) handleVoteRequest(request *Message) {
 		return
 	}
 	if isFirst {
+		if !request.Flags.has(FlagHandoff) && e.delaysEarlierRelease(request) {
+			return
+		}
 		e.becomeFollower()
 		e.vote, e.voteIncarnation = request.From, request.Incarnation
 		e.log.disk.markHardStateChanged()
@@ -303,7 +306,7 @@ func (e *elector) handleVoteRequest(request *Message) {
 	e.trust.prepareGeneration()
 	// The response is stamped now: it must carry the disk status under which the logs were compared.
 	response := e.outbox.stampVote(Message{Type: MessageVoteResponse, To: request.From, ToIncarnation: request.Incarnation, Round: e.config.readRevisionClock()}, request)
-	response.Epoch = e.config.getRecordedRevision()
+	response.Epoch, response.Index = e.config.getRecordedRevision(), e.config.findCommitMissingFrom(LogEnd{request.Index, request.LogTerm})
 	if e.log.disk.isHardStateSynced() {
 		e.outbox.sendStamped(response)
 	} else {

@@ -39,8 +39,8 @@ type elector struct {
 	quorumPollTime time.Duration
 	// longestLeaderlessPeriod lets awaitsVersionReports continue its timeout after a leader that has committed nothing.
 	longestLeaderlessPeriod leaderlessPeriod
-	// earlierReleasePollTime, if after leaderContactTime, is when delaysEarlierRelease first rejected a poll since then.
-	earlierReleasePollTime time.Duration
+	// earlierReleaseCampaignTime, if after leaderContactTime, is when delaysEarlierRelease first rejected a vote request since then.
+	earlierReleaseCampaignTime time.Duration
 	// nextDiskCheckTime is the earliest time for the next sync of checkIdleDisk.
 	nextDiskCheckTime time.Duration
 	// grantedPolls has the latest granted pre-vote request of each peer.
@@ -89,6 +89,8 @@ type voteRecord struct {
 	clockMicros uint64
 	// recordedRevision is the voter's RevisionRecord.GetRecordedRevision. It is meaningful only for a campaign.
 	recordedRevision uint64
+	// missingCommitIndex is the voter's result of findCommitMissingFrom. It is meaningful only for a campaign.
+	missingCommitIndex uint64
 	// The remaining fields are set only for a poll. hasData and blocksOldDisks are results of the recoveryCoordinator methods.
 	hasData, hasLongerLog, hasShorterLog, blocksOldDisks bool
 	// hasLaterCommit means that the voter has committed beyond the end of this member's log.
@@ -100,7 +102,7 @@ type voteRecord struct {
 func newVoteRecord(response *Message) voteRecord {
 	return voteRecord{
 		diskReport: newDiskReport(response), hasResponse: !response.Flags.has(FlagHasLeader), isGranted: !response.Flags.has(FlagRejected),
-		clockMicros: response.Round, recordedRevision: response.Epoch,
+		clockMicros: response.Round, recordedRevision: response.Epoch, missingCommitIndex: response.Index,
 	}
 }
 

@@ -30,3 +30,52 @@ func TestLostJumpAppendsNothingUntilTheLastVoterReturns(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2614. Only the member without a record can win. A record from before the last term of its log is stale.
+func TestUnverifiedElectionInClusterVersion3CompactsOnlyIfTheLogLacksAVotersCurrentCommit(t *testing.T) {
+	for _, test := range []struct {
+		lostCount, termAge uint64
+		expectsCompaction  bool
+	}{{1, 0, true}, {0, 0, false}, {1, 1, false}} {
+		c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+		c.runFor(time.Second)
+		log := &c.getLeader().core.log
+		record := commitRecord{Index: log.getLastIndex() + test.lostCount, Term: log.getLastTerm() - test.termAge}
+		c.cutPower(c.nodes...)
+		c.block(func(message *Message) bool {
+			return message.Type == MessagePreVoteRequest && message.From != c.nodes[0].id
+		})
+		c.start(c.nodes[:2]...)
+		c.template.RevisionRecord = record
+		c.start(c.nodes[2])
+		c.commitCommand()
+		if entry := c.nodes[0].core.members.getLatest().RecoveryEntry; entry.Index > 0 != test.expectsCompaction {
+			t.Errorf("%+v: the RecoveryEntry is %+v", test, entry)
+		}
+	}
+}
+
+// Bug 2613. The quorum is complete only after the timeout of delaysEarlierRelease, and only the earlier release polls at first.
+func TestEarlierReleaseLosesUnverifiedElectionWithALateVoter(t *testing.T) {
+	for _, bootDelay := range []time.Duration{9 * time.Second, 13 * time.Second, 40 * time.Second} {
+		c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+		c.runFor(time.Second)
+		upgraded, late, areUpgradedPollsBlocked := c.nodes[0], c.nodes[2], true
+		c.cutPower(c.nodes...)
+		c.block(func(message *Message) bool {
+			// The other two must not delay each other.
+			if message.To == upgraded.id && message.IsDatagram() {
+				message.Extension.Release = "0.5.0"
+			}
+			return areUpgradedPollsBlocked && message.From == upgraded.id && message.Type == MessagePreVoteRequest
+		})
+		c.start(c.nodes[:2]...)
+		c.runFor(bootDelay)
+		c.start(late)
+		c.runFor(4 * time.Second)
+		areUpgradedPollsBlocked = false
+		if c.commitCommand(); c.getLeader() != upgraded {
+			t.Errorf("bootDelay=%v: the earlier release leads", bootDelay)
+		}
+	}
+}

@@ -33,7 +33,7 @@ const (
 	// MessageVoteRequest asks for a vote. (Index, LogTerm) is the sender's last entry.
 	MessageVoteRequest
 	// MessageVoteResponse grants a vote. Round is the sender's Unix time in microseconds, or 0 from release 0.4.0. A rejection is not sent.
-	// Epoch is the sender's RevisionRecord.GetRecordedRevision, or 0 from release 0.5.0.
+	// Epoch is the sender's RevisionRecord.GetRecordedRevision, and Index its recorded commit if the candidate's log lacks that. Both are 0 from release 0.5.0.
 	MessageVoteResponse
 	// MessageHandoff asks the receiver to succeed the leader, whose log ends at Index.
 	MessageHandoff

@@ -40,6 +40,8 @@ type RevisionRecord interface {
 // RecordedCommit is a commit that an earlier process of this member had synced. Only a copy of a disk lacks it.
 type RecordedCommit struct {
 	Index uint64
+	// Term is the member's term when it wrote the record, or 0 from release 0.5.0.
+	Term uint64
 	// HasJumped says that its configuration has a RevisionJump.
 	HasJumped bool
 }
@@ -51,10 +53,28 @@ func (c *Config) getRecordedRevision() uint64 {
 	return c.RevisionRecord.GetRecordedRevision()
 }
 
-// findLostCommit returns, on a leader, the RecordedCommit if its election found the log without it. Otherwise it returns the zero value.
+// findCommitMissingFrom returns the index of the RecordedCommit if a log that ends at end lacks it, or else 0.
+// A shorter log with a later term began after the rollback that lost the commit, so the record is then stale.
+func (c *Config) findCommitMissingFrom(end LogEnd) uint64 {
+	if c.RevisionRecord == nil {
+		return 0
+	}
+	if commit := c.RevisionRecord.GetRecordedCommit(); commit.Index > end.Index && commit.Term >= end.Term {
+		return commit.Index
+	}
+	return 0
+}
+
+// findLostCommit returns, on a leader, its own or a voter's RecordedCommit if its election found the log without it. Otherwise it returns the zero value.
+// A voter's has only an Index, because HasJumped needs raiseCopyLimitAfterLostJump before the election.
 func (m *memberState) findLostCommit() RecordedCommit {
 	if record := m.config.RevisionRecord; record != nil && record.GetRecordedCommit().Index >= m.leadership.firstIndex {
 		return record.GetRecordedCommit()
+	}
+	for _, peer := range m.peers {
+		if peer.vote.missingCommitIndex != 0 {
+			return RecordedCommit{Index: peer.vote.missingCommitIndex}
+		}
 	}
 	return RecordedCommit{}
 }

@@ -283,17 +283,21 @@ func (e *elector) getElapsedWait(unresponsive []*Member) time.Duration {
 // earlierReleaseDelayFactor times getVersionReportTimeout outlasts awaitsVersionReports and the election that follows.
 const earlierReleaseDelayFactor = 2
 
-// delaysEarlierRelease reports whether this member rejects request, an acceptable poll, so that it can win itself. In cluster version 3,
-// a leader of an earlier release skips no revision after a reboot. The first such poll starts a timeout, in case no other member can win.
+// delaysEarlierRelease reports whether this member rejects request, an acceptable poll or vote request, so that it can win itself. In cluster version 3,
+// a leader of an earlier release skips no revision after a reboot. A timeout ends the delay, in case no other member can win.
+// The first vote request starts it, because only that shows that a quorum is running. Earlier polls are therefore granted.
 func (e *elector) delaysEarlierRelease(request *Message) bool {
 	if e.members.getLatest().GetVersion() != version.Cluster3 || !e.versions.senders.find(request.From).lacksVersion(version.Cluster5) ||
 		e.getOwnVoteStatus() != DiskUnverified || !e.canCampaign() || e.log.compareWith(request) > 0 || request.Flags.has(FlagCannotCampaign) {
 		return false
 	}
-	if e.earlierReleasePollTime <= e.leaderContactTime {
-		e.earlierReleasePollTime = e.clock
+	if e.earlierReleaseCampaignTime <= e.leaderContactTime {
+		if request.Type != MessageVoteRequest {
+			return false
+		}
+		e.earlierReleaseCampaignTime = e.clock
 	}
-	return e.clock-e.earlierReleasePollTime <= earlierReleaseDelayFactor*e.versions.getVersionReportTimeout()
+	return e.clock-e.earlierReleaseCampaignTime <= earlierReleaseDelayFactor*e.versions.getVersionReportTimeout()
 }
 
 // raiseVersionForJump returns the configuration of the first entry of a leader without a verified majority: next, which may be nil, or

@@ -99,7 +99,7 @@ func (m *Member) newHostRecord(status raft.Status) formation.HostRecord {
 	// Without the path, an erased peer on this host waits for this member.
 	directory, _ := filepath.Abs(m.config.DataDirectory)
 	record := formation.HostRecord{Identity: *m.describeSelf(), DataDirectory: directory, Authorities: m.config.listPeerAuthorities()}
-	record.CommitIndex = getDurableCommitIndex(status)
+	record.CommitIndex, record.Position.Term = getDurableCommitIndex(status), status.Term
 	return record
 }
 

@@ -51,7 +51,7 @@ func newRevisionClock(m *Member, identity formation.Identity, machine *state.Mac
 	records, succession := m.hostRecords, m.lineage.current.Load().Succession
 	c := &revisionClock{records: records, recordName: revisionRecordPrefix + strings.TrimPrefix(records.membershipName, "membership-"), store: machine.Store()}
 	if record, _ := records.readMembershipRecord(); record.IsFormed && record.ClusterID == identity.ClusterID && record.ID == identity.ID {
-		c.recordedCommit = raft.RecordedCommit{Index: record.CommitIndex, HasJumped: record.Position.Configuration.RevisionJump.Index != 0}
+		c.recordedCommit = raft.RecordedCommit{Index: record.CommitIndex, Term: record.Position.Term, HasJumped: record.Position.Configuration.RevisionJump.Index != 0}
 	}
 	for _, directory := range records.directories {
 		// recordRevisions reports a directory that cannot be used.
