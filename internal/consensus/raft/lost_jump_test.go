@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"steadykv.example/steadykv/internal/base/version"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // Bugs 2611 and 2612. An entry without the last voter would raise the version past it, and outrank its log.
@@ -34,13 +35,13 @@ func TestLostJumpAppendsNothingUntilTheLastVoterReturns(t *testing.T) {
 // Bug 2614. Only the member without a record can win. A record from before the last term of its log is stale.
 func TestUnverifiedElectionInClusterVersion3CompactsOnlyIfTheLogLacksAVotersCurrentCommit(t *testing.T) {
 	for _, test := range []struct {
-		lostCount, termAge uint64
-		expectsCompaction  bool
-	}{{1, 0, true}, {0, 0, false}, {1, 1, false}} {
+		lostCount, termAge           uint64
+		hasJumped, expectsCompaction bool
+	}{{1, 0, false, true}, {0, 0, false, false}, {1, 1, false, false}, {1, 0, true, false}} {
 		c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
 		c.runFor(time.Second)
 		log := &c.getLeader().core.log
-		record := commitRecord{Index: log.getLastIndex() + test.lostCount, Term: log.getLastTerm() - test.termAge}
+		record := commitRecord{Index: log.getLastIndex() + test.lostCount, Term: log.getLastTerm() - test.termAge, HasJumped: test.hasJumped}
 		c.cutPower(c.nodes...)
 		c.block(func(message *Message) bool {
 			return message.Type == MessagePreVoteRequest && message.From != c.nodes[0].id
@@ -77,5 +78,21 @@ func TestEarlierReleaseLosesUnverifiedElectionWithALateVoter(t *testing.T) {
 		if c.commitCommand(); c.getLeader() != upgraded {
 			t.Errorf("bootDelay=%v: the earlier release leads", bootDelay)
 		}
+	}
+}
+
+// Release 0.4.0 has served since the rollback. It neither renews the record nor skips terms.
+func TestPowerLossAfterAnUndoneUpgradeKeepsTheHistory(t *testing.T) {
+	knownbug.ExpectFailure(t, 2690, "a power loss compacted the history")
+	c := newClusterForJumps(t, 3, Config{MaxVersion: version.Cluster3})
+	log := &c.getLeader().core.log
+	record := commitRecord{Index: log.getLastIndex() + 100, Term: log.getLastTerm() + minSkippedTerms}
+	c.commitCommand()
+	c.cutPower(c.nodes...)
+	c.template.RevisionRecord = record
+	c.start(c.nodes...)
+	c.commitCommand()
+	if c.getLeader().core.members.getLatest().RecoveryEntry.Index != 0 {
+		t.Error("a power loss compacted the history")
 	}
 }

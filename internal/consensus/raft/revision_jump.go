@@ -55,18 +55,18 @@ func (c *Config) getRecordedRevision() uint64 {
 
 // findCommitMissingFrom returns the index of the RecordedCommit if a log that ends at end lacks it, or else 0.
 // A shorter log with a later term began after the rollback that lost the commit, so the record is then stale.
+// A lost jump does not count, because no entry of cluster version 3 exceeds it, and a rise needs raiseCopyLimitAfterLostJump on the candidate.
 func (c *Config) findCommitMissingFrom(end LogEnd) uint64 {
 	if c.RevisionRecord == nil {
 		return 0
 	}
-	if commit := c.RevisionRecord.GetRecordedCommit(); commit.Index > end.Index && commit.Term >= end.Term {
+	if commit := c.RevisionRecord.GetRecordedCommit(); commit.Index > end.Index && commit.Term >= end.Term && !commit.HasJumped {
 		return commit.Index
 	}
 	return 0
 }
 
 // findLostCommit returns, on a leader, its own or a voter's RecordedCommit if its election found the log without it. Otherwise it returns the zero value.
-// A voter's has only an Index, because HasJumped needs raiseCopyLimitAfterLostJump before the election.
 func (m *memberState) findLostCommit() RecordedCommit {
 	if record := m.config.RevisionRecord; record != nil && record.GetRecordedCommit().Index >= m.leadership.firstIndex {
 		return record.GetRecordedCommit()
