@@ -376,7 +376,7 @@ func TestRollbackThatStaysInClusterVersion3RaisesTheRevision(t *testing.T) {
 		// No commit waits for the record.
 		harness.WaitUntil(t, member.Name+" has recorded a commit", func() bool { return readRecordedCommit(member) > 0 })
 	}
-	lostCommit := readRecordedCommit(cluster.Members[0])
+	lostCommit := min(readRecordedCommit(cluster.Members[0]), readRecordedCommit(cluster.Members[1]), readRecordedCommit(cluster.Members[2]))
 	cluster.Kill()
 	for _, member := range cluster.Members {
 		cluster.RollBackData(member)
@@ -389,11 +389,18 @@ func TestRollbackThatStaysInClusterVersion3RaisesTheRevision(t *testing.T) {
 	}
 
 	// Bug 2610: a later reboot is no rollback, also for a leader whose process has seen one.
-	harness.WaitUntil(t, "the first member has renewed its record", func() bool { return readRecordedCommit(cluster.Members[0]) < lostCommit })
+	for _, member := range cluster.Members {
+		harness.WaitUntil(t, member.Name+" has renewed its record", func() bool { return readRecordedCommit(member) < lostCommit })
+	}
 	for _, member := range cluster.Members[1:] {
 		member.Arguments = append(member.Arguments, "--election-timeout=5000")
 		member.Kill()
 	}
+	// A leader that outlasts the reboot would need no election.
+	harness.WaitUntil(t, "the first member has no leader", func() bool {
+		status, err := cluster.GetStatus(cluster.Members[0])
+		return err == nil && status.Leader == 0
+	})
 	for _, member := range cluster.Members[1:] {
 		cluster.DeleteMarkers(member)
 	}
