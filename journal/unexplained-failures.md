@@ -37,8 +37,7 @@ The eighth, 1799720014339, shows [bug 2670](bugs/bug-2670-delayed-report-undoes-
 
 Of about 22,000 more seeds, one showed [bug 2671](bugs/bug-2671-stalled-pair-delays-recovery.md).
 
-**Still failing:** seed 1799830005228, at 6da192a8 and 7d4d750a, violates `equal history`. Two values are damaged on every member. A member that has imported state 30 ms earlier
-reports that no reachable member supplies them, which the final check does not accept. Its next repair round would probably find them lost, as its peers' rounds did. That is not shown.
+Another, 1799830005228, showed [bug 2730](bugs/bug-2730-history-check-before-health-reports.md), an error in the check `equal history`.
 
 ## Seen once
 

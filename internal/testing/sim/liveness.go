@@ -174,7 +174,9 @@ func (s *simulation) checkConvergence() {
 		return
 	}
 	s.workload.isStopped = true
-	s.runUntil("full liveness", progressTimeout, s.findFinalViolation)
+	s.runUntil("full liveness", progressTimeout, func() string {
+		return cmp.Or(s.findFinalViolation(), s.findMemberViolation((*process).canConfirmLostValues, "cannot ask every peer for a lost value"))
+	})
 	for _, p := range s.listMembers() {
 		p.checkHistory()
 	}

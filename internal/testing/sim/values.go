@@ -272,6 +272,12 @@ func (p *process) isLocalReadFailure(err error) bool {
 	return mvcc.IsLocalFailure(err)
 }
 
+// canConfirmLostValues is false if a value is lost and p lacks a peer's health report, as after a start. It then reports the value as unavailable.
+func (p *process) canConfirmLostValues() bool {
+	_, isComplete := p.replica.ListPeers()
+	return isComplete || len(p.faults.values.lost)+len(p.faults.values.lostVersions) == 0
+}
+
 func (p *process) checkValueIsLost(unreadable *mvcc.ValueError) {
 	if !p.isLostValueError(unreadable) {
 		p.fail("no value is lost", "no fault has damaged every copy, but member %d reports that %v", p.id, unreadable)

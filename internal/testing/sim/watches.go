@@ -243,6 +243,9 @@ func (p *process) checkHistory() {
 		if errors.Is(err, mvcc.ErrCorrupted) && !p.workload.isStopped {
 			return // The peers that have the value may be unreachable.
 		}
+		if p.isLostValueError(err) && !p.canConfirmLostValues() {
+			return // checkConvergence repeats the check when p can.
+		}
 		expected := p.oracle.model.listEvents(nil, []byte{0xff}, query.FromRevision, nextRevision-1)
 		if err != nil || !areSameEvents(events, expected, true) {
 			p.fail("equal history", "member %d has %v and error %v from revision %d, expected %v", p.id, events, err, query.FromRevision, expected)
