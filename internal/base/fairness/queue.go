@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"container/list"
 	"hash/maphash"
+	"time"
 )
 
 // levelCount is the depth of the tree of flows: the user, each prefix and the connection.
@@ -83,6 +84,8 @@ type node struct {
 	isUsual bool
 	// hasOverflowed is set by Turns on a leaf.
 	hasOverflowed bool
+	// overflowWait is the longest wait of a call that has set hasOverflowed.
+	overflowWait time.Duration
 	// waitingCost is that of all calls below this node.
 	waitingCost int64
 	// next is the call that this node would serve.

@@ -13,6 +13,8 @@ const (
 	maxLeadingTurns = 8
 	// maxOverflowedCalls bounds the refusable calls of a flow that has overflowed.
 	maxOverflowedCalls = 64
+	// overflowWaitFactor multiplies a flow's overflowWait. A call that can wait longer than that is not rejected on arrival.
+	overflowWaitFactor = 2
 	// responseTimeDivisor divides the timeout of a call into the part that is kept for its response.
 	responseTimeDivisor = 5
 )
@@ -42,7 +44,8 @@ type Turn struct {
 // Turns lets one call at a time wait for a resource with a FIFO queue, which thus serves flows fairly. The zero value is ready for use.
 //
 // A flow has overflowed from the moment at which one of its calls waits until its RejectionTime or its deadline, until its
-// backlog ends. It then finishes the calls that it has begun before any other, and its excess is rejected on arrival.
+// backlog ends. It then finishes the calls that it has begun before any other, and its excess is rejected on arrival,
+// except for calls that can wait much longer than any that overflowed.
 type Turns struct {
 	mutex   sync.Mutex
 	isTaken bool
@@ -78,7 +81,7 @@ func (t *Turns) countCall(connection uint64, delta int) {
 }
 
 func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
-	flow, isRefusable := turn.GetFlow(), !turn.RejectionTime.IsZero()
+	flow, isRefusable, startTime := turn.GetFlow(), !turn.RejectionTime.IsZero(), time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isTaken {
@@ -87,7 +90,8 @@ func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
 	}
 	leaf := t.queue.findLeaf(&flow)
 	hasOverflowed := leaf != nil && leaf.hasOverflowed
-	if hasOverflowed && isRefusable && turn.EarlierCount == 0 && leaf.waiters.Len() >= maxOverflowedCalls {
+	if hasOverflowed && isRefusable && turn.EarlierCount == 0 && leaf.waiters.Len() >= maxOverflowedCalls &&
+		turn.RejectionTime.Sub(startTime) <= overflowWaitFactor*leaf.overflowWait {
 		t.countCall(turn.Connection, -1)
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
@@ -102,6 +106,7 @@ func (t *Turns) waitForTurn(ctx context.Context, turn Turn) error {
 	}
 	if deadline, hasDeadline := ctx.Deadline(); ctx.Err() == nil || hasDeadline && time.Until(deadline) <= 0 {
 		waiting.leaf.hasOverflowed = true
+		waiting.leaf.overflowWait = max(waiting.leaf.overflowWait, time.Since(startTime))
 	}
 	t.queue.remove(waiting)
 	t.countCall(turn.Connection, -1)

@@ -92,3 +92,37 @@ func TestBurstOfScansWithinItsTimeoutIsServed(t *testing.T) {
 		}
 	})
 }
+
+// Bug 2700.
+func TestOverflowRejectsOnlyCallsWithSimilarTimeouts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shortTimeout, longTimeout, longCallCount = time.Second, time.Minute, 2 * maxOverflowedCalls
+		var turns Turns
+		release, results := make(chan struct{}), make(chan error, 2*longCallCount)
+		runCall := func(timeout time.Duration) error {
+			turn := Turn{Cost: 1, GetFlow: func() Flow { return NewFlow(Class{}) }, RejectionTime: time.Now().Add(timeout)}
+			return turns.RunInTurn(t.Context(), turn, func() error { <-release; return nil })
+		}
+		// The first short call overflows the flow, so the second is rejected on arrival.
+		for _, expectedWait := range []time.Duration{shortTimeout, 0} {
+			for range longCallCount {
+				go func() { results <- runCall(longTimeout) }()
+			}
+			synctest.Wait()
+			startTime := time.Now()
+			if err := runCall(shortTimeout); err == nil || time.Since(startTime) != expectedWait {
+				t.Errorf("the short call returned %v after %v, expected a rejection after %v", err, time.Since(startTime), expectedWait)
+			}
+		}
+		close(release)
+		rejectedCount := 0
+		for range cap(results) {
+			if <-results != nil {
+				rejectedCount++
+			}
+		}
+		if rejectedCount > 0 {
+			t.Errorf("%d calls with a timeout of %v were rejected, expected 0", rejectedCount, longTimeout)
+		}
+	})
+}
