@@ -1,6 +1,8 @@
 package serving
 
 import (
+	"time"
+
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/rpc/frontend"
 )
@@ -10,6 +12,8 @@ type Connection struct {
 	*frontend.Connection
 	Account  admission.Account
 	frontend *frontend.Frontend
+	// pipelineStartTime is the earliest arrival of the latest HTTP/1 request to the gateway that was not pipelined, or zero.
+	pipelineStartTime time.Time
 }
 
 // Initialize must precede any use of c.

@@ -143,7 +143,13 @@ func (c *HTTPConfig) serveGateway(writer http.ResponseWriter, request *http.Requ
 	conn.RecordGatewayCall(time.Now())
 	ctx, cancel := cancelOnDisconnection(request.Context(), conn.Connection)
 	if request.ProtoMajor == 1 {
-		arrival = arrival.AddWait(conn.TakeUnreadDuration()).LimitWait(conn.MeasureRequestAge())
+		age, isPipelined := conn.MeasureRequestAge()
+		arrival = arrival.AddWait(conn.TakeUnreadDuration()).LimitWait(age)
+		if isPipelined {
+			arrival = arrival.AddWait(min(time.Since(conn.pipelineStartTime), conn.GetAge()))
+		} else {
+			conn.pipelineStartTime = arrival.GetEarliestTime()
+		}
 		// This runs after cancel, so a later request finds this one either watched or ended.
 		defer c.Frontend.WatchForClose(conn.Connection, cancel)()
 	} else {

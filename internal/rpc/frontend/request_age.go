@@ -6,6 +6,7 @@ import "time"
 type socketActivity struct {
 	sinceSent, sinceReceived time.Duration
 	receivedSegmentCount     uint32
+	hasUndeliveredData       bool
 }
 
 // arrivalBounds has the times before which no request of a connection can have arrived. A zero time bounds nothing.
@@ -44,17 +45,20 @@ func (c *Connection) TakeUnreadDuration() (duration time.Duration) {
 func (c *Connection) GetAge() time.Duration { return time.Since(c.socket.arrivals.connectTime) }
 
 // MeasureRequestAge returns an upper bound on the time since the first byte of the HTTP/1 request whose handler has just started.
-func (c *Connection) MeasureRequestAge() time.Duration {
+// isPipelined means that the client sent it before it had the previous response, in which case age bounds nothing.
+func (c *Connection) MeasureRequestAge() (age time.Duration, isPipelined bool) {
 	b := &c.socket.arrivals
 	activity, ok := readActivity(c.socket.raw)
 	if !ok {
-		return time.Since(b.idleTime)
+		return time.Since(b.idleTime), false
 	}
+	// Any other request follows the last byte of that response, and acknowledges it. The first can precede a TLS session ticket.
+	isPipelined = b.idleTime.After(b.connectTime) && (activity.hasUndeliveredData || activity.sinceSent < activity.sinceReceived)
 	isOneSegment := activity.receivedSegmentCount-b.segmentCount == 1
 	b.segmentCount = activity.receivedSegmentCount
 	if isOneSegment {
-		return activity.sinceReceived
+		return activity.sinceReceived, isPipelined
 	}
 	// A pipelined request precedes idleTime.
-	return max(time.Since(b.idleTime), activity.sinceReceived)
+	return max(time.Since(b.idleTime), activity.sinceReceived), isPipelined
 }

@@ -83,6 +83,7 @@ func readActivity(raw descriptorOwner) (activity socketActivity, ok bool) {
 				sinceSent:            time.Duration(info.Last_data_sent)*time.Millisecond + maxKernelTick,
 				sinceReceived:        time.Duration(info.Last_data_recv)*time.Millisecond + maxKernelTick,
 				receivedSegmentCount: info.Data_segs_in,
+				hasUndeliveredData:   info.Unacked > 0 || info.Notsent_bytes > 0,
 			}, true
 		}
 	})

@@ -20,7 +20,8 @@ import (
 //     it again with the time that really remains. gRPC's C core does not, so its call starts while minFinalTimeout remains.
 //  3. Unless a deadline of rule 1 ends it in time, it waits for the response to a PING, which follows its cancellation.
 //
-// Rules 1 and 2 also hold for the first requests of a connection that has waited before the server began to read it.
+// Rules 1 and 2 also hold for the first requests of a connection that has waited before the server began to read it,
+// and for a pipelined HTTP/1 request.
 
 // minFinalTimeout is the latency that a write should not exceed beside a slow member.
 const minFinalTimeout = 100 * time.Millisecond
@@ -83,6 +84,9 @@ func (a Arrival) LimitWait(maxAge time.Duration) Arrival {
 	a.maxWait = min(a.maxWait, maxAge)
 	return a
 }
+
+// GetEarliestTime returns the time before which the request cannot have arrived.
+func (a Arrival) GetEarliestTime() time.Time { return a.readTime.Add(-a.maxWait) }
 
 // isTooOld implements rule 2. A timeout of 0 or less has expired in any case.
 func (a Arrival) isTooOld(timeout time.Duration) bool {
