@@ -4,5 +4,5 @@
 - **Symptom.** That of bug 2662, after two uses of `--force-new-cluster` (2 of 2).
 - **Cause.** The member refused only its latest predecessor, which is all that the lineage names.
 - **Fix.** It joins only a cluster that reports the same predecessor.
-- **Cost.** Peers of 0.5.0 report none, so such a member exits beside them, as in that release, and must be replaced.
+- **Cost.** Members that joined under 0.5.0 report none, so a forced member exits beside them, as in that release, and must be replaced.
 - **Test.** `backup.TestForcedMemberWithCorruptIdentityDoesNotJoinTheOldCluster`, case "forced twice". The tester's script holds.

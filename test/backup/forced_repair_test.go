@@ -3,8 +3,11 @@ package backup_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"steadykv.example/steadykv/internal/base/localcluster"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -36,4 +39,45 @@ func requireNoJoinOfTheOldCluster(t *testing.T, forceCount int) {
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(forced.DataDirectory, "member", "identity"), []byte("corrupt content"), 0o600))
 	cluster.StartMembers(cluster.Members[1:]...)
 	requireRejectedStart(t, cluster, "does not report this member's --force-new-cluster", forced)
+}
+
+// Members that joined under the latest release do not report the forced member's predecessor.
+func TestRepairOfForcedClusterBesideMembersOfTheLatestRelease(t *testing.T) {
+	t.Parallel()
+	growCluster := func(t *testing.T) (*harness.Cluster, []*harness.Member) {
+		cluster := harness.StartCluster(t, harness.Options{MemberCount: 3, Arguments: []string{"--max-cluster-version=4"}})
+		forced, arguments := cluster.Members[0], cluster.Members[0].Arguments
+		putOnAll(t, cluster, "kept")
+		cluster.Kill()
+		addForceFlag(forced)
+		cluster.StartMembers(forced)
+		forced.Arguments = arguments
+		added := []*harness.Member{createMember(t, cluster), createMember(t, cluster), createMember(t, cluster)}
+		added[0].Binary, added[1].Binary = harness.LatestRelease.Build(t), harness.LatestRelease.Build(t)
+		return cluster, addVoters(t, cluster, forced, added...)
+	}
+	requireRepair := func(t *testing.T, cluster *harness.Cluster, damaged *harness.Member, peers []*harness.Member) {
+		harness.RequireNoError(t, damaged.Terminate(harness.Timeout))
+		harness.RequireNoError(t, os.WriteFile(filepath.Join(damaged.DataDirectory, "member", "identity"), []byte("corrupt content"), 0o600))
+		damaged.InitialCluster = localcluster.FormatInitialCluster(append(slices.Clone(peers), damaged))
+		startMembers(t, damaged)
+		harness.WaitUntil(t, "the member has joined or refused", func() bool {
+			if cluster.CountInLog(damaged, "does not report this member's --force-new-cluster") > 0 {
+				t.Fatal("the member refused its own cluster")
+			}
+			return cluster.CountInLog(damaged, "the quarantined data stays") > 0
+		})
+	}
+	// Bug 2713.
+	t.Run("added member", func(t *testing.T) {
+		t.Parallel()
+		cluster, grown := growCluster(t)
+		requireRepair(t, cluster, grown[3], grown[1:3])
+	})
+	t.Run("forced member", func(t *testing.T) {
+		t.Parallel()
+		knownbug.ExpectFailure(t, 2721, "the member refused its own cluster")
+		cluster, grown := growCluster(t)
+		requireRepair(t, cluster, grown[0], grown[1:3])
+	})
 }

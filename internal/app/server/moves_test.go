@@ -1,9 +1,11 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"steadykv.example/steadykv/internal/api"
+	"steadykv.example/steadykv/internal/base/wait"
 	"steadykv.example/steadykv/internal/consensus/routing"
 	"steadykv.example/steadykv/internal/peer/transport"
 	"steadykv.example/steadykv/internal/testing/require"
@@ -59,8 +62,24 @@ func startMemberWithStreams(t *testing.T, connectionCount int, isForwarding bool
 			defer peer.assertResponse(http.MethodPost, "/debug/reset-routing", "", http.StatusOK, "")
 		}
 		hangDiskUntilForwarding(member, newClient(leader))
+		defer postponeDrain(member)()
 	}
 	return member, peers, member.openWatchStreams(connectionCount, movedStreamCount/connectionCount)
+}
+
+// postponeDrain lasts until stop. A member that has forwarded for about 3 s drains, and then refuses new streams.
+func postponeDrain(member *testMember) (stop func()) {
+	ctx, cancel := context.WithCancel(member.t.Context())
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		for wait.Sleep(ctx, 200*time.Millisecond) == nil {
+			member.assertResponse(http.MethodPost, "/debug/reset-routing", "", http.StatusOK, "")
+		}
+	})
+	return func() {
+		cancel()
+		tasks.Wait()
+	}
 }
 
 // checkMoveRate requires that startFault ends all streams, and none faster than routing.ClusterMoveRate.

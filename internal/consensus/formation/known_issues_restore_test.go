@@ -23,8 +23,8 @@ func TestRestoreFromAnotherSourceWithALateClockStopsOneCluster(t *testing.T) {
 	}
 }
 
-// Both restores run on machines without a host record, so the second one knows no generation of the original cluster.
-func TestForcedMemberStopsForARestoreOfARestoreWithoutHostRecords(t *testing.T) {
+// The backup of the second restore has no generation of the original cluster.
+func TestForcedMemberStopsForARestoreOfARestore(t *testing.T) {
 	knownbug.ExpectFailure(t, 2600, "both clusters keep serving")
 	peers := listPeers(3)
 	original := createCluster(t, peers, 1, false, nil, formationTime)[0]

@@ -32,16 +32,17 @@ func (i Identity) MayHaveRival() bool {
 	return i.IsFormed && i.Position.Configuration.IsVoter(i.ID) && i.HasTakenSourceURL
 }
 
-// knowsSourceOf reports whether a voter in the source of other's cluster is in i's source, or has been replaced by i's cluster or a predecessor.
-func (i Identity) knowsSourceOf(other Identity) bool {
+// sharesSourceVoter reports whether one disk is in the sources of both clusters. Succession.Replaced
+// does not count, because it has the host records of whichever cluster used a machine before.
+func (i Identity) sharesSourceVoter(other Identity) bool {
 	return slices.ContainsFunc(other.SourceVoters, func(voter ReplacedMember) bool {
-		return voter.Generation != 0 && (slices.Contains(i.SourceVoters, voter) || slices.Contains(i.Succession.Replaced, voter))
+		return voter.Generation != 0 && slices.Contains(i.SourceVoters, voter)
 	})
 }
 
 // continuesSourceOf reports whether the clusters of i and other are different ones that continue one source, and neither is the other's source. It is symmetric.
 func (i Identity) continuesSourceOf(other Identity) bool {
-	return i.isOtherCluster(other) && i.HasTakenSourceURL && other.HasTakenSourceURL && (i.knowsSourceOf(other) || other.knowsSourceOf(i)) &&
+	return i.isOtherCluster(other) && i.HasTakenSourceURL && other.HasTakenSourceURL && i.sharesSourceVoter(other) &&
 		!i.hasGenerationOfSource(other) && !other.hasGenerationOfSource(i)
 }
 

@@ -45,9 +45,10 @@ func TestOnlyOneOfTwoRivalsStops(t *testing.T) {
 			earlier.ServingDuration, later.IsForced, later.ServingDuration = 2*maxStartSkew, false, time.Second
 			later.SuccessionAge = time.Hour
 		}, stopsLater: true},
-		"the later was restored twice": {change: func(_, later *Identity) {
+		// Bug 2720. Succession.Replaced still has a disk of the earlier's source.
+		"the later is an unrelated restore on a spare machine": {change: func(_, later *Identity) {
 			later.IsForced, later.SourceVoters = false, []ReplacedMember{{2, 22}}
-		}, stopsEarlier: true},
+		}},
 		"the earlier returns to a restore": {change: func(earlier, later *Identity) {
 			earlier.ServingDuration, later.IsForced = 0, false
 		}, stopsEarlier: true},
