@@ -57,3 +57,8 @@ A model reviewed 0906e6d5, and another one repaired what it found. Limits, workl
 |---|---|---|
 | `sim.TestBackfillEndsUnderLastingPeerDelay` | **Weaker.** "All links" passed at 125 ms without hints, and passes at 30 ms with them, but both delays were exempt as bug 2540. | Every case runs with and without hints. Those two must pass. Only 30 ms without hints and 125 ms with them are exempt. |
 | `sim.TestCorruptedValuesUnderRandomFaults` | **Weaker.** It lost its run without hints, in which an applier needs the value of each compare. | `TestCorruptedValuesUnderRandomFaultsWithoutCompareHints` is that run, with the same required counters. |
+
+## The set-up of the tests of moves
+
+`server.TestForwardedStreamsMoveAtABoundedRateFromASlowTarget` failed once in CI, before its fault. Its 2,048 streams took over 3 s to open on a busy machine, and a member that has forwarded for that long drains and refuses new ones.
+`startMemberWithStreams` now resets that member's routing every 200 ms until they are open. The streams, the faults and the bound are unchanged. With `-race` on four busy CPUs, where one set-up takes over 10 s, it passed 5 of 5 runs.

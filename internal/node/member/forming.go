@@ -158,7 +158,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 			// The flags of a forced member may still list a cluster that it has replaced.
 			// Those of an added member, which has no LogEnd, list the forced cluster.
 			if forced := m.lineage.current.Load().Forced; forced.LogEnd.Index != 0 && formed.ForcedClusterID != forced.ClusterID && store.GetQuarantineReason() != "" {
-				return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which does not report this member's --force-new-cluster; list the members of the forced cluster: %w",
+				return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which does not report this member's --force-new-cluster; list the members of the forced cluster, or replace this member: %w",
 					formed.ClusterID, m.newUnrepairableError(store))
 			}
 			return formed, nil
