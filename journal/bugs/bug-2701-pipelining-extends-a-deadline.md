@@ -11,6 +11,6 @@
 
 ## Left to try
 
-Pipelining is not detected on a Unix socket or on another system than Linux, which have no `TCP_INFO`.
+Pipelining is not detected on a Unix socket or on another system than Linux, which have no `TCP_INFO`. `faults.TestPipeliningOnAUnixSocketDoesNotExtendTheDeadlineOfAWrite` is its expected failure.
 By reading, it is also missed if more input arrives in the same kernel tick as the end of the previous response, and that response is already acknowledged.
 Counting the bytes that were received before the last write of each response would cover all three. There was no time to build that.

@@ -6,11 +6,14 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/internal/testing/require"
 	"steadykv.example/steadykv/test/harness"
 )
@@ -21,17 +24,34 @@ func TestPipeliningDoesNotExtendTheDeadlineOfAWrite(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the detection of pipelining needs TCP_INFO")
 	}
-	const timeout, valueCount, valueBytes = 500 * time.Millisecond, 12, 1_000_000
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
-	member, ctx := cluster.Members[0], harness.NewContext(t)
-	client := cluster.NewClient(member)
+	checkPipelinedPut(t, cluster, "tcp", strings.TrimPrefix(cluster.Members[0].ClientURL, "http://"))
+}
+
+func TestPipeliningOnAUnixSocketDoesNotExtendTheDeadlineOfAWrite(t *testing.T) {
+	t.Parallel()
+	// A pause of the member just before the put is deducted, and hides the bug.
+	knownbug.AllowFailure(t, 2701, `expected the value "acknowledged"`)
+	// The path of t.TempDir can exceed the limit of a socket address.
+	directory := require.Value(os.MkdirTemp("", "pipeline"))
+	defer os.RemoveAll(directory)
+	path := filepath.Join(directory, "socket")
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1, ConfigureMember: func(member *harness.Member) {
+		member.Arguments = append(member.Arguments, "--listen-client-urls="+member.ClientURL+",unix://"+path)
+	}})
+	checkPipelinedPut(t, cluster, "unix", path)
+}
+
+func checkPipelinedPut(t *testing.T, cluster *harness.Cluster, network, address string) {
+	const timeout, valueCount, valueBytes = 500 * time.Millisecond, 12, 1_000_000
+	client, ctx := cluster.NewClient(cluster.Members[0]), harness.NewContext(t)
 	for index := range valueCount {
 		require.Value(client.Put(ctx, fmt.Sprint("b", index), strings.Repeat("x", valueBytes)))
 	}
 	formatRequest := func(method, body string, timeout time.Duration) string {
 		return fmt.Sprintf("POST /v3/kv/%s HTTP/1.1\r\nHost: localhost\r\nGrpc-Timeout: %dm\r\nContent-Length: %d\r\n\r\n%s", method, timeout.Milliseconds(), len(body), body)
 	}
-	conn := require.Value(net.Dial("tcp", strings.TrimPrefix(member.ClientURL, "http://")))
+	conn := require.Value(net.Dial(network, address))
 	defer conn.Close()
 	// The small range shows that the wait counts for more than the next request.
 	requests := []string{
