@@ -64,4 +64,29 @@ CPU steal was 0%. The generator's lag had a p99 of at most 1.6 ms, except in 0.5
 An earlier series, of `ba9b5d2e`, met 9-54% of CPU steal. Its p99 was 98-315 ms with no failed write. That of 0.5.0 was 42-549 ms in two runs, and its run with the most steal failed 235,000 writes.
 The steal differed between the runs, so that series shows no order.
 
-The target load was not measured.
+## The final code of 0.6.0
+
+Each series has three runs that alternate with 0.5.0, which ran first. The target load replaces the last line of that command with
+`--scale 5 --value-size 256 --lean-client --compaction-interval 20s --warmup 3s --duration 30s --faults disk-stall:leader,loss:leader+follower`.
+
+| Load and commit | Fault | Figure, ms | 0.5.0 | This code |
+|---|---|---|---|---|
+| Reference, `e8acf8db` | Stalls | Write p99 | 20.7, 13.1, 12.9 | 13.2, 13.1, 13.2 |
+| | | Worst second | 49.7, 22.3, 24.3 | 21.8, 27.4, 25.9 |
+| | | CPU per write | 0.55, 0.46, 0.45 | 0.49, 0.48, 0.47 |
+| | Loss | Write p99 | 23.0, 17.4, 13.2 | 15.6, 15.6, 14.0 |
+| | | Worst second | 65.0, 58.9, 58.9 | 50.7, 49.2, 62.5 |
+| | | CPU per write | 0.58, 0.53, 0.52 | 0.56, 0.53, 0.54 |
+| Target, `ff8793e3` | Stalls | Write p99 | Failed, 13.7, 14.1 | 14.8, 14.3, 14.1 |
+| | | Worst second | Failed, 19.5, 19.5 | 24.8, 33.3, 20.0 |
+| | | CPU per write | 0.21, 0.17, 0.18 | 0.19, 0.18, 0.17 |
+| | Loss | Write p99 | 21.5, 17.2, 15.6 | 18.2, 16.3, 15.1 |
+| | | Worst second | 108, 78.8, 43.0 | 147, 30.5, 26.9 |
+| | | CPU per write | 0.22, 0.20, 0.20 | 0.21, 0.21, 0.20 |
+| Target, `eb26eca8` | Stalls | Write p99 | 26.1, 14.5, 14.0 | 14.8, 14.1, 14.2 |
+| | | Worst second | 48.6, 20.2, 23.8 | 24.6, 19.7, 18.9 |
+| | Loss | Write p99 | 18.9, 16.1, 16.3 | 16.9, 18.4, 16.4 |
+| | | Worst second | 40.4, 36.4, 62.5 | 68.6, 108, 44.5 |
+
+The series show neither a cost nor a gain. The first run of each had the highest write p99, which may be the machine and not 0.5.0. One of those failed 50,765 writes, and no other run failed a call.
+Every fault caused one leader change, and no run lost a lease or gave a wrong answer. CPU steal was at most 1%, and 3% in the first run of the reference load.

@@ -3,5 +3,5 @@
 - **Found by** a model tester of the fix of [bug 2710](bug-2710-twice-forced-member-joins-old-cluster.md), which caused it. No release has it.
 - **Symptom.** All its peers had joined under 0.5.0. After a corrupt `identity`, it exited at each start (2 of 2).
 - **Cause.** Those peers report no predecessor, which counted as another cluster.
-- **Fix.** Only the forced member itself has that check. The flags of an added one list the forced cluster.
+- **Fix.** Only the forced member itself has that check. An added one [refuses only the predecessor](bug-2740-added-member-joins-old-cluster.md).
 - **Test.** The case "added member" of `backup.TestRepairOfForcedClusterBesideMembersOfTheLatestRelease`. The tester's script holds.

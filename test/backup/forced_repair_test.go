@@ -41,6 +41,24 @@ func requireNoJoinOfTheOldCluster(t *testing.T, forceCount int) {
 	requireRejectedStart(t, cluster, "does not report this member's --force-new-cluster", forced)
 }
 
+// Bug 2740: a member can join the forced cluster with flags that also list the old members.
+func TestAddedMemberWithCorruptIdentityDoesNotJoinTheOldCluster(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--initial-disk-copies=0"}})
+	forced, added, oldMembers := cluster.Members[0], cluster.Members[1], cluster.Members[2:]
+	putOnAll(t, cluster, "kept")
+	cluster.Kill()
+	initialCluster := added.InitialCluster
+	addForceFlag(forced)
+	cluster.StartMembers(forced)
+	putKey(t, cluster.NewClient(addVoters(t, cluster, forced, added)...), "new")
+	cluster.Kill()
+	added.InitialCluster = initialCluster
+	harness.RequireNoError(t, os.WriteFile(filepath.Join(added.DataDirectory, "member", "identity"), []byte("corrupt content"), 0o600))
+	cluster.StartMembers(oldMembers...)
+	requireRejectedStart(t, cluster, "does not report this member's --force-new-cluster", added)
+}
+
 // Members that joined under the latest release do not report the forced member's predecessor.
 func TestRepairOfForcedClusterBesideMembersOfTheLatestRelease(t *testing.T) {
 	t.Parallel()

@@ -42,22 +42,61 @@ func TestPipeliningOnAUnixSocketDoesNotExtendTheDeadlineOfAWrite(t *testing.T) {
 	checkPipelinedPut(t, cluster, "unix", path)
 }
 
-func checkPipelinedPut(t *testing.T, cluster *harness.Cluster, network, address string) {
-	const timeout, valueCount, valueBytes = 500 * time.Millisecond, 12, 1_000_000
+// The put follows an old request, but the client reads as soon as it has sent it.
+func TestRecentWriteInAnOldPipelineSucceeds(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 2741, "the put has the status 503")
+	const timeout = 2 * time.Second
+	cluster := harness.StartCluster(t, harness.Options{MemberCount: 1})
+	putLargeRange(t, cluster)
+	conn := require.Value(net.Dial("tcp", strings.TrimPrefix(cluster.Members[0].ClientURL, "http://")))
+	defer conn.Close()
+	require.Value(io.WriteString(conn, formatKVRequest("range", largeRangeBody, time.Minute)+formatKVRequest("range", largeRangeBody, time.Minute)))
+	responses := bufio.NewReader(conn)
+	require.Value(responses.Peek(1))
+	time.Sleep(timeout)
+	require.Value(io.WriteString(conn, formatKVRequest("put", `{"key":"a2V5"}`, timeout)))
+	if statusCode := readResponses(t, responses, 3); statusCode != http.StatusOK {
+		t.Errorf("the put has the status %d", statusCode)
+	}
+}
+
+// largeRangeBody selects the keys of putLargeRange, whose response exceeds the socket buffers.
+const largeRangeBody = `{"key":"Yg==","range_end":"Yw=="}`
+
+func putLargeRange(t *testing.T, cluster *harness.Cluster) {
+	const valueCount, valueBytes = 12, 1_000_000
 	client, ctx := cluster.NewClient(cluster.Members[0]), harness.NewContext(t)
 	for index := range valueCount {
 		require.Value(client.Put(ctx, fmt.Sprint("b", index), strings.Repeat("x", valueBytes)))
 	}
-	formatRequest := func(method, body string, timeout time.Duration) string {
-		return fmt.Sprintf("POST /v3/kv/%s HTTP/1.1\r\nHost: localhost\r\nGrpc-Timeout: %dm\r\nContent-Length: %d\r\n\r\n%s", method, timeout.Milliseconds(), len(body), body)
+}
+
+func formatKVRequest(method, body string, timeout time.Duration) string {
+	return fmt.Sprintf("POST /v3/kv/%s HTTP/1.1\r\nHost: localhost\r\nGrpc-Timeout: %dm\r\nContent-Length: %d\r\n\r\n%s", method, timeout.Milliseconds(), len(body), body)
+}
+
+func readResponses(t *testing.T, responses *bufio.Reader, count int) (lastStatusCode int) {
+	for range count {
+		response := require.Value(http.ReadResponse(responses, nil))
+		require.Value(io.Copy(io.Discard, response.Body))
+		require.NoError(t, response.Body.Close())
+		lastStatusCode = response.StatusCode
 	}
+	return lastStatusCode
+}
+
+func checkPipelinedPut(t *testing.T, cluster *harness.Cluster, network, address string) {
+	const timeout = 500 * time.Millisecond
+	client, ctx := cluster.NewClient(cluster.Members[0]), harness.NewContext(t)
+	putLargeRange(t, cluster)
 	conn := require.Value(net.Dial(network, address))
 	defer conn.Close()
 	// The small range shows that the wait counts for more than the next request.
 	requests := []string{
-		formatRequest("range", `{"key":"Yg==","range_end":"Yw=="}`, time.Minute),
-		formatRequest("range", `{"key":"a2V5"}`, time.Minute),
-		formatRequest("put", `{"key":"a2V5","value":"bGF0ZQ=="}`, timeout),
+		formatKVRequest("range", largeRangeBody, time.Minute),
+		formatKVRequest("range", `{"key":"a2V5"}`, time.Minute),
+		formatKVRequest("put", `{"key":"a2V5","value":"bGF0ZQ=="}`, timeout),
 	}
 	require.Value(io.WriteString(conn, strings.Join(requests, "")))
 	responses := bufio.NewReader(conn)
@@ -66,10 +105,6 @@ func checkPipelinedPut(t *testing.T, cluster *harness.Cluster, network, address 
 
 	time.Sleep(3 * timeout)
 	require.Value(client.Put(ctx, "key", "acknowledged"))
-	for range requests {
-		response := require.Value(http.ReadResponse(responses, nil))
-		require.Value(io.Copy(io.Discard, response.Body))
-		require.NoError(t, response.Body.Close())
-	}
+	readResponses(t, responses, len(requests))
 	requireKeyValue(t, client, "key", "acknowledged")
 }

@@ -92,3 +92,11 @@ func TestRestoredMajorityFormsAfterALateMemberDiesDuringFormation(t *testing.T) 
 	}
 	t.Error("the remaining majority has formed no cluster")
 }
+
+// Cluster 1 was forced into 2, and that into 3, which the member joined.
+func TestAddedMemberRefusesAnEarlierPredecessor(t *testing.T) {
+	knownbug.ExpectFailure(t, 2740, "would join the first cluster")
+	if !(ForcedState{ClusterID: 2}).MayHaveReplaced(Identity{ClusterID: 1, IsFormed: true}) {
+		t.Error("the member would join the first cluster")
+	}
+}

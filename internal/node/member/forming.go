@@ -155,9 +155,7 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
 			formed := f.identity.InheritSource(current.responses)
-			// The flags of a forced member may still list a cluster that it has replaced.
-			// Those of an added member, which has no LogEnd, list the forced cluster.
-			if forced := m.lineage.current.Load().Forced; forced.LogEnd.Index != 0 && formed.ForcedClusterID != forced.ClusterID && store.GetQuarantineReason() != "" {
+			if m.lineage.current.Load().Forced.MayHaveReplaced(formed) && store.GetQuarantineReason() != "" {
 				return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which does not report this member's --force-new-cluster; list the members of the forced cluster, or replace this member: %w",
 					formed.ClusterID, m.newUnrepairableError(store))
 			}

@@ -42,6 +42,9 @@ func (s *simulation) confirmCompareResultIsLost() {
 	s.count(lostCompareCounter)
 	for _, p := range s.listMembers() {
 		if !p.machine.IsImporting() && p.machine.Store().HasCompleteHistory() {
+			if !p.canConfirmLostValues() {
+				p.fail("full liveness", "member %d cannot ask every peer for a lost value", p.id)
+			}
 			p.checkHistory()
 		}
 	}
