@@ -401,3 +401,21 @@ No safety check of the simulator failed. The five failures in `faults` were:
   They pass without instrumentation. The slow servers are the probable cause, which was not verified.
 
 `model/check full` passed its 126 cases at `e41ef733`. The model imports no other package, and has not changed since.
+
+## Release 0.6.0
+
+Models ran these checks.
+
+| Check | Commit | Result |
+|---|---|---|
+| `model/check full` | `eb26eca8`; `model/` has not changed since | All 145 cases passed. |
+| A rolling upgrade from 0.5.0 at about 250 writes/s, a return while the version is held, and the data and backups of all four releases | `73b15890` | Passed, with no failed write. |
+| The testers' 115 scripts for the bugs from 1200 on | `ff8793e3` | 109 hold. Two show bug 1308, one lacks `--s3-virtual-host`, two export a running member, and one needs a download. |
+| Record check, ten runs with 285,924 calls | `ff8793e3` | Seven passed. None had a lost write, stale read or wrong event. |
+
+The three failures of the record check were:
+
+- [Bug 2751](bugs/bug-2751-unequal-shares-of-write-floods.md).
+- A member took 9.3 s to stop. That is within the documented wait of 15 s for a fleet's clients, but beyond the 8 s of 0.5.0.
+- A canceled JSON put at a proxy followed its client's next put. Go's HTTP/2 client sends that put before the cancellation in 57% of such pairs, which the guarantee does not cover.
+  With the cancellation first, none of 1,639 pairs was inverted. The original record lacks the order of its frames, so that cause is not proven.

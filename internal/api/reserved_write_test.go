@@ -14,6 +14,7 @@ import (
 	"steadykv.example/steadykv/internal/base/admission"
 	"steadykv.example/steadykv/internal/base/fairness"
 	"steadykv.example/steadykv/internal/kv/mvcc"
+	"steadykv.example/steadykv/internal/testing/knownbug"
 )
 
 // flowSourceWithoutUser spares a test the auth state.
@@ -49,4 +50,29 @@ func TestWriteThatWaitsForAReservationIsRejectedBeforeItsDeadline(t *testing.T) 
 			})
 		})
 	}
+}
+
+// Such a write gets its processor with no time left, so its flow's share is wasted.
+func TestWriteThatWaitsForAProcessorIsRejectedBeforeItsDeadline(t *testing.T) {
+	knownbug.ExpectFailure(t, 2751, "context deadline exceeded, expected a rejection")
+	s, _ := newLimitingServer()
+	synctest.Test(t, func(t *testing.T) {
+		s.clients = admission.NewClients(admission.DivideMemory(1<<30), &admission.Descriptors{Clients: admission.NewBudget(1)}, 2)
+		account := new(admission.Account)
+		account.Initialize(s.clients, nil)
+		memory := &callMemory{callAdmission: callAdmission{gatewayRequest: new(gateway.Request)}}
+		flowContext := context.WithValue(t.Context(), callMemoryKey{}, flowSourceWithoutUser{memory})
+		for range 1000 {
+			go func() { _ = new(admission.Processor).Acquire(flowContext, account) }()
+		}
+		synctest.Wait()
+
+		ctx, cancel := context.WithTimeout(flowContext, time.Second)
+		defer cancel()
+		memory.call, memory.account = &call{ctx: ctx, server: s, method: s.methodsByName[pb.KV_Txn_FullMethodName]}, account
+		memory.fairCall.Kind, memory.record.arrivalTime = fairness.KindWrite, time.Now()
+		if err := memory.PaceScan(maxUnpacedKeys + 1); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			t.Errorf("the measurement returned %v, expected a rejection", err)
+		}
+	})
 }

@@ -16,5 +16,5 @@ Three members and the callers shared four CPUs of a busy machine, for 15 s, in a
 No call after the eighth second timed out with the fix.
 
 - **Cost.** A write that would have got its reservation and committed in the last fifth of its timeout now fails, without an effect.
-- **What remains.** The one call at the head of each such queue is not rejected, and neither is a write that waits for a processor to measure its cost.
+- **What remains.** The one call at the head of each such queue is not rejected, and neither is a write that waits for a processor to measure its cost ([bug 2751](bug-2751-unequal-shares-of-write-floods.md)).
 - **Test.** `api.TestWriteThatWaitsForAReservationIsRejectedBeforeItsDeadline` fails for both budgets without the fix.
