@@ -6,3 +6,4 @@
 - **Fix.** It joins only a cluster that reports the same predecessor.
 - **Cost.** Members that joined under 0.5.0 report none, so a forced member exits beside them, as in that release, and must be replaced.
 - **Test.** `backup.TestForcedMemberWithCorruptIdentityDoesNotJoinTheOldCluster`, case "forced twice". The tester's script holds.
+- **Later.** The rule of [bug 2760](bug-2760-member-joins-an-older-cluster.md) has replaced this one, and its costs.

@@ -5,3 +5,4 @@
 - **Cause.** Those peers report no predecessor, which counted as another cluster.
 - **Fix.** Only the forced member itself has that check. An added one [refuses only the predecessor](bug-2740-added-member-joins-old-cluster.md).
 - **Test.** The case "added member" of `backup.TestRepairOfForcedClusterBesideMembersOfTheLatestRelease`. The tester's script holds.
+- **Later.** The rule of [bug 2760](bug-2760-member-joins-an-older-cluster.md) has replaced this one, and its costs.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"steadykv.example/steadykv/internal/base/localcluster"
-	"steadykv.example/steadykv/internal/testing/knownbug"
 	"steadykv.example/steadykv/test/harness"
 )
 
@@ -38,25 +37,35 @@ func requireNoJoinOfTheOldCluster(t *testing.T, forceCount int) {
 	}
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(forced.DataDirectory, "member", "identity"), []byte("corrupt content"), 0o600))
 	cluster.StartMembers(cluster.Members[1:]...)
-	requireRejectedStart(t, cluster, "does not report this member's --force-new-cluster", forced)
+	requireRejectedStart(t, cluster, "is older than this member's", forced)
 }
 
-// Bug 2740: a member can join the forced cluster with flags that also list the old members.
+// Bugs 2740 and 2760: a member can join the new cluster with flags that also list the old members.
 func TestAddedMemberWithCorruptIdentityDoesNotJoinTheOldCluster(t *testing.T) {
+	t.Parallel()
+	t.Run("forced", func(t *testing.T) { requireNoJoinOfAnAddedMember(t, false) })
+	t.Run("restored", func(t *testing.T) { requireNoJoinOfAnAddedMember(t, true) })
+}
+
+func requireNoJoinOfAnAddedMember(t *testing.T, isRestored bool) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{MemberCount: 5, Arguments: []string{"--initial-disk-copies=0"}})
 	forced, added, oldMembers := cluster.Members[0], cluster.Members[1], cluster.Members[2:]
 	putOnAll(t, cluster, "kept")
+	path, initialCluster := saveSnapshot(t, cluster), added.InitialCluster
 	cluster.Kill()
-	initialCluster := added.InitialCluster
-	addForceFlag(forced)
+	if isRestored {
+		restoreAsCluster(t, path, forced)
+	} else {
+		addForceFlag(forced)
+	}
 	cluster.StartMembers(forced)
 	putKey(t, cluster.NewClient(addVoters(t, cluster, forced, added)...), "new")
 	cluster.Kill()
 	added.InitialCluster = initialCluster
 	harness.RequireNoError(t, os.WriteFile(filepath.Join(added.DataDirectory, "member", "identity"), []byte("corrupt content"), 0o600))
 	cluster.StartMembers(oldMembers...)
-	requireRejectedStart(t, cluster, "does not report this member's --force-new-cluster", added)
+	requireRejectedStart(t, cluster, "is older than this member's", added)
 }
 
 // Members that joined under the latest release do not report the forced member's predecessor.
@@ -80,7 +89,7 @@ func TestRepairOfForcedClusterBesideMembersOfTheLatestRelease(t *testing.T) {
 		damaged.InitialCluster = localcluster.FormatInitialCluster(append(slices.Clone(peers), damaged))
 		startMembers(t, damaged)
 		harness.WaitUntil(t, "the member has joined or refused", func() bool {
-			if cluster.CountInLog(damaged, "does not report this member's --force-new-cluster") > 0 {
+			if cluster.CountInLog(damaged, "is older than this member's") > 0 {
 				t.Fatal("the member refused its own cluster")
 			}
 			return cluster.CountInLog(damaged, "the quarantined data stays") > 0
@@ -92,9 +101,9 @@ func TestRepairOfForcedClusterBesideMembersOfTheLatestRelease(t *testing.T) {
 		cluster, grown := growCluster(t)
 		requireRepair(t, cluster, grown[3], grown[1:3])
 	})
+	// Bug 2721.
 	t.Run("forced member", func(t *testing.T) {
 		t.Parallel()
-		knownbug.ExpectFailure(t, 2721, "the member refused its own cluster")
 		cluster, grown := growCluster(t)
 		requireRepair(t, cluster, grown[0], grown[1:3])
 	})

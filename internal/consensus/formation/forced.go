@@ -31,12 +31,6 @@ func NewForcedState(clusterID uint64, position raft.Position) ForcedState {
 	return ForcedState{ClusterID: clusterID, LogEnd: logEnd, WriteEnd: logEnd.TrimRecoveryEntries(position.Configuration)}
 }
 
-// MayHaveReplaced reports whether other's cluster, which a member's flags may still list, can be a predecessor of that member's.
-// The forced member may have had several. An added member has no LogEnd, and its peers may report no ForcedClusterID.
-func (f ForcedState) MayHaveReplaced(other Identity) bool {
-	return other.ClusterID == f.ClusterID || f.LogEnd.Index != 0 && other.ForcedClusterID != f.ClusterID
-}
-
 // selectLogEnds returns the ends by which the log in answer is compared with the forced member's.
 // A recovery entry has a high term and no write, so it must not hide the writes of the other log. But if it was
 // committed, it has committed the entries before it. So if the logs may have diverged, the later end by either order counts.

@@ -93,10 +93,10 @@ func TestRestoredMajorityFormsAfterALateMemberDiesDuringFormation(t *testing.T) 
 	t.Error("the remaining majority has formed no cluster")
 }
 
-// Cluster 1 was forced into 2, and that into 3, which the member joined.
-func TestAddedMemberRefusesAnEarlierPredecessor(t *testing.T) {
-	knownbug.ExpectFailure(t, 2740, "would join the first cluster")
-	if !(ForcedState{ClusterID: 2}).MayHaveReplaced(Identity{ClusterID: 1, IsFormed: true}) {
-		t.Error("the member would join the first cluster")
+func TestMemberWithoutALineageRefusesAReplacedCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, 2760, "would join the replaced cluster")
+	replaced := createCluster(t, listPeers(3), 1, false, nil, formationTime)
+	if !(Lineage{}).Succession.FollowsCluster(replaced[0].ClusterID, replaced) {
+		t.Error("the member would join the replaced cluster")
 	}
 }

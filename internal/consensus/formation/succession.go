@@ -124,6 +124,13 @@ func (i Identity) MergeSuccessions(responses []Identity) Succession {
 	return merged
 }
 
+// FollowsCluster reports whether s is of a restored, forced or reinstated cluster, and is later than all that the members of clusterID report.
+func (s Succession) FollowsCluster(clusterID uint64, responses []Identity) bool {
+	return len(s.Replaced) > 0 && !slices.ContainsFunc(responses, func(response Identity) bool {
+		return response.ClusterID == clusterID && response.Succession.Epoch >= s.Epoch
+	})
+}
+
 // appendSuccession appends:
 //
 //	epoch uint64 | is reinstated bool | replaced members

@@ -129,7 +129,8 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		return recorded, err
 	}
 	defer m.guard.formationWait.Store(nil)
-	startedAt := time.Now()
+	// A quarantine of the identity leaves the lineage, which still describes this member's cluster.
+	startedAt, ownSuccession := time.Now(), m.lineage.current.Load().Succession
 	for loggedAt := startedAt; ; {
 		// Until the cluster is formed, a stored digest marks the restore's list, which a start with wrong flags must not replace.
 		stored := f.identity
@@ -154,12 +155,11 @@ func (m *Member) formCluster(store *storage.Storage, recorded formation.Identity
 		f.identity, err = formation.AdvanceWithMinCount(f.identity, current.responses, !current.mayForm, current.minInitialMemberCount)
 		if f.identity.IsFormed {
 			f.identity.Succession = f.identity.MergeSuccessions(current.responses)
-			formed := f.identity.InheritSource(current.responses)
-			if m.lineage.current.Load().Forced.MayHaveReplaced(formed) && store.GetQuarantineReason() != "" {
-				return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which does not report this member's --force-new-cluster; list the members of the forced cluster, or replace this member: %w",
-					formed.ClusterID, m.newUnrepairableError(store))
+			if store.GetQuarantineReason() != "" && ownSuccession.FollowsCluster(f.identity.ClusterID, current.responses) {
+				return recorded, fmt.Errorf("--initial-cluster leads to cluster %x, which is older than this member's; list the members of the restored or forced cluster, or replace this member: %w",
+					f.identity.ClusterID, m.newUnrepairableError(store))
 			}
-			return formed, nil
+			return f.identity.InheritSource(current.responses), nil
 		}
 		if err != nil && (!errors.Is(err, formation.ErrNotAdded) || time.Since(startedAt) > notAddedTimeout) {
 			// The peers poll too, and should report the conflict before this member exits.
