@@ -125,9 +125,10 @@ func (i Identity) MergeSuccessions(responses []Identity) Succession {
 }
 
 // FollowsCluster reports whether s is of a restored, forced or reinstated cluster, and is later than all that the members of clusterID report.
+// The members of one reinstated cluster have different epochs until their next start.
 func (s Succession) FollowsCluster(clusterID uint64, responses []Identity) bool {
 	return len(s.Replaced) > 0 && !slices.ContainsFunc(responses, func(response Identity) bool {
-		return response.ClusterID == clusterID && response.Succession.Epoch >= s.Epoch
+		return response.ClusterID == clusterID && (response.Succession.Epoch >= s.Epoch || s.IsReinstated && response.Succession.IsReinstated)
 	})
 }
 
